@@ -3,6 +3,8 @@
 import sys
 from pathlib import Path
 
+is_worker = False  # whether this process is a rank of some mesh
+
 
 def python_command(module: str, *arguments: str) -> list[str]:
     """Run a module's `main` from this very copy of the library, wherever that was found.

@@ -48,27 +48,9 @@ def scaled(line):
     return line * Settings.gain
 
 
-@known_bug
 @case("wrong")
 def two_calls_keep_their_own_class_settings():
-    """A sensitivity test gives no difference in 97% of the elements.
-
-    docs/numpy-functions.md: "A function is pickled when you apply it, with the values that it
-    refers to then ... changed settings all take effect".
-
-    The function is pure. It is applied, a class attribute is changed, and it is applied again. When
-    the two calls are fused, every tile but each worker's first gives the first call the second
-    one's setting. The same happens to a global that a method reads. It shows with
-    `vectorize=True` and `register_rule`, and `fuse=False` hides it.
-
-    Cause (confirmed by a trial fix): `_Pickler.reducer_override` in src/skerry/ops/shipping.py
-    sends a class by cloudpickle's `_dynamic_class_reduce`. That gives the class a tracking id, so
-    a worker keeps one class object for all the pickles, and each load overwrites its attributes
-    and methods. `Captured._loaded` then caches functions that all point at that one class.
-
-    Fix: give each pickle a class of its own, with no tracking id, as modules already get a
-    stand-in of their own.
-    """
+    """Two calls of one function each keep a class's attribute as it was then, also when fused."""
     with sk.Mesh((2, 2)):
         sst = xr.DataArray(sk.ones((2000, 2000)), dims=("cell", "time"))
         runs = []
@@ -177,21 +159,9 @@ def copies_of_an_applied_result_are_equal():
         assert (used == float(level)).all(), f"read {float(level)}, but used {np.unique(used)}"
 
 
-@known_bug
 @case("wrong")
 def function_sees_a_variable_however_it_reads_it():
-    """A loop over experiments reads the first one's file every time.
-
-    docs/numpy-functions.md: "the function sees what the script has set in `os.environ`". That holds
-    only if the function's own code names `environ` or `getenv`. One that calls `expandvars`, or a
-    package that reads a variable, silently gets the value from when the mesh started. A variable
-    that is deleted or set back stays stale too, for another reason: `Surroundings.enter` only adds.
-
-    Cause (confirmed by a trial fix): `reads_variables` in `_Pickler.pickled`,
-    src/skerry/ops/shipping.py.
-
-    Fix: send the changes whatever the code names, and have `enter` undo the last function's.
-    """
+    """A function sees the script's environment, also through `expandvars`."""
 
     def corrected(block):
         return block + np.loadtxt(os.path.expandvars("$EXPERIMENT.txt"))
@@ -205,22 +175,9 @@ def function_sees_a_variable_however_it_reads_it():
     assert found == corrected(35.0), f"{found}, where the driver gives {corrected(35.0)}"
 
 
-@known_bug
 @case("wrong")
 def changed_numpy_scalar_of_an_imported_module_is_noticed():
-    """A module's setting is changed, and the workers silently use the one in its file.
-
-    docs/numpy-functions.md: if the function uses something that cannot be pickled, "each worker
-    imports them for itself instead, and reading the result raises unless their code and plain data
-    are the driver's". It does raise for a Python float. It does not for a `np.float64`, which is
-    what `np.sin` or a loop over `np.linspace` gives.
-
-    Cause (confirmed by a trial fix): `outline` in `_fingerprint`, src/skerry/ops/shipping.py, gives
-    None for every type that it does not list, so any two such values count as equal. It also leaves
-    out sets, paths, dates, and the defaults of keyword-only parameters.
-
-    Fix: digest whatever can be pickled, and list what is skipped instead of what is compared.
-    """
+    """A module's setting that is a NumPy scalar is not taken from its file once it has changed."""
     physics = module_from(
         "physics",
         "import threading\n"
@@ -237,21 +194,9 @@ def changed_numpy_scalar_of_an_imported_module_is_noticed():
         assert found == physics.F, f"the workers used {found}, and the driver has {physics.F}"
 
 
-@known_bug
 @case("wrong")
 def seeds_spawned_inside_a_function_are_not_repeated():
-    """Of 400 lines, only 100 get noise of their own. Every worker draws the same.
-
-    docs/accuracy.md says that a function may not draw from a generator made outside it, "as every
-    worker would draw the same numbers", and such a function is refused. Spawning from a
-    `SeedSequence`, which is NumPy's own recipe for independent streams, is let through.
-
-    Cause (confirmed by a trial fix): `_Pickler.reducer_override` in src/skerry/ops/shipping.py
-    watches only `BitGenerator` and `random.Random`, so `Captured.refusing_draws` does not see the
-    sequence's count of children change.
-
-    Fix: watch `SeedSequence` too. More deeply, compare the state of all that the function holds.
-    """
+    """Workers do not all spawn the same seeds from a `SeedSequence`."""
     seeds = np.random.SeedSequence(7)
 
     def perturbed(line):

@@ -1,8 +1,13 @@
 """Workers run the code that the driver has, or refuse."""
 
+import asyncio
+import decimal
 import importlib
 import itertools
 import os
+import pickle
+import random
+import subprocess
 import sys
 import textwrap
 
@@ -29,7 +34,7 @@ def module(tmp_path, monkeypatch):
 
     yield write
     for name in names:
-        del sys.modules[name]
+        sys.modules.pop(name, None)
 
 
 def mapped(function):
@@ -81,8 +86,8 @@ def test_what_importing_a_module_does_to_others_is_done_on_workers_too(mesh, mod
 
 
 LOCKED = """
-import threading
-LOCK, FACTORS = threading.Lock(), {{"sea": {}}}
+import sqlite3
+LOCK, FACTORS = sqlite3.connect(":memory:"), {{"sea": {}}}
 def scale(a):
     with LOCK:
         return a * FACTORS["sea"] + {}
@@ -125,3 +130,257 @@ def test_a_relative_path_is_from_the_drivers_folder(mesh, tmp_path, monkeypatch)
         monkeypatch.chdir(folder)
         np.save("factor.npy", factor)
         assert mapped(lambda a: a * np.load("factor.npy")) == factor
+
+
+def test_a_modules_lock_does_not_keep_it_from_being_sent(mesh, module):
+    text = LOCKED.replace('sqlite3.connect(":memory:")', "__import__('threading').Lock()")
+    locked = module(text.format(2, 0), "locked")
+    locked.FACTORS["sea"] = 5
+    assert mapped(locked.scale) == 5
+
+
+# A module that workers have to import, as its function uses something that cannot be pickled.
+IMPORTED = """
+import ctypes, datetime, functools, os, pathlib, random, shutil
+import numpy as np
+LIBRARY = ctypes.CDLL(None)
+{}
+def scale(a):
+    return a * LIBRARY.abs(-1) * {}
+"""
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "shutil.rmtree('results', ignore_errors=True)",
+        "open('results/table', 'w').close()",
+        "pathlib.Path('results/table').unlink(missing_ok=True)",
+        "os.system('rm -f results/table')",
+        "try: np.savetxt('results/table', [0])\nexcept Exception: pass",
+    ],
+)
+def test_an_import_on_a_worker_harms_no_file(mesh, module, tmp_path, monkeypatch, step):
+    monkeypatch.chdir(tmp_path)
+    (table := tmp_path / "results/table").parent.mkdir()
+    run = module(IMPORTED.format(step, 2), "run")
+    table.parent.mkdir(exist_ok=True)
+    table.write_text("a day's work")
+    with pytest.raises(RuntimeError, match="imports your module run for itself, and that would"):
+        mapped(run.scale)
+    assert table.read_text() == "a day's work"
+
+
+@pytest.mark.parametrize(
+    "definition, factor, change",
+    [
+        ("_gain = 2", "_gain", "_gain = 3"),
+        ("F = np.float64(2)", "F", "F = np.float64(3)"),
+        ("SEAS = {'a', 'b'}", "len(SEAS)", "SEAS.add('c')"),
+        ("DAY = datetime.date(2020, 1, 2)", "DAY.day", "DAY = datetime.date(2020, 1, 3)"),
+        ("def f(*, k=2): return k", "f()", "f.__kwdefaults__['k'] = 3"),
+        ("class C: _k = 2", "C._k", "C._k = 3"),
+        ("f = functools.singledispatch(lambda x: 2)", "f(0)", "f.register(int, lambda x: 3)"),
+        ("", "globals().get('NEW', 2)", "NEW = 3"),
+    ],
+)
+def test_any_change_to_an_imported_module_is_noticed(mesh, module, definition, factor, change):
+    imported = module(IMPORTED.format(definition, factor), "imported")
+    assert mapped(imported.scale) == 2
+    exec(change, vars(imported))
+    with pytest.raises(RuntimeError, match="is not what the driver has"):
+        mapped(imported.scale)
+
+
+def test_an_imported_module_may_keep_a_cache_and_a_log(mesh, module, tmp_path):
+    setup = f"open({str(tmp_path / 'log')!r}, 'a').close()\n_cache = {{}}"
+    imported = module(IMPORTED.format(setup, "_cache.setdefault('k', 2)"), "imported")
+    assert mapped(imported.scale) == imported.scale(1) == mapped(imported.scale) == 2
+
+
+@pytest.mark.parametrize(
+    "definition, draw",
+    [
+        ("RNG = np.random.default_rng(0)", "RNG.random()"),
+        ("random.seed(0)", "random.random()"),
+        ("SEEDS = (k for k in range(999))", "next(SEEDS)"),
+    ],
+)
+def test_draws_from_an_imported_module_are_refused(mesh, module, definition, draw):
+    with pytest.raises(ValueError, match="draws from a random generator"):
+        mapped(module(IMPORTED.format(definition, draw), "imported").scale)
+
+
+def test_a_function_may_seed_pythons_generator_for_itself(mesh):
+    def seeded(a):
+        random.seed(7)
+        return a * random.random()
+
+    assert mapped(seeded) == random.Random(7).random()
+
+
+def test_a_model_that_a_function_unpickles_has_the_drivers_code(mesh, module, tmp_path):
+    model = module("GAIN = 2\nclass Model:\n def run(self, a): return a * GAIN", "model")
+    (path := tmp_path / "model.pickle").write_bytes(pickle.dumps(model.Model()))
+
+    def run(a):
+        return pickle.loads(path.read_bytes()).run(a)
+
+    assert mapped(run) == mapped(lambda a: run(a) * (model.__name__ == "model")) == 2
+    model.GAIN = 3
+    with pytest.raises(RuntimeError, match=r"model\.GAIN is not what the driver has"):
+        mapped(run)
+
+
+def test_a_module_that_only_the_function_imports_is_read_afresh(mesh, module):
+    module("FACTOR = 2", "settings")
+
+    def scale(a):
+        import late
+
+        return a * late.GAIN
+
+    for times in (1, 10):
+        module(f"from settings import FACTOR\nGAIN = {times} * FACTOR", "late")
+        del sys.modules["late"]
+        assert mapped(scale) == 2 * times
+
+
+def test_a_refusal_cannot_be_caught(mesh, module):
+    module("FACTOR = 2").FACTOR = 3
+
+    def scale(a):
+        try:
+            return a * __builtins__["__imp" + "ORT__".lower()]("physics").FACTOR
+        except Exception:
+            return a
+
+    with pytest.raises(RuntimeError, match="reaches your module physics in a way"):
+        mapped(scale)
+
+
+def test_a_set_is_gone_through_in_the_drivers_order(mesh):
+    weights = {f"tracer {k}": k for k in range(20)}
+    names = set(weights)
+
+    def weighted(a):
+        return a * sum(place**2 * weights[name] for place, name in enumerate(names))
+
+    assert mapped(weighted) == weighted(1)
+
+
+def test_subclasses_and_registries_are_the_drivers(mesh, module):
+    text = """
+        ALL = []
+        class Registering(type):
+            def __init__(cls, *args):
+                ALL.append(cls)
+        class Term(metaclass=Registering): digit = 0
+        class Wind(Term): digit = 1
+        class Heat(Term): digit = 2
+        def count(a): return a * len(ALL)
+        def in_order(a):
+            return a * Heat.digit * int("".join(str(x.digit) for x in Term.__subclasses__()))
+    """
+    terms = module(text)
+    assert (mapped(terms.count), mapped(terms.in_order)) == (3, 24)
+
+
+NUMBA = {
+    "njit": "@numba.njit('f8[:, :](f8[:, :])')\ndef scale(a): return a * config.GAIN",
+    "vectorize": "@numba.vectorize(['f8(f8)'])\ndef scale(a): return a * config.GAIN",
+    "guvectorize": (
+        "@numba.guvectorize(['(f8[:], f8[:])'], '(n)->(n)')\n"
+        "def scale(a, out): out[:] = a * config.GAIN"
+    ),
+}
+
+
+@pytest.mark.parametrize("way", NUMBA)
+def test_numba_freezes_what_it_froze_on_the_driver(mesh, module, way):
+    config = module("GAIN = 1.0", "config")
+    for config.GAIN in (2.0, 3.0):
+        physics = module(f"import numba, config\n{NUMBA[way]}")
+        assert mapped(physics.scale) == config.GAIN
+    config.GAIN = 4.0
+    with pytest.raises(ValueError, match=r"config\.GAIN has changed since Numba froze it"):
+        mapped(physics.scale)
+
+
+def test_a_value_that_numba_froze_before_it_was_first_sent_is_noticed(mesh, module):
+    physics = module("import numba\nGAIN = 2.0\n@numba.njit\ndef scale(a): return a * GAIN")
+    physics.scale(1.0)
+    physics.GAIN = 3.0
+    with pytest.raises(ValueError, match="GAIN has changed since Numba froze it"):
+        mapped(physics.scale)
+
+
+def test_numba_may_call_itself_and_what_a_module_has_registered(mesh, module):
+    text = """
+        import numba, numba.extending
+        @numba.njit
+        def factorial(n): return 1 if n < 2 else n * factorial(n - 1)
+        @numba.extending.register_jitable
+        def doubled(a): return 2 * a
+        @numba.njit
+        def scale(a): return doubled(a)
+    """
+    physics = module(text)
+    factorial = physics.factorial
+    assert (mapped(lambda a: a * factorial(3)), mapped(physics.scale)) == (6, 2)
+
+
+def test_the_scripts_arguments_and_precision_are_seen(mesh, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["job.py", "35"])
+    assert mapped(lambda a: a * float(sys.argv[1])) == 35
+    with decimal.localcontext(prec=2):
+        assert mapped(lambda a: a * float(decimal.Decimal(1) / 3)) == 0.33
+
+
+def test_what_the_script_adds_to_a_package_is_there_for_that_function_alone(mesh, monkeypatch):
+    import scipy.special
+
+    with monkeypatch.context() as patch:
+        patch.setattr(scipy.special, "erf", lambda a: 7 * a)
+        assert mapped(lambda a: scipy.special.erf(a)) == 7
+    assert mapped(lambda a: scipy.special.erf(a)) == scipy.special.erf(1)
+
+
+def test_a_cancelled_task_inside_a_function_spoils_only_its_result(mesh):
+    def cancelled(a):
+        raise asyncio.CancelledError
+
+    with pytest.raises(RuntimeError, match="cancelled raised CancelledError"):
+        mapped(cancelled)
+    assert mapped(abs) == 1
+
+
+SCRIPT = """
+import ctypes, os, sys
+os.environ["REMOVED"] = "1"
+import numpy as np, skerry as sk
+def outcome(function):
+    try:
+        print(float(sk.apply_gufunc(function, "()->()", sk.ones(4), output_dtypes=float).max()))
+    except RuntimeError as error:
+        print("refused" if sys.argv[1] in str(error) else error)
+with sk.Mesh(2):
+    TABLE, KEY, UNSENDABLE = np.full(9999, 2.0), "TAB" + "LE".lower().upper(), sk.ones(3)
+    {}
+"""
+
+
+@pytest.mark.parametrize(
+    "line, reason, printed",
+    [
+        ("outcome(lambda a: a * ('UNSENDABLE' in globals()))", "", "1.0"),
+        ("outcome(lambda a: a * eval('TABLE[0]'))", "", "2.0"),
+        ("outcome(lambda a: a * globals().get(KEY, [0])[0])", "TABLE was not sent", "refused"),
+        ("del os.environ['REMOVED']; outcome(lambda a: a * ('REMOVED' in os.environ))", "", "0.0"),
+        ("outcome(lambda a: a * sk.Mesh(1).size)", "cannot start a mesh", "refused"),
+    ],
+)
+def test_a_function_of_the_script_is_right_or_refused(tmp_path, line, reason, printed):
+    (script := tmp_path / "job.py").write_text(SCRIPT.format(line))
+    done = subprocess.run([sys.executable, script, reason], capture_output=True, text=True)
+    assert done.stdout.strip() == printed, done.stderr

@@ -204,24 +204,10 @@ def rank_that_swaps_two_like_collectives_is_refused():
         assert (got == 100).all(), f"the mean of hundreds is {got.round(2).tolist()}"
 
 
-@known_bug
 @case("wrong", seconds=150)
 @isolated
 def function_on_a_cluster_sees_a_variable_set_before_the_import():
-    """docs/numpy-functions.md: "the function sees what the script has set in `os.environ`".
-    docs/clusters.md: "Your script stays the same."
-
-    The script sets a variable in its first lines, above `import skerry`, where such lines usually
-    go. A local mesh gives 48. Under `skerry node` the function silently takes its default, and
-    gives 16. So it does if the variable comes from the shell, as in `SCALE_BY=3 python job.py`.
-
-    Cause (confirmed by a trial fix): `_Pickler.pickled` in ops/shipping.py sends only what differs
-    from `_BOOT_VARIABLES`. That assumes that workers began with the driver's environment, which is
-    true of local workers and Slurm's, and not of Ray's.
-
-    Fix: send the variables that a function names, or all but a machine's own, whenever they were
-    set. To refuse a function that reads one on which driver and worker differ would also do.
-    """
+    """Under `skerry node`, a function sees a variable that was set above `import skerry`."""
     if not find_spec("ray"):
         raise Skipped("it needs Ray")
     os.environ["HOME"] = os.getcwd()

@@ -734,20 +734,9 @@ def text_in_a_jobs_log_cannot_pose_as_a_pilot():
         assert said == str(ANN), said
 
 
-@known_bug
 @case("wrong", seconds=60)
 def appended_folder_does_not_hide_an_installed_package():
-    """README: "Right". ops/shipping.py: workers "run what the driver has, or refuse".
-
-    A script appends a folder to `sys.path`, which holds an older `physics.py`. The script itself
-    gets the installed one, as Python does. The workers import the other, and give 3 for 2.
-    Likewise, whoever can add a file to that folder can replace any module that workers import late.
-
-    Cause (confirmed): `use_path` in ops/shipping.py puts all the driver's own folders first,
-    wherever they stood in its path.
-
-    Fix: keep the driver's order, with the worker's own installation where the driver's stood.
-    """
+    """A folder that is appended to `sys.path` does not hide an installed package on the workers."""
     import skerry as sk
 
     for folder, factor in ("env/site-packages", 2), ("old-notes", 3):

@@ -121,23 +121,9 @@ def an_empty_piece_under_a_stencil_ends_the_mesh():
             same(found.to_numpy(), gradient(sst, area, start)[1])
 
 
-@known_bug
 @case("crash")
 def a_function_that_calls_seterr_ends_the_mesh_later():
-    """docs/accuracy.md: "There are no floating-point warnings, and `np.errstate` has no effect on
-    the workers." docs/numpy-functions.md says of a function's errors that "the mesh carries on".
-
-    An applied function calls `np.seterr(all="raise")`, or imports a module that does. It succeeds.
-    From then on, unrelated work raises `FloatingPointError` for an underflow or a division by zero,
-    but only where NumPy and not a compiled loop runs it. If that happens while a partial is being
-    combined, as inf + -inf does here, the mesh fails and all of its arrays are lost.
-
-    Cause: cluster/rank.py sets `np.seterr(all="ignore")` once. `Captured.__call__` and `_loaded` in
-    ops/captured.py run the user's code in the worker's own context, and do not restore it, as
-    worker/spmd/tasks.py does for `local_map`. Confirmed by a trial fix.
-
-    Fix: load and call users' code inside `np.errstate()`, or in a copy of the context.
-    """
+    """A function's `np.seterr` has no effect on later work."""
 
     def strict_root(block):
         np.seterr(all="raise")
@@ -153,22 +139,9 @@ def a_function_that_calls_seterr_ends_the_mesh_later():
         assert float(np.exp(-800 * x[1:-1]).max()) == 0
 
 
-@known_bug
 @case("crash")
 def a_function_that_raises_memory_error_ends_the_mesh():
-    """docs/numpy-functions.md, of a function that is applied: "If it raises on a worker, reading
-    the result raises that error and the mesh carries on."
-
-    A slip in a shape makes the function ask NumPy for a far too large temporary. NumPy refuses at
-    once, and no memory is touched. But the worker ends, and every array on the mesh is lost.
-
-    Cause: `Executor._whole` and `_stage` in worker/executor.py, `_Run._kernel` in
-    worker/stages/running.py and `Unfailing.read` in worker/lazy.py all pass `MemoryError` on, as if
-    the library's own allocation had failed. Confirmed by a trial fix.
-
-    Fix: in `Captured.__call__`, wrap a `MemoryError`, and any `BaseException` that is not the
-    library's own, as it does `SystemExit`, so that it becomes a fault of that result alone.
-    """
+    """A function's `MemoryError` spoils its own result, and the mesh carries on."""
 
     def slip(block):
         return block + np.zeros((10**9, 10**9)).sum()  # more than any address space

@@ -233,24 +233,9 @@ def a_dry_runs_block_does_not_run_the_job_for_real():
 # Workers import the user's modules
 
 
-@known_bug
 @case("crash", seconds=90)
 def a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes():
-    """`import common` starts workers without end, if that module applies one of its own functions
-    at its top level, as for a mask. So does `import job`, if job.py has no `__main__` guard.
-
-    Each worker imports the module, and so starts a mesh, whose workers import the module, and so
-    on. With the default mesh, the processes multiply by the number of cores at every level, until
-    the machine has no memory. Here each mesh has one worker, and the module itself stops at the
-    fifth level. README promise 4, "Never hangs". If the module only opens a file on the mesh, each
-    worker still starts one mesh the size of its machine.
-
-    Cause, confirmed by a trial fix: ops/shipping.py `_import_for_effects` runs the module in a
-    worker, and nothing in driver/mesh.py keeps a worker from starting a mesh. Fix: refuse any mesh
-    in a worker, as `multiprocessing` refuses children while it imports the main module. That is
-    needed even if that import goes, as adapters.py asks, since a module that cannot be pickled is
-    imported too.
-    """
+    """A module that applies one of its own functions as it is imported starts only its own mesh."""
     Path("common.py").write_text(
         "import skerry as sk\n"
         "def double(block):\n"

@@ -86,7 +86,10 @@ def _at(ufunc: np.ufunc, target: Any, *others: Any) -> None:
 
 def _portable(ufunc: np.ufunc) -> Any:
     """NumPy's own ufuncs travel as they are, so that rules and kernels know them."""
-    return ufunc if getattr(np, ufunc.__name__, None) is ufunc else _captured(ufunc)
+    if getattr(np, ufunc.__name__, None) is ufunc:
+        return ufunc
+    # One of Numba's is made from Python code, which may refer to something else by now.
+    return _captured(ufunc) if type(ufunc) is np.ufunc else Captured.of(ufunc)
 
 
 _captured = functools.lru_cache(maxsize=256)(Captured.of)

@@ -39,7 +39,7 @@ from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, w
 from skerry.net.transport import Endpoint
 from skerry.net.watchdog import TICK, Ticker, Watchdog, attempts, comes_true, is_unanswered
 from skerry.net.wire import frame
-from skerry.ops.shipping import use_path
+from skerry.ops.shipping.surroundings import use_path
 from skerry.worker import interrupts
 from skerry.worker.context import Slot
 from skerry.worker.loops import compiler

@@ -16,6 +16,7 @@ from typing import NoReturn
 
 import numpy as np
 
+from skerry import booting
 from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
 from skerry.cluster.monitor import WorkerMonitor
 from skerry.errors import MeshError, misuse
@@ -52,6 +53,7 @@ def run_rank(
     if os.getppid() != agent_pid:
         return
     allow_descendants_of(agent_pid)
+    booting.is_worker = True
     with contextlib.suppress(OSError):  # out of memory, the kernel should not pick a daemon
         Path("/proc/self/oom_score_adj").write_text("1000")
     signal.signal(signal.SIGTERM, _interrupt)

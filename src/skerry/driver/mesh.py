@@ -17,6 +17,7 @@ from typing import Literal, NamedTuple, Self
 
 import numpy as np
 
+from skerry import booting
 from skerry.cluster import allowance
 from skerry.cluster.messages import Start
 from skerry.cluster.resources import Resources, choose_launcher, default_lease, job_script
@@ -34,6 +35,7 @@ from skerry.driver.recovery.time_limit import TimeLimit
 from skerry.errors import Cancelled, MeshError
 from skerry.io.store.cluster import choose_store
 from skerry.net.threads import in_background
+from skerry.ops.shipping.surroundings import note_variables
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
 from skerry.units import format_bytes, parse_bytes
@@ -174,6 +176,11 @@ class Mesh:
             *(ledger.limit, job, spares),
         )
         if not dry_run:
+            if booting.is_worker:  # Each of its workers could do the same, and so on without end.
+                raise RuntimeError(
+                    "a worker cannot start a mesh of its own. If a module uses one as it is "
+                    'imported, move that into a function, or under `if __name__ == "__main__":`'
+                )
             cells.make_way()
             self._launcher = choose_launcher(self._resources, queue_timeout)
             recovers = on_failure == "recover"
@@ -212,6 +219,7 @@ class Mesh:
     def _new_session(self, start: Start, deadline: float) -> Session:
         launcher, ledger = self._launcher, self._program.ledger
         launcher.memory_needed = ledger.peak
+        note_variables()
         session = Session(start, launcher, deadline, sites.describe, progress.job)
         _log.info("skerry: the workers are ready (%d of them)", self.size)
         if self._store and self._supervisor:  # disks go and come with their machines

@@ -2,16 +2,19 @@
 
 import contextlib
 import itertools
-import pickle
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any, Literal, Self
+from typing import Any, Literal, NamedTuple, Self
 
 import numpy as np
 
-from skerry.ops import shipping
+from skerry.ops.shipping.compiled import OutOfDate
+from skerry.ops.shipping.draws import Draws
+from skerry.ops.shipping.fingerprints import state_of
+from skerry.ops.shipping.pickling import dumps
+from skerry.ops.shipping.snapshots import Snapshot
 from skerry.plan.kernel import ShapeDtype
 
 # How a result may become the dtype that was expected of it. Floats and times are rounded only to a
@@ -36,7 +39,9 @@ class Captured:
     def of(cls, function: Callable[..., Any], name: str | None = None) -> Self:
         name = name or name_of(function)
         try:
-            blob, generators = shipping.dumps(function)
+            blob, sources = dumps(function)
+        except OutOfDate as error:
+            raise ValueError(f"{name} cannot be applied: {error}") from None
         except Exception as error:
             raise TypeError(
                 f"{name} cannot be sent to the workers, because it cannot be pickled: {error}"
@@ -46,41 +51,70 @@ class Captured:
         # Calls of one function share its bytes, so that a batch carries them once.
         captured = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob)
         _latest[captured.blob] = captured
-        vars(captured)["_loaded"] = function, generators, None
+        vars(captured)["_original"] = function, sources
         return captured
 
     def __call__(self, *operands: Any) -> Any:
-        function, _, surroundings = self._loaded
-        if surroundings:
-            surroundings.enter()
-        try:
-            return function(*operands)
-        except SystemExit as error:  # which would end the worker
-            raise RuntimeError(f"{self.name} raised {error!r}") from None
+        if self._original:
+            try:
+                return self._original[0](*operands)
+            except SystemExit as error:
+                raise RuntimeError(f"{self.name} raised {error!r}") from None
+        with _FailingAlone(self.name):
+            if (snapshot := self._snapshot).is_entered:
+                return snapshot.function(*operands)
+            with snapshot.entered():
+                return snapshot.function(*operands)
 
     def __reduce__(self) -> Any:
         return type(self), (self.name, self.blob)
 
     @cached_property
-    def _loaded(self) -> tuple[Callable[..., Any], Sequence[Any], shipping.Surroundings | None]:
-        return shipping.loads(self.blob)
+    def _original(self) -> tuple[Callable[..., Any], Sequence[Any]] | None:
+        """On the driver, the function itself and what it could draw from."""
+        return None
+
+    @cached_property
+    def _snapshot(self) -> Snapshot:
+        return Snapshot(self.blob)
 
     @contextlib.contextmanager
     def refusing_draws(self) -> Iterator[None]:
-        """Every worker has a copy of the function's random generators, and of NumPy's global one,
-        so each would draw the same numbers. Merely holding a generator is harmless."""
+        """Every worker has a copy of the function's random generators and iterators, and of the
+        global generators, so each would draw the same. Merely holding one is harmless."""
+        with contextlib.ExitStack() as stack:
+            if self._original:
+                watch = Draws([(x, state_of(x)) for x in self._original[1]])
+            else:
+                stack.enter_context(_FailingAlone(self.name))
+                stack.enter_context((snapshot := self._snapshot).entered())
+                watch = Draws(snapshot.sources)
+                if snapshot.uses_random:
+                    watch.include_pythons(stack)
+            yield
+            if watch.has_seen_any():
+                raise ValueError(
+                    f"{self.name} draws from a random generator that was made outside it, or from "
+                    f"such an iterator, so every worker would draw the same numbers. Pass it an "
+                    f"array from sk.random, or an array of seeds from which it makes its own "
+                    f"generators"
+                )
 
-        def states() -> bytes:
-            return pickle.dumps((self._loaded[1], np.random.get_state(legacy=False)))
 
-        before = states()
-        yield
-        if states() != before:
-            raise ValueError(
-                f"{self.name} draws from a random generator that was made outside it, so every "
-                f"worker would draw the same numbers. Pass it an array from sk.random, or an array "
-                f"of seeds from which it makes its own generators"
-            )
+class _FailingAlone(NamedTuple):
+    """Turns what would end the worker into an error of the function's own result."""
+
+    name: str
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: Any, error: BaseException | None, traceback: Any) -> None:
+        if error is None or type(error).__module__.startswith("skerry."):
+            return
+        if isinstance(error, MemoryError) or not isinstance(error, Exception):
+            said = f"MemoryError: {error}" if isinstance(error, MemoryError) else repr(error)
+            raise RuntimeError(f"{self.name} raised {said}") from None
 
 
 _latest: weakref.WeakValueDictionary[bytes, Captured] = weakref.WeakValueDictionary()

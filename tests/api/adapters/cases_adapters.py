@@ -54,25 +54,10 @@ def check(function):
 # Which code and settings the workers use
 
 
-@known_bug
 @case("lost")
 def workers_do_not_run_a_modules_set_up_again():
-    """Applying a function deletes a store that `to_zarr` had finished writing.
-
-    README: once a save has returned, the array is there. The function's module starts a run as many
-    do, by emptying the folder for its results. In one process that happens once, before anything is
-    written. Here every worker imports the module again when it first gets one of its functions,
-    although that function came by value and needs no import. Any error in the import is hidden. A
-    module that opens a log or a table with "w" truncates it in the same way.
-
-    docs/numpy-functions.md has half a sentence on it ("a worker that can see its file runs that
-    once"), as a way to set options. Dask's workers would import the module too.
-
-    Cause (confirmed by a trial fix): `_import_for_effects` in src/skerry/ops/shipping.py.
-
-    Fix: do not import a module that was sent by value. It is done for accessors and for xarray's
-    options, so send those with the function. That also mends the case on accessors below.
-    """
+    """Applying a function does not run its module again, which would empty the folder of
+    results."""
     run = module_from(
         "run",
         "import pathlib, shutil\n"
@@ -124,22 +109,9 @@ def write_to_a_selection_from_a_file_spares_the_data_set():
         assert np.isclose(found, 288.15), f"the data set's mean became {found}, from 288.15"
 
 
-@known_bug
 @case("wrong")
 def numba_function_sees_a_changed_setting_of_a_module():
-    """The script sets `config.GAIN` before anything is compiled, and the workers use the file's.
-
-    docs/numpy-functions.md: of the user's own modules, "edits, reloads and changed settings all
-    take effect". The same function is right without `@numba.njit`. With it, an edit and a reload of
-    `config` are ignored too, since a worker keeps the module that it first imported.
-
-    Cause (confirmed by a trial fix): `_Pickler._compiled` in src/skerry/ops/shipping.py leaves the
-    function to Numba, which pickles it with a pickler of its own. So the modules, classes and plain
-    functions that it uses go by name, and nothing compares them.
-
-    Fix: take Numba's object apart, and send its Python function through our pickler. That applies
-    to `vectorize` and `guvectorize` as well.
-    """
+    """A Numba function uses a module's setting as the script has changed it."""
     import numba
 
     config = module_from("config", "GAIN = 1.0\n")
@@ -154,21 +126,9 @@ def numba_function_sees_a_changed_setting_of_a_module():
             check(numba.njit(scaled))
 
 
-@known_bug
 @case("wrong")
 def setting_made_inside_a_function_takes_effect():
-    """A function sets `physics.GAIN` and calls `physics.scaled`, which still uses the old gain.
-
-    docs/numpy-functions.md: "changed settings all take effect", and "set options ... inside the
-    function". The same script is right in one process. It fails the other way round too:
-    after `physics.configure(...)` has set a global, `physics.GAIN` reads the old value.
-
-    Cause (confirmed on a worker, where `physics.scaled.__globals__` is not the module's dict):
-    src/skerry/ops/shipping.py sends a module as a `_stand_in`, and cloudpickle gives the module's
-    functions another dict for their globals. So each setting exists twice.
-
-    Fix: make the stand-in's dict the globals of the functions that were sent from that module.
-    """
+    """A module's attributes and its functions' globals are one and the same on a worker."""
     physics = module_from("physics", "GAIN = 1.0\ndef scaled(x):\n    return GAIN * x\n")
 
     def doubled(x):
@@ -179,22 +139,9 @@ def setting_made_inside_a_function_takes_effect():
         check(doubled)
 
 
-@known_bug
 @case("wrong")
 def edited_accessor_takes_effect():
-    """An xarray accessor is corrected and reloaded, and the workers go on using the old one.
-
-    docs/numpy-functions.md: of the user's own modules, "edits, reloads and changed settings all
-    take effect". The function and the accessor are in one such module. A setting of that module
-    which the accessor reads is ignored too, even on the first call.
-
-    Cause (inferred): the accessor is reached through xarray's class, so it is not pickled. A worker
-    gets it from `_import_for_effects` in src/skerry/ops/shipping.py, which is cached for the life
-    of the worker. `_Pickler.pickled` takes no fingerprints when the function goes by value.
-
-    Fix: send the user's accessors that the code names, by value, and register them in
-    `Surroundings.enter`. Or compare the fingerprint of every module that a worker has imported.
-    """
+    """An xarray accessor that is corrected and reloaded is used as corrected."""
     text = (
         "import xarray as xr\n"
         "@xr.register_dataarray_accessor('ocean')\n"
@@ -217,21 +164,9 @@ def edited_accessor_takes_effect():
             assert found == 273.15, f"the workers gave {found}, from the code before the edit"
 
 
-@known_bug
 @case("wrong")
 def module_imported_by_a_call_is_the_drivers():
-    """A function picks its scheme with `import_module`, and gets the settings in the file.
-
-    docs/numpy-functions.md: "edits, reloads and changed settings all take effect". They do with an
-    `import` statement. With `importlib.import_module`, `__import__`, `sys.modules[...]`, or a model
-    that the function unpickles, the worker imports the file itself, and keeps that for good.
-
-    Cause (inferred; the control differs only in that): `_names_in` in src/skerry/ops/shipping.py
-    looks only for `IMPORT_NAME`, and nothing is compared when a function goes by value.
-
-    Fix: catch it on the worker, where all these ways meet. When a function imports one of the
-    user's modules that was not sent, compare that with the driver's, and raise if they differ.
-    """
+    """A module that a function gets from `import_module` has the driver's settings."""
     scheme = module_from("scheme", "GAIN = 1.0\ndef scaled(x):\n    return GAIN * x\n")
     scheme.GAIN = 5.0
 
@@ -246,22 +181,9 @@ def module_imported_by_a_call_is_the_drivers():
             check(lambda x: importlib.import_module("scheme").scaled(x))
 
 
-@known_bug
 @case("wrong")
 def private_setting_of_an_imported_module_is_noticed():
-    """`physics.set_gain(2)` is ignored, because the module keeps the number in `_gain`.
-
-    docs/numpy-functions.md: if the function uses something that cannot be pickled, each worker
-    imports the module, "and reading the result raises unless their code and plain data are the
-    driver's". It does raise for the name `gain`. A method that the script has registered with a
-    module's `singledispatch` function is silently missing too.
-
-    Cause (confirmed by a trial fix): `_visible` in src/skerry/ops/shipping.py leaves out all
-    private data, as it might be a cache.
-
-    Fix: compare private numbers and strings at least. Better, send by value whatever can be
-    pickled, and import only the attributes that cannot.
-    """
+    """A setting that a module keeps under a private name, behind a lock, takes effect."""
     physics = module_from(
         "physics",
         "import threading\n"
@@ -278,20 +200,9 @@ def private_setting_of_an_imported_module_is_noticed():
         check(physics.scaled)
 
 
-@known_bug
 @case("wrong")
 def generator_of_an_imported_module_is_not_repeated():
-    """Of 200,000 random numbers only 50,000 differ. Every worker draws the same.
-
-    docs/accuracy.md: "A function that you apply may not draw from a generator made outside it, as
-    every worker would draw the same numbers". That is refused, unless the function also uses
-    something that cannot be pickled. Each worker then imports the module, and seeds its own copy.
-
-    Cause (inferred; without the lock it is refused): `Captured.refusing_draws` in
-    src/skerry/ops/captured.py watches only the generators that were pickled.
-
-    Fix: in `loads`, src/skerry/ops/shipping.py, add the generators of the modules it imports.
-    """
+    """Workers do not all draw the same from a generator of a module that has a lock."""
     noise = module_from(
         "noise",
         "import threading\n"
@@ -321,21 +232,9 @@ def set_of_names_has_one_order_on_every_machine():
     assert len(orders) == 1, f"equal elements gave {len(orders)} different rows: {orders.tolist()}"
 
 
-@known_bug
 @case("wrong")
 def recompiled_numba_function_takes_effect():
-    """A setting is changed and `recompile()` is called, but the workers keep their first code.
-
-    docs/numpy-functions.md: "A function is pickled when you apply it, with the values that it
-    refers to then". Numba freezes them, and `recompile()` is its own way to renew them. The
-    reverse happens too: without it the driver keeps the old value, and a new worker takes the new.
-
-    Cause (confirmed by a trial fix): `_Pickler._compiled` in src/skerry/ops/shipping.py leaves a
-    dispatcher to Numba's own pickling. That sends an id, by which a worker finds its earlier copy
-    and ignores the function and the globals that came with it.
-
-    Fix: derive the id from what the function refers to, so that a change gives a new copy.
-    """
+    """A Numba function that has been recompiled with another setting uses that one."""
     import numba
 
     gain = 1.0
@@ -355,38 +254,16 @@ def recompiled_numba_function_takes_effect():
 OFFSET = 4.0
 
 
-@known_bug
 @case("wrong")
 def function_of_the_script_finds_a_global_by_name():
-    """`globals().get("OFFSET", 0)` gives 0 on the workers, though the script has set it.
-
-    docs/numpy-functions.md: a function is pickled "with the values that it refers to". The same
-    function in a module of the user's is right. `"OFFSET" in globals()` is false too.
-
-    Cause (inferred): `_Pickler._function` in src/skerry/ops/shipping.py sees that what the function
-    "will look up cannot be told", and `dumps` falls back on importing. But `__main__` is never
-    imported. It is still sent by value, with only the globals that the code names.
-
-    Fix: for a function of `__main__`, refuse it, or send every global that can be pickled.
-    """
+    """`globals().get` finds what the script has set."""
     with sk.Mesh((2, 2)), refused_or():
         check(lambda x: x + globals().get("OFFSET", 0))
 
 
-@known_bug
 @case("wrong")
 def changed_constant_of_a_package_is_noticed_however_it_is_imported():
-    """A script sets `scipy.constants.g` for Mars, and the workers silently use the Earth's.
-
-    docs/numpy-functions.md: if an installed package's version differs, "or a number or string of
-    its own that the function names, reading the result raises". That is so if the script imports
-    the package, and not if the function does. Nor is it so if the number is a `np.float64`.
-
-    Cause (inferred): `_Pickler._function` in src/skerry/ops/shipping.py notes only the user's
-    modules among those that a function imports, so `_settings` never looks at an installed one.
-
-    Fix: add the installed modules that a function imports to `_by_name`.
-    """
+    """A changed constant of an installed package is noticed if the function imports it too."""
     import scipy.constants
 
     scipy.constants.g = 3.71
@@ -400,20 +277,9 @@ def changed_constant_of_a_package_is_noticed_however_it_is_imported():
         check(weight)
 
 
-@known_bug
 @case("wrong")
 def draws_from_pythons_own_generator_are_refused_or_right():
-    """Of 400 members only 100 get noise of their own. journal/wrong-answers.md knows of this.
-
-    docs/accuracy.md: "A function that you apply may not draw from a generator made outside it". The
-    module calls `random.seed(0)`, and every worker imports it and draws the same. If the script
-    seeds it instead, the workers ignore the seed, and each run gives other numbers.
-
-    Cause (inferred): `Captured.refusing_draws` in src/skerry/ops/captured.py watches NumPy's global
-    generator, and not Python's.
-
-    Fix: add `random.getstate()` to what it compares.
-    """
+    """Workers do not all draw the same from Python's own generator, or ignore its seed."""
     noise = module_from(
         "noise",
         "import random\n"
@@ -433,20 +299,9 @@ def draws_from_pythons_own_generator_are_refused_or_right():
         assert (first == members()).all(), "a second run gave other numbers"
 
 
-@known_bug
 @case("wrong")
 def map_blocks_keeps_the_scripts_xarray_options():
-    """A function's arithmetic drops levels that `arithmetic_join="outer"` should have kept.
-
-    The brief: any value "equals a single-process reference". docs/numpy-functions.md says that such
-    state "is not sent or checked", which is a wrong answer with a label. NumPy's arrays and Dask's
-    threads both give the other answer.
-
-    Cause (inferred): `_OneBlock` in src/skerry/api/adapters/xarray_blocks.py calls the function
-    under the worker's own options.
-
-    Fix: send the options that differ from xarray's defaults, and set them around the call.
-    """
+    """A function runs under the options that the script has set for xarray."""
     sst = xr.DataArray(np.ones((40, 30)), {"level": np.arange(30)}, ("time", "level"))
 
     def gaps(block):
@@ -459,21 +314,9 @@ def map_blocks_keeps_the_scripts_xarray_options():
             assert found == 20, f"{found} levels are missing, and not 20"
 
 
-@known_bug
 @case("wrong")
 def subclasses_are_registered_once():
-    """A model adds up its registered terms, and on the workers each counts twice.
-
-    docs/numpy-functions.md: a function is pickled "with the values that it refers to then". Here
-    that is a list which `__init_subclass__` fills. A function that asks for `__subclasses__()`
-    instead silently finds none.
-
-    Cause (inferred): `_Pickler.reducer_override` in src/skerry/ops/shipping.py sends the classes by
-    value. Making them again on a worker runs the hook, beside the entries that were pickled.
-
-    Fix: set `__init_subclass__` last, or treat a class that has one as something that cannot be
-    sent, so that its module is imported and compared. Do the same if code names `__subclasses__`.
-    """
+    """Classes that `__init_subclass__` registers are each counted once."""
     model = module_from(
         "model",
         "TERMS = []\n"

@@ -349,18 +349,9 @@ def argument_from_another_mesh_swaps_answers_with_a_thread():
         assert medians <= {49.5} and read <= {0.9}, f"medians {medians}, and for 0.9: {read}"
 
 
-@known_bug
 @case("wrong", seconds=40)
 def function_sees_a_variable_that_was_unset():
-    """The brief: "Any value a user reads equals a single-process reference". ops/shipping.py says
-    that "changes to the environment go along too".
-
-    A variable is set for one function and then removed, as `mock.patch.dict` or a second run of a
-    cell would do. Workers keep it, so the next function gives 48 where the driver's gives 16.
-
-    Cause (inferred): `Surroundings` in ops/shipping.py carries only the variables that differ from
-    those at import, and `enter` only adds. Send removals too, and undo the last function's changes.
-    """
+    """A variable that was set for one function and then removed is gone for the next."""
 
     def scale(rows):
         return rows * float(os.environ.get("SCALE_BY", 1))

@@ -1,0 +1,35 @@
+# Applying a function deletes finished results, or starts meshes without end
+
+Kind: lost. State: fixed.
+
+## How it showed
+
+A module that empties its folder of results as it is imported did so again on every worker, after `to_zarr`
+had returned. One that used a mesh at its top level started one on each worker, and so on.
+
+## Cause
+
+Workers imported each of the user's modules for its effects, even though its functions had come by value.
+
+## Fix
+
+That import has gone. What it was for is sent with the function: accessors, xarray's options, and whatever has
+been added to an installed module. A module's lock no longer keeps it from being sent.
+
+A module must still be imported if a function needs something of it that cannot be pickled. An audit hook then
+refuses to overwrite or delete a file that was already there, or to run a program. A worker refuses to start a
+mesh.
+
+The hook does not see a file that a C library opens by itself, as `netCDF4.Dataset(path, "w")` does. That is
+left only for a module whose function also uses something that cannot be pickled.
+
+## Cost
+
+Such a module is refused where its import used to overwrite files. A module that changes an installed
+package's constant as it is imported is now refused like a script that does.
+
+## Tests
+
+`tests/api/adapters/cases_adapters.py`: `workers_do_not_run_a_modules_set_up_again`.
+`tests/tools/cases_crossings.py`: `a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes`.
+`tests/api/test_shipping.py`: `test_an_import_on_a_worker_harms_no_file`.

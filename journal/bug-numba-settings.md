@@ -1,0 +1,25 @@
+# A Numba function uses stale settings
+
+Kind: wrong. State: fixed.
+
+## How it showed
+
+Workers took a module's setting from its file, and went on using their first copy after `recompile()`.
+
+## Cause
+
+Numba pickled the function with a pickler of its own, under an id that never changed.
+
+## Fix
+
+It is taken apart and goes through our pickler, under a digest of all that it freezes. If that has changed
+since it was compiled or first sent, applying it raises.
+
+## Cost
+
+A generalised ufunc with `cache=True` is compiled once on each worker, where it used to be imported.
+
+## Tests
+
+`tests/api/adapters/cases_adapters.py`: `numba_function_sees_a_changed_setting_of_a_module`,
+`recompiled_numba_function_takes_effect`. `tests/api/test_shipping.py`: the three tests that name Numba.

@@ -1,0 +1,38 @@
+# A function runs with other code or settings than the script has
+
+Kind: wrong. State: fixed.
+
+## How it showed
+
+Workers used the setting in the file, or an earlier call's, if a function reached it through a class, an
+accessor, `import_module`, `globals()`, a private name, a NumPy scalar, a registry of subclasses or xarray's
+options.
+
+## Cause
+
+Only what the code named was sent or compared. Everything else silently came from the worker's own copy of the
+program, which lasted from one function to the next.
+
+## Fix
+
+A function now runs inside a snapshot of the driver, which is put in place for each call; see `ops/shipping`.
+The rule is checked at the two places where every way of reaching the user's state meets. One is a module's
+namespace: a stand-in has all the driver's names, and those that were not sent raise when they are used. The
+other is the import: a finder refuses a module unless its fingerprints came along, and compares all that it
+can digest. The function cannot swallow either refusal.
+
+Each snapshot has its own classes, whose hooks are set last. A set that is sent keeps the driver's order.
+
+## Cost
+
+Applying a function, and each call of it on a block, take a little longer.
+
+## Tests
+
+`tests/api/adapters/cases_adapters.py`: `setting_made_inside_a_function_takes_effect`,
+`edited_accessor_takes_effect`, `module_imported_by_a_call_is_the_drivers`,
+`private_setting_of_an_imported_module_is_noticed`, `function_of_the_script_finds_a_global_by_name`,
+`changed_constant_of_a_package_is_noticed_however_it_is_imported`,
+`map_blocks_keeps_the_scripts_xarray_options`, `subclasses_are_registered_once`. `tests/api/cases_values.py`:
+`two_calls_keep_their_own_class_settings`, `changed_numpy_scalar_of_an_imported_module_is_noticed`.
+`tests/api/test_shipping.py`.

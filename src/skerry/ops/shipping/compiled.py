@@ -1,0 +1,125 @@
+"""Numba's functions, which freeze the values that they refer to when they are compiled.
+
+Numba's own pickles hide those values from us, and a worker would go on using its first copy. So the
+function is taken apart, and a worker uses an earlier copy only if it froze the same values.
+"""
+
+import hashlib
+import weakref
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from types import FunctionType, ModuleType
+from typing import Any
+
+from skerry.ops.shipping.fingerprints import Digester, closure_of, python_function_of
+from skerry.ops.shipping.owners import is_users, mentions_of
+
+Attribute = tuple[Any, str, Any]  # an owner, a name and a value
+
+_MOST_KEPT = 64
+_copies: OrderedDict[str, Any] = OrderedDict()  # on a worker
+# On the driver: what each function referred to when it was last sent, and its machine code then.
+_sent: weakref.WeakKeyDictionary[FunctionType, tuple[dict[str, bytes], list[Any]]]
+_sent = weakref.WeakKeyDictionary()
+
+
+class OutOfDate(Exception):
+    """The driver's machine code has other values than a worker's would have."""
+
+
+class Frozen:
+    """All that Numba would freeze if it compiled `compiled` now."""
+
+    def __init__(self, compiled: Any, function: FunctionType) -> None:
+        self._compiled, self._function = compiled, function
+        self._digester, self._seen = Digester([function.__module__]), set[int]()
+        self.attributes: list[Attribute] = []  # of the user's modules
+        self.needs_import = False  # It calls Python code that a module has registered with Numba.
+        self.digests = dict(self._of_function(function, ""))
+
+    def key(self, states: dict[str, Any]) -> str:
+        options = sorted((k, str(x)) for k, x in states.items() if k in _OPTIONS)
+        return hashlib.sha256(repr((self.digests, options)).encode()).hexdigest()
+
+    def require_current(self) -> None:
+        dispatcher = getattr(self._compiled, "_dispatcher", self._compiled)
+        code = list(getattr(dispatcher, "overloads", {}).values())
+        digests, earlier = _sent.get(self._function, (self.digests, code))
+        if earlier and not any(x is y for x in earlier for y in code):  # It has been recompiled.
+            digests = self.digests
+        for name, digest in (*digests.items(), *self._in_machine_code(code)):
+            if self.digests.get(name, digest) != digest:
+                raise OutOfDate(
+                    f"{name} has changed since Numba froze it in {self._function.__name__}. Define "
+                    f"that function again, or pass the value as an argument"
+                )
+        _sent[self._function] = self.digests, code
+
+    def _in_machine_code(self, results: list[Any]) -> Iterator[tuple[str, bytes]]:
+        """The values that Numba's notes on a compilation show it to have frozen."""
+        notes = (getattr(result, "type_annotation", None) for result in results)
+        for block in (block for x in notes for block in getattr(x, "blocks", {}).values()):
+            nodes: list[Any] = [getattr(statement, "value", None) for statement in block.body]
+            for node in (x for x in nodes if type(x).__name__ in ("Global", "FreeVar")):
+                if not (callable(node.value) or isinstance(node.value, ModuleType)):
+                    yield node.name, self._digester.digest(node.value)
+
+    def _of_function(self, function: FunctionType, prefix: str) -> Iterator[tuple[str, bytes]]:
+        if id(function) in self._seen:
+            return
+        self._seen.add(id(function))
+        names = sorted(mentions_of(function.__code__).names)
+        yield f"{prefix}its code", self._digester.digest((function.__code__, function.__defaults__))
+        values = {x: function.__globals__[x] for x in _globals_of(function)} | closure_of(function)
+        for name, value in values.items():
+            yield from self._of_value(prefix + name, value, names)
+
+    def _of_value(self, path: str, value: Any, names: list[str]) -> Iterator[tuple[str, bytes]]:
+        if isinstance(value, ModuleType):
+            yield path, value.__name__.encode()
+            is_open = is_users(value.__name__) and path.count(".") < 8  # Modules may form a ring.
+            for name in (x for x in names if is_open and x in vars(value)):
+                self.attributes.append((value, name, vars(value)[name]))
+                yield from self._of_value(f"{path}.{name}", vars(value)[name], names)
+            return
+        function, module = python_function_of(value), getattr(value, "__module__", None)
+        is_own = module == "__main__" or is_users(module)
+        if function and is_own:
+            yield f"{path}'s options", str(getattr(value, "targetoptions", "")).encode()
+        elif is_own and (isinstance(value, FunctionType) or hasattr(value, "class_type")):
+            self.needs_import = True
+            function = value if isinstance(value, FunctionType) else None
+        if function and is_own:
+            yield from self._of_function(function, f"{path}: ")
+        else:
+            yield path, self._digester.digest(value)
+
+
+_OPTIONS = {
+    *("locals", "targetoptions", "can_compile", "sigs", "siglist", "typesigs", "signature"),
+    *("identity", "frozen", "is_dynamic", "writable_args"),
+}
+
+
+def _globals_of(function: FunctionType) -> list[str]:
+    names = mentions_of(function.__code__).globals
+    return sorted(name for name in names if name in function.__globals__)
+
+
+def taken_apart(compiled: Any, frozen: Frozen, attributes: list[Attribute]) -> Any:
+    """As `__reduce__` gives it. The modules' `attributes` are set before it is compiled again."""
+    states = compiled._reduce_states()
+    options = {"targetoptions": getattr(compiled, "targetoptions", None)} | states
+    key = f"{type(compiled).__name__} {frozen.key(options)}"
+    # A copy has no file of its own to be cached beside.
+    states |= {name: x for name, x in (("uuid", key), ("cache", False)) if name in states}
+    return _rebuilt, (key, attributes, compiled._reduce_class()._rebuild, states)
+
+
+def _rebuilt(key: str, attributes: list[Attribute], build: Callable[..., Any], states: Any) -> Any:
+    for module, name, value in attributes:
+        setattr(module, name, value)
+    _copies[key] = _copies.pop(key) if key in _copies else build(**states)
+    if len(_copies) > _MOST_KEPT:
+        _copies.popitem(last=False)
+    return _copies[key]

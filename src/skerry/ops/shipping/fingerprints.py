@@ -1,0 +1,223 @@
+"""Digests of values that are the same in any process that has the same code and data.
+
+A pickle will not do, as its bytes depend on which equal objects happen to be one and the same.
+"""
+
+import ctypes
+import functools
+import hashlib
+import io
+import pickle
+import random
+import re
+import sys
+from collections.abc import Collection, Iterable
+from types import (
+    CodeType,
+    FunctionType,
+    GeneratorType,
+    MappingProxyType,
+    MethodType,
+    ModuleType,
+)
+from typing import Any, NamedTuple
+
+import cloudpickle
+import numpy as np
+
+from skerry.ops.shipping.owners import (
+    ANY_ATTRIBUTE,
+    ANY_GLOBAL,
+    is_ordinary,
+    mentions_of,
+    package_of,
+)
+from skerry.units import MiB
+
+SCALARS = (type(None), bool, int, float, complex, str, bytes)
+RANDOM_STATES = (np.random.BitGenerator, np.random.SeedSequence, random.Random)
+_UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")  # xarray's open files have one
+_BOOKKEEPING = {"__dict__", "__weakref__", "__slotnames__", "__doc__", "_abc_impl"}  # of a class
+# What wraps a function, and the attributes in which it may keep that.
+_HOLDERS = (
+    MethodType,
+    property,
+    classmethod,
+    staticmethod,
+    functools.cached_property,
+    functools.partial,
+)
+_HELD = "__func__", "__self__", "__wrapped__", "fget", "fset", "func", "args", "keywords"
+_LARGEST_CACHE = 64 * MiB
+
+
+class Fingerprint(NamedTuple):
+    """One attribute of a module, as the driver has it."""
+
+    digest: bytes
+    # Private data may be a cache, which is empty in a fresh import. Then it is filled from this
+    # pickle, or if that is empty because the data cannot be pickled, is left to fill itself.
+    cache: bytes | None = None
+
+
+Fingerprints = dict[str, dict[str, Fingerprint]]  # by module and attribute
+
+
+def is_drawn_from(x: Any) -> bool:
+    """Whether each use of it moves it on, so that copies of it would repeat one another."""
+    kind = type(x)
+    return issubclass(kind, RANDOM_STATES) or (
+        hasattr(kind, "__next__") and not hasattr(kind, "seek")
+    )
+
+
+def state_of(source: Any) -> bytes:
+    """It changes whenever a random generator or an iterator is drawn from."""
+    if isinstance(source, RANDOM_STATES):
+        return pickle.dumps(source)
+    return Digester({type(source).__module__} - sys.stdlib_module_names).digest_of_parts(source)
+
+
+def python_function_of(x: Any) -> FunctionType | None:
+    """The function that one of Numba's objects was made from."""
+    if package_of(type(x).__module__) != "numba" or isinstance(x, type):
+        return None
+    owners = x, getattr(x, "_dispatcher", None), getattr(x, "gufunc_builder", None)
+    functions = (getattr(owner, "py_func", None) for owner in owners)
+    return next((f for f in functions if isinstance(f, FunctionType)), None)
+
+
+def closure_of(function: FunctionType) -> dict[str, Any]:
+    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    values = {}
+    for name, cell in cells:
+        try:
+            values[name] = cell.cell_contents
+        except ValueError:  # It has not been assigned yet.
+            continue
+    return values
+
+
+class Digester:
+    """It looks inside everything but the code of installed packages and what cannot be pickled."""
+
+    def __init__(self, users: Collection[str]) -> None:
+        self._users = users
+        self._seen: dict[int, tuple[Any, bytes]] = {}
+        # What it has met on the way.
+        self.names: set[str] = set()
+        self.modules: set[str] = set()
+        self.sources: list[Any] = []  # see `is_drawn_from`
+
+    def digest(self, x: Any) -> bytes:
+        self._seen = {}
+        return _hashed(self._outline(x))
+
+    def digest_of_parts(self, x: Any) -> bytes:
+        self._seen = {}
+        return _hashed(self._object(x))
+
+    def fingerprints(self, modules: Iterable[str], names: Collection[str]) -> Fingerprints:
+        """Of the modules' code, and of whatever data that code or `names` could refer to."""
+        self.names.update(names)
+        taken: Fingerprints = {module: {} for module in modules}
+        left = [
+            (module, name, value)
+            for module in taken
+            for name, value in list(vars(sys.modules[module]).items())
+            if is_ordinary(name)
+        ]
+        while True:
+            wants_all = not self.names.isdisjoint(ANY_ATTRIBUTE | ANY_GLOBAL)
+            due = [x for x in left if wants_all or x[1] in self.names or callable(x[2])]
+            if not due:
+                return taken
+            for module, name, value in due:
+                taken[module][name] = Fingerprint(self.digest(value), _as_cache(name, value))
+            left = [x for x in left if x[1] not in taken[x[0]]]
+
+    def _outline(self, x: Any) -> Any:
+        if type(x) in SCALARS:
+            return "" if type(x) is str and len(x) == 36 and _UUID.fullmatch(x) else x
+        if id(x) not in self._seen:
+            self._seen[id(x)] = x, b"cycle"
+            self._seen[id(x)] = x, _hashed((type(x).__qualname__, self._parts(x)))
+        return [self._seen[id(x)][1]]
+
+    def _each(self, *parts: Any) -> list[Any]:
+        return list(map(self._outline, parts))
+
+    def _parts(self, x: Any) -> Any:
+        kind = type(x)
+        if kind in (list, tuple):
+            return self._each(*x)
+        if kind in (dict, MappingProxyType):
+            return self._each(*x.keys(), *x.values())
+        if issubclass(kind, (set, frozenset)):
+            return sorted(map(repr, self._each(*x)))
+        if kind is np.ndarray and not x.dtype.hasobject:
+            return str(x.dtype), x.shape, hashlib.sha256(x.ravel().view(np.uint8).data).digest()
+        if issubclass(kind, ModuleType):
+            self.modules.add(x.__name__)
+            return x.__name__
+        if is_drawn_from(x):  # Its state does not matter, since no draw is allowed.
+            return self.sources.append(x)
+        return self._code(x) or self._object(x)
+
+    def _code(self, x: Any) -> Any:
+        """None if it is not code."""
+        kind = type(x)
+        if kind is CodeType:
+            self.names |= mentions_of(x).names
+            return x.co_code, x.co_names, self._each(*x.co_consts)
+        if issubclass(kind, type):
+            if x.__module__ not in self._users:
+                return x.__module__, x.__qualname__
+            own = {name: y for name, y in vars(x).items() if name not in _BOOKKEEPING}
+            return self._each(x.__bases__, own)
+        if kind is FunctionType:
+            if x.__globals__.get("__name__") in self._users:
+                parts = x.__code__, x.__defaults__, x.__kwdefaults__, closure_of(x)
+                return self._each(*parts, vars(x))
+            # A decorator's wrapper has the user's function, or a registry of them, as attributes.
+            wrapped = x.__module__ in self._users
+            return x.__module__, x.__qualname__, self._each(vars(x) if wrapped else None)
+        if function := python_function_of(x):
+            return self._each(function)
+        if kind in _HOLDERS or hasattr(kind, "cache_info"):
+            return self._each(*(getattr(x, name, None) for name in _HELD))
+        return None
+
+    def _object(self, x: Any) -> Any:
+        if type(x) is GeneratorType:
+            frame = x.gi_frame
+            return frame and (frame.f_lasti, self._each(dict(frame.f_locals)))
+        if isinstance(x, ctypes.CDLL):
+            return x._name
+        is_users = type(x).__module__ in self._users
+        try:
+            if not is_users:  # What cannot be pickled is full of addresses and descriptors.
+                cloudpickle.dump(x, io.BytesIO(), 5, lambda _: None)
+            reduced = x.__reduce_ex__(4)
+            if isinstance(reduced, str):
+                return reduced
+            return self._each(*reduced[:3], *(list(items or ()) for items in reduced[3:5]))
+        except Exception:
+            if is_users:
+                return self._each(getattr(x, "__dict__", {}))
+            name = getattr(x, "name", None) if isinstance(x, io.IOBase) else None
+            return name if isinstance(name, str) else None
+
+
+def _hashed(outline: Any) -> bytes:
+    return hashlib.sha256(repr(outline).encode()).digest()[:16]
+
+
+def _as_cache(name: str, value: Any) -> bytes | None:
+    if not name.startswith("_") or isinstance(value, (type, FunctionType, ModuleType)):
+        return None
+    try:
+        pickled = cloudpickle.dumps(value)
+    except Exception:
+        return b""
+    return pickled if len(pickled) <= _LARGEST_CACHE else None

@@ -1,0 +1,180 @@
+"""A worker's imports of the user's own modules, which all come through one finder.
+
+Such an import is the last resort, for what could not be sent by value. It runs the module's set-up
+once more, so that is kept from harming files, and the outcome must be what the driver has.
+"""
+
+import functools
+import os
+import pickle
+import sys
+from collections.abc import Collection, Iterator, Sequence
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from types import FrameType, ModuleType
+from typing import Any
+
+from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
+from skerry.ops.shipping.owners import is_users_file, package_of
+from skerry.ops.shipping.refusals import refuse
+
+_DESTROYING = {"os.remove": 1, "os.rmdir": 1, "os.truncate": 1, "shutil.rmtree": 1, "os.rename": 2}
+_LAUNCHING = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"}
+_running: list[str] = []  # the user's modules whose set-up is under way, the innermost last
+_created: set[str] = set()  # the files that they have made themselves
+_latest: dict[str, ModuleType] = {}  # what was last imported, which the next function may use too
+
+
+class Importer:
+    """One snapshot's finder for `sys.meta_path`. It passes over all that is installed."""
+
+    def __init__(self, users: Collection[str], fingerprints: Fingerprints) -> None:
+        self.users, self.fingerprints = {*users, "__main__"}, fingerprints
+        self.names = set(users)  # with those that only the function has imported
+        self.sources: list[tuple[Any, bytes]] = []  # what must not be drawn from, and its state
+        self._imported: dict[str, ModuleType] = {}
+        self._unchecked: list[ModuleType] = []
+
+    def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
+        others = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
+        spec = next(filter(None, (x.find_spec(name, path, target) for x in others)), None)
+        if not spec and name in self.users:
+            refuse(
+                f"this function imports your module {name} as it runs, and a worker cannot see its "
+                f"file. Name it in an `import` statement, so that it is sent with the function"
+            )
+        if spec and spec.origin and (name in self.users or is_users_file(name, spec.origin)):
+            self.names.add(name)
+            spec.loader = _Loader(name, spec.origin, self)
+        return spec
+
+    def reuse(self) -> None:
+        """Take the modules that the last function imported, if all are still the driver's."""
+        known = _latest.keys() <= self.fingerprints.keys()
+        if known and not any(self._differences(x, fills=False) for x in _latest.values()):
+            self._imported = dict(_latest)
+            sys.modules.update(_latest)
+        else:
+            self.sources.clear()
+
+    def run(self, loader: SourceFileLoader, module: ModuleType) -> None:
+        name = module.__name__
+        if name in self.users and name not in self.fingerprints:
+            refuse(
+                f"this function reaches your module {name} in a way that could not be foreseen, "
+                f"so it was not sent. Import what it needs of it by name, inside the function"
+            )
+        _watch_for_harm()
+        _running.append(name)
+        try:
+            SourceFileLoader.exec_module(loader, module)
+        finally:
+            _running.pop()
+        self._unchecked.append(module)
+        if not _running:  # Until now, one module could still have changed another's settings.
+            _created.clear()
+            self._check()
+
+    def remember(self) -> None:
+        """For a snapshot with no stand-ins, to which its modules could otherwise refer."""
+        _latest.clear()
+        _latest.update(self._imported)
+
+    def _check(self) -> None:
+        modules, self._unchecked = self._unchecked, []
+        for module in modules:
+            self._imported[module.__name__] = module
+            for name in self._differences(module, fills=True):
+                refuse(
+                    f"this function uses something that cannot be sent, so each worker imports "
+                    f"your modules for itself, and then {module.__name__}.{name} is not what the "
+                    f"driver has. Reload an edited module, and change a setting in its file or "
+                    f"pass it as an argument"
+                )
+
+    def _differences(self, module: ModuleType, fills: bool) -> list[str]:
+        """It also notes the module's random generators. `fills` is for a fresh import."""
+        digester, attributes, differing = Digester(self.users), vars(module), []
+        if module.__name__ not in self.fingerprints:  # The driver has not imported it.
+            digester.digest([x for name, x in attributes.items() if not name.startswith("__")])
+        for name, drivers in self.fingerprints.get(module.__name__, {}).items():
+            ours = attributes.get(name)
+            if digester.digest(ours) == drivers.digest:
+                continue
+            if name not in attributes and f"{module.__name__}.{name}" in self.users:
+                continue  # It is a submodule that has not been needed.
+            is_empty = ours is None or (isinstance(ours, (dict, list, set)) and not ours)
+            if not (fills and is_empty and drivers.cache is not None):
+                differing.append(name)
+            elif drivers.cache:
+                attributes[name] = pickle.loads(drivers.cache)
+                digester.digest(attributes[name])
+        self.sources += ((x, state_of(x)) for x in digester.sources)
+        return differing
+
+
+class _Loader(SourceFileLoader):
+    def __init__(self, name: str, path: str, importer: Importer) -> None:
+        super().__init__(name, path)
+        self._importer = importer
+
+    def exec_module(self, module: ModuleType) -> None:
+        self._importer.run(self, module)
+
+
+def is_importing() -> bool:
+    return bool(_running)
+
+
+@functools.cache
+def _watch_for_harm() -> None:
+    sys.addaudithook(_audit)
+
+
+def _audit(event: str, arguments: Sequence[Any]) -> None:
+    if not _running:
+        return
+    if event in _LAUNCHING:
+        harm = "run another program"
+    elif event in _DESTROYING:
+        harm = _harm_to(arguments[: _DESTROYING[event]], "delete or replace")
+    elif event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
+        harm = "" if arguments[2] & os.O_APPEND else _harm_to(arguments[:1], "overwrite")
+    elif event == "os.mkdir":
+        harm = _harm_to(arguments[:1], "")
+    else:
+        return
+    if harm and _is_users_doing(sys._getframe(1)):
+        refuse(
+            f"this function uses something that cannot be sent, so each worker imports your module "
+            f"{_running[-1]} for itself, and that would {harm} again. Move that step into a "
+            f'function, or under `if __name__ == "__main__":`'
+        )
+
+
+def _harm_to(paths: Sequence[Any], verb: str) -> str:
+    """Nothing for a path that is not there yet, which is then the module's own to change."""
+    for path in (os.path.abspath(os.fsdecode(x)) for x in paths if not isinstance(x, int)):
+        if not os.path.lexists(path):
+            _created.add(path)
+        is_spare = "/__pycache__/" in path or path.startswith(("/dev/", "/proc/"))
+        if verb and not is_spare and path not in _created:
+            return f"{verb} {path}"
+    return ""
+
+
+def _is_users_doing(frame: FrameType) -> bool:
+    """An installed package may tend its caches as it is imported, and Python may probe the
+    machine."""
+    for caller in _callers(frame):
+        module = caller.f_globals.get("__name__")
+        if package_of(module) in ("ctypes", "platform", "uuid", "numba"):
+            return False
+        if caller.f_code.co_name == "<module>" and "__file__" in caller.f_globals:
+            return module in _running
+    return False
+
+
+def _callers(frame: FrameType | None) -> Iterator[FrameType]:
+    while frame:
+        yield frame
+        frame = frame.f_back

@@ -1,0 +1,98 @@
+"""Stand-ins for the user's modules, whose dicts are also the globals of their functions.
+
+A stand-in has every name that the driver's module has, so no way of looking a name up can take it
+for missing. Those that were not sent raise as soon as they are used.
+"""
+
+import importlib
+import sys
+from collections.abc import Iterable, Iterator
+from types import ModuleType
+from typing import Any, NoReturn
+
+from skerry.ops.shipping.importing import Importer
+from skerry.ops.shipping.refusals import refuse
+
+_BINARY = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or"
+_OTHER = (
+    "getattribute setattr call bool len iter next contains getitem setitem delitem enter exit hash "
+    "eq ne lt le gt ge neg pos abs invert int float complex index round str repr format fspath "
+    "instancecheck subclasscheck"
+)
+
+
+class Unsent:
+    def __init__(self, name: str) -> None:
+        object.__setattr__(self, "name", name)
+
+
+def _refuse_use(unsent: Unsent, *_: Any, **__: Any) -> NoReturn:
+    refuse(
+        f"{object.__getattribute__(unsent, 'name')} was not sent to the workers, as the function "
+        f"does not name it. Refer to it by its name, or pass it as an argument"
+    )
+
+
+for _operation in (*_OTHER.split(), *(side + x for x in _BINARY.split() for side in ("", "r"))):
+    setattr(Unsent, f"__{_operation}__", _refuse_use)
+
+
+class StandIn(ModuleType):
+    def __getattribute__(self, name: str) -> Any:
+        if type(value := super().__getattribute__(name)) is Unsent:
+            _complete(self)
+            if type(value := super().__getattribute__(name)) is Unsent:
+                _refuse_use(value)
+        return value
+
+
+def stand_in(name: str, names: Iterable[str], basics: dict[str, Any]) -> ModuleType:
+    module = StandIn(name)
+    vars(module).update({x: Unsent(f"{name}.{x}") for x in names} | basics)
+    if name != "__main__":
+        sys.modules[name] = module
+    return module
+
+
+def _complete(module: StandIn) -> None:
+    """Take what was not sent from an import, if the driver has said what that must give."""
+    name, attributes = module.__name__, vars(module)
+    if not any(type(x) is Importer and name in x.fingerprints for x in sys.meta_path):
+        return
+    sys.modules.pop(name, None)
+    try:
+        imported = vars(importlib.import_module(name))
+    finally:
+        sys.modules[name] = module
+    for key, value in imported.items():
+        if type(attributes.get(key)) is Unsent:
+            attributes[key] = value
+        is_doubled = isinstance(value, type) and value is not attributes.get(key, value)
+        if is_doubled and type.__subclasses__(value):  # The one that was sent lacks them.
+            refuse(f"this function needs more of {name} than it names. Name {key}'s subclasses")
+
+
+class _Ordered:
+    """A set that is gone through in the driver's order, which depends on the driver's hash seed."""
+
+    order: tuple[Any, ...] = ()
+
+    def __iter__(self: Any) -> Iterator[Any]:
+        kept = dict.fromkeys(x for x in self.order if x in self)
+        return iter([*kept, *(x for x in super().__iter__() if x not in kept)])  # type: ignore[misc]
+
+
+class OrderedSet(_Ordered, set[Any]):
+    def pop(self) -> Any:
+        self.remove(first := next(iter(self), None))
+        return first
+
+
+class OrderedFrozenSet(_Ordered, frozenset[Any]):
+    pass
+
+
+def ordered_set(items: tuple[Any, ...], is_frozen: bool) -> Any:
+    made = (OrderedFrozenSet if is_frozen else OrderedSet)(items)
+    made.order = items
+    return made

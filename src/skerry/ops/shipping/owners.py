@@ -1,0 +1,87 @@
+"""Telling the user's own modules from installed ones, and reading which names some code uses."""
+
+import dis
+import functools
+import os
+import re
+import sys
+import sysconfig
+from pathlib import Path
+from types import CodeType
+from typing import Any, NamedTuple
+
+SHARED = {"skerry", "numpy", "cloudpickle", *sys.stdlib_module_names}  # alike on every worker
+ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "getmembers"}
+ANY_GLOBAL = {"globals", "eval", "exec", "__globals__", "f_globals"}
+_INSTALLED = tuple(sysconfig.get_path(name) + os.sep for name in ("stdlib", "purelib", "platlib"))
+
+
+def is_installed(path: str) -> bool:
+    return path.startswith(_INSTALLED) or "/site-packages/" in path or "/dist-packages/" in path
+
+
+def is_users(name: Any) -> bool:
+    """Whether this names a module of the user's own, written in Python, that has been imported."""
+    attributes = getattr(sys.modules.get(name), "__dict__", {})
+    if not (file := attributes.get("__file__")):  # A namespace package has no file.
+        file = next((f"{folder}/__init__.py" for folder in attributes.get("__path__", ())), "")
+    return isinstance(file, str) and is_users_file(name, file)
+
+
+@functools.cache
+def is_users_file(name: str, file: str) -> bool:
+    if not file.endswith(".py") or is_installed(file) or package_of(name) in ("skerry", "numpy"):
+        return False
+    root = file.rsplit("/", 1 + name.count(".") + file.endswith("/__init__.py"))[0]
+    return package_of(name) not in _installed_in(root)
+
+
+def users_modules() -> list[str]:
+    """All but the script itself. Only names are looked at for what belongs to another package."""
+    names = [name for name in list(sys.modules) if name not in ("__main__", "__mp_main__")]
+    tops = {name for name in names if "." not in name and is_users(name)}
+    tops |= {top for top in set(map(package_of, names)) if _has_no_file(top)}
+    return [name for name in names if name.partition(".")[0] in tops and is_users(name)]
+
+
+def _has_no_file(name: str) -> bool:
+    return not getattr(sys.modules.get(name), "__dict__", {}).get("__file__")
+
+
+@functools.cache
+def _installed_in(folder: str) -> frozenset[str]:
+    """The packages that were put in a folder of any name, as by `pip install --target`."""
+    records = (path.read_text().splitlines() for path in Path(folder).glob("*.dist-info/RECORD"))
+    return frozenset(package_of(line.partition("/")[0]) for lines in records for line in lines)
+
+
+def package_of(module: Any) -> str:
+    return str(module).partition(".")[0]
+
+
+def is_ordinary(name: Any) -> bool:
+    """Whether this is not one of the names that Python itself gives to a module or a class."""
+    return isinstance(name, str) and (not name.startswith("__") or name == "__getattr__")
+
+
+class Mentions(NamedTuple):
+    """What some code refers to, together with the functions and classes inside it."""
+
+    names: frozenset[str]  # of globals and attributes
+    globals: frozenset[str]
+    words: frozenset[str]  # in its strings
+    imports: frozenset[str]  # as its `import` statements spell them
+
+
+@functools.lru_cache(maxsize=4096)
+def mentions_of(code: CodeType) -> Mentions:
+    inner = [mentions_of(x) for x in code.co_consts if isinstance(x, CodeType)]
+    constants = [x for c in code.co_consts for x in (c if isinstance(c, tuple) else [c])]
+    steps = list(dis.get_instructions(code))
+    own = Mentions(
+        frozenset(part for name in code.co_names for part in name.split(".")),
+        frozenset(x.argval for x in steps if x.opname == "LOAD_GLOBAL"),
+        frozenset(w for x in constants if isinstance(x, str) for w in re.findall(r"\w+", x)),
+        frozenset(x.argval for x in steps if x.opname == "IMPORT_NAME"),
+    )
+    return Mentions(*(frozenset[str]().union(*sets) for sets in zip(own, *inner)))

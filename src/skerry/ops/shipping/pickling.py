@@ -1,0 +1,417 @@
+"""Taking a snapshot of a function, on the driver.
+
+What it needs of the user's modules goes by value. If that cannot be pickled, those modules go by
+name instead, with their fingerprints. The script itself always goes by value.
+"""
+
+import contextlib
+import ctypes
+import datetime
+import enum
+import functools
+import importlib.util
+import io
+import os
+import pickle
+import pkgutil
+import sys
+import threading
+from collections.abc import Iterator
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple, TypeVar
+
+import cloudpickle
+import numpy as np
+
+from skerry.ops.shipping import compiled, namespaces
+from skerry.ops.shipping.compiled import Attribute
+from skerry.ops.shipping.fingerprints import (
+    SCALARS,
+    Digester,
+    Fingerprints,
+    is_drawn_from,
+    python_function_of,
+)
+from skerry.ops.shipping.owners import (
+    ANY_ATTRIBUTE,
+    ANY_GLOBAL,
+    SHARED,
+    is_ordinary,
+    is_users,
+    is_users_file,
+    mentions_of,
+    package_of,
+    users_modules,
+)
+from skerry.ops.shipping.snapshots import Closing, Opening
+from skerry.ops.shipping.surroundings import Surroundings
+
+_CACHED = type(functools.cache(abs))
+_LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+_NATIVE = 1 << 8  # the flag of an immutable type, which no Python code has defined
+_BASICS = ("__file__", "__package__", "__version__", "__all__")  # Every stand-in has these.
+_MACHINERY = {"__builtins__", "__loader__", "__spec__", "__path__"}
+# These only spare a function a refusal. Whatever else imports a module is met by `importing`.
+_IMPORTING = {"import_module", "__import__", "modules", "resolve_name", "locate"}
+_UNPICKLING = {"pickle", "cloudpickle", "dill", "joblib", "torch", "shelve", "read_pickle"}
+_UNFORESEEABLE = _IMPORTING | _UNPICKLING | {"allow_pickle", "entry_points", "eval", "exec"}
+# The classes that take accessors. A function need not name them, as it is handed their instances.
+_HOSTS = {
+    "xarray": ("DataArray", "Dataset", "DataTree"),
+    "pandas": ("DataFrame", "Series", "Index"),
+}
+_MOST_COMPARED = 2000  # items of an installed module's list, dict or array
+
+
+def dumps(function: Any) -> tuple[bytes, list[Any]]:
+    """The snapshot, and the random generators and iterators that the function holds."""
+    try:
+        blob = (pickler := _Pickler(by_value=True)).pickled(function)
+    except compiled.OutOfDate:
+        raise
+    except Exception:  # It may use a module's open file, or its shared library.
+        blob = (pickler := _Pickler(by_value=False)).pickled(function)
+    if pickler.has_locks:  # This raises for a lock of the script's own, which a copy is not.
+        _Pickler(by_value=False).dump(function)
+    return blob, pickler.sources
+
+
+class _Call:
+    """It is unpickled as the result of a call."""
+
+    def __init__(self, function: Any, *arguments: Any) -> None:
+        self._reduced = function, arguments
+
+    def __reduce__(self) -> Any:
+        return self._reduced
+
+
+class _Module(NamedTuple):
+    stand_in: _Call
+    sent: set[str]  # its attributes
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, by_value: bool) -> None:
+        self._file, self._by_value = io.BytesIO(), by_value
+        super().__init__(self._file)
+        self.sources: list[Any] = []
+        self.has_locks = False
+        self._users = users_modules()
+        self._names, self._words = {"__version__", "__getattr__"}, set[str]()  # that code mentions
+        self._modules: dict[ModuleType, _Module] = {}  # the user's that have stand-ins
+        self._referred: dict[ModuleType, None] = {}  # those of them that code holds or imports
+        self._looked_up: dict[ModuleType, None] = {}  # and those whose globals it searches
+        self._by_name: set[str] = set()  # the modules that workers import
+        self._classes: dict[type, list[type]] = {}  # sent by value, and their subclasses if sent
+        self._hosts: dict[type, None] = {}  # installed classes
+        self._hooks: list[Attribute] = []
+        self._patches: dict[tuple[Any, str], Any] = {}
+        self._sets: dict[int, tuple[Any, _Call]] = {}
+        self._taken_apart: set[int] = set()
+        self._may_import = not by_value
+
+    def pickled(self, function: Any) -> bytes:
+        self.dump(function)
+        self._dump_what_is_named()
+        fingerprints: Fingerprints = {}
+        digester = Digester({*self._users, "__main__"})
+        if self._may_import or not _UNFORESEEABLE.isdisjoint(self._names | self._words):
+            fingerprints = digester.fingerprints(self._users, self._names)
+        # The code of the modules that workers import counts too.
+        met, names = (set(), set()) if self._by_value else (digester.modules, digester.names)
+        settings = list(_settings(self._by_name | met, self._names | names))
+        packages = {*self._packages(), *(x for x, _, _ in settings if x in self._by_name)}
+        script = sys.modules["__main__"]
+        closing = Closing(
+            self._hooks,
+            [(*place, value) for place, value in self._patches.items()],
+            script if script in self._referred else None,
+            sorted(packages),
+            settings,
+            self.sources,
+            "random" in self._by_name | met,
+        )
+        self.dump(closing)
+        surroundings = Surroundings.of_driver(self._words)
+        opening = Opening(surroundings, self._users, fingerprints, self._by_value)
+        return pickle.dumps(opening, 5) + self._file.getvalue()
+
+    def _dump_what_is_named(self) -> None:
+        """Each thing that is sent may name more."""
+        done = 0
+        while True:
+            self._patches |= self._additions()
+            attributes = [*self._missing_attributes(), *self._missing_subclasses()]
+            later = [*self._patches.items(), *self._hooks]
+            if not attributes and len(later) == done:
+                return
+            self.dump(attributes)
+            self.dump(_Call(_nothing, later))  # These are only made here, and put in place later.
+            done = len(later)
+
+    def persistent_id(self, obj: Any) -> Any:
+        """Sets do not come to `reducer_override`. Those of numbers need no help."""
+        if (type(obj) is not set and type(obj) is not frozenset) or len(obj) < 2:
+            return None
+        if not all(type(x) in (str, bytes, tuple) or _hashes_alone(x) for x in obj):
+            return None
+        ordered = _Call(namespaces.ordered_set, tuple(obj), type(obj) is frozenset)
+        return self._sets.setdefault(id(obj), (obj, ordered))[1]
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if issubclass(kind, ModuleType):
+            return self._module(obj)
+        if kind is FunctionType:
+            return self._function(obj)
+        if issubclass(kind, type):
+            return self._class(obj)
+        if is_drawn_from(obj):
+            self.sources.append(obj)
+        elif issubclass(kind, ctypes.CDLL):
+            raise pickle.PicklingError("a shared library is known by an address in this process")
+        elif kind in _LOCKS and self._by_value:
+            self.has_locks = True
+            return _LOCKS[kind], ()
+        elif kind is _CACHED and self._sends(obj.__module__):
+            return _cached, (obj.__wrapped__, obj.cache_parameters())
+        elif kind is TypeVar and self._sends(obj.__module__):
+            return TypeVar, (obj.__name__,)
+        elif kind is functools.cached_property:  # before Python 3.12, it has a lock
+            return kind, (obj.func,), {"attrname": obj.attrname}
+        elif function := python_function_of(obj):
+            return self._compiled(obj, function)
+        return super().reducer_override(obj)
+
+    def _sends(self, module: Any) -> bool:
+        return module == "__main__" or (self._by_value and is_users(module))
+
+    def _module(self, module: ModuleType) -> Any:
+        if not self._sends(module.__name__):
+            self._by_name.add(module.__name__)
+            return super().reducer_override(module)
+        self._referred[module] = None
+        return _same, (self._stand_in(module),)
+
+    def _stand_in(self, module: ModuleType) -> _Call:
+        if module not in self._modules:
+            attributes = vars(module)
+            basics = {x: attributes[x] for x in _BASICS if _is_plain(attributes.get(x, module))}
+            basics |= {"__path__": list(module.__path__)} if "__path__" in attributes else {}
+            names = [x for x in attributes if is_ordinary(x) and x != "__getattr__"]
+            call = _Call(namespaces.stand_in, module.__name__, names, basics)
+            self._modules[module] = _Module(call, set())
+            self.globals_ref[id(attributes)] = _Call(vars, call)
+        return self._modules[module].stand_in
+
+    def _function(self, function: FunctionType) -> Any:
+        module, mentions = function.__module__, mentions_of(function.__code__)
+        home = sys.modules.get(function.__globals__.get("__name__", ""))
+        if home and vars(home) is function.__globals__ and self._sends(home.__name__):
+            self._stand_in(home)
+            self._looked_up |= {home: None} if mentions.names & ANY_GLOBAL else {}
+        reduce = self._dynamic_function_reduce if self._sends(module) else super().reducer_override
+        if (reduced := reduce(function)) is NotImplemented:
+            self._by_name.add(module)
+        if package_of(function.__globals__.get("__name__")) in SHARED:
+            return reduced
+        if reduced is NotImplemented:  # What it looks up is not in a stand-in.
+            self._names |= mentions.names - ANY_ATTRIBUTE - _UNFORESEEABLE
+        else:
+            self._names |= mentions.names
+            self._words |= mentions.words
+        if reduced is not NotImplemented or is_users(module):
+            self._note_imports(function)
+        else:
+            self._refer_to(self._importable_by(function, self._users))
+        return reduced
+
+    def _importable_by(self, function: FunctionType, modules: list[str]) -> list[str]:
+        """Those of `modules` that it may import as it runs, going by the parts of their names."""
+        mentions = mentions_of(function.__code__)
+        is_dynamic = mentions.names & _IMPORTING
+        if not (mentions.imports or is_dynamic):
+            return []
+        parts = {*mentions.names, *(function.__globals__.get("__package__") or "").split(".")}
+        parts |= mentions.words if is_dynamic else set()
+        return [name for name in modules if parts.issuperset(name.split("."))]
+
+    def _note_imports(self, function: FunctionType) -> None:
+        names = self._importable_by(function, list(sys.modules))
+        self._by_name.update(name for name in names if not self._sends(name))
+        self._refer_to(names)
+        # A module that the driver has yet to import may import any of those that it has.
+        for name in mentions_of(function.__code__).imports:
+            is_package = is_users(name) and hasattr(sys.modules[name], "__path__")
+            self._may_import |= is_package or (name not in sys.modules and _may_be_users(name))
+
+    def _refer_to(self, modules: list[str]) -> None:
+        self._referred |= {sys.modules[name]: None for name in modules if self._sends(name)}
+
+    def _class(self, cls: type) -> Any:
+        if self._sends(cls.__module__) and not cls.__flags__ & _NATIVE:
+            reduced = cloudpickle.cloudpickle._dynamic_class_reduce(cls)
+        else:
+            reduced = super().reducer_override(cls)
+        if reduced is NotImplemented and not cls.__flags__ & _NATIVE:
+            self._hosts |= {} if package_of(cls.__module__) in SHARED else {cls: None}
+        if reduced is NotImplemented or len(reduced) < 3:
+            return reduced
+        make, arguments, (attributes, slots), *rest = reduced
+        self._classes.setdefault(cls, [])
+        hooks = ("__init_subclass__", *(("__new__", "__init__") if issubclass(cls, type) else ()))
+        self._hooks += ((cls, name, attributes.pop(name)) for name in hooks if name in attributes)
+        # With no id for cloudpickle to track it by, each snapshot has a class of its own.
+        return make, (*arguments[:-2], None, arguments[-1]), (attributes, slots), *rest
+
+    def _compiled(self, obj: Any, function: FunctionType) -> Any:
+        module, name = function.__module__, function.__name__
+        is_importable = getattr(sys.modules.get(module), name, None) is obj
+        if not (is_importable and module != "__main__" and not is_users(module)):
+            (frozen := compiled.Frozen(obj, function)).require_current()
+        if is_importable and not self._sends(module):
+            return pkgutil.resolve_name, (f"{module}:{name}",)
+        if not hasattr(obj, "_reduce_states"):
+            return NotImplemented
+        if frozen.needs_import and self._by_value:
+            raise pickle.PicklingError("it calls code that an import registers with Numba")
+        # A function that calls itself comes here again, from within its own attributes.
+        attributes = [] if id(obj) in self._taken_apart else frozen.attributes
+        self._taken_apart.add(id(obj))
+        return compiled.taken_apart(obj, frozen, attributes if self._by_value else [])
+
+    def _wanted_of(self, module: ModuleType) -> list[str]:
+        """The attributes that some code may refer to, and that have not yet been sent."""
+        attributes, wanted = vars(module), set[str]()
+        wants_all = module in self._referred and self._names & ANY_ATTRIBUTE
+        if module in self._looked_up and module.__name__ == "__main__":
+            # A script's globals include its arrays, so only the likely ones are taken.
+            wanted |= {name for name, x in attributes.items() if _is_plain(x) and name[0] != "_"}
+            wanted |= {x for x in self._words if _can_be_pickled(attributes.get(x))}
+        elif wants_all or module in self._looked_up:
+            wanted |= attributes.keys()
+        names = {name for name in wanted & attributes.keys() if is_ordinary(name)}
+        names |= self._names & attributes.keys() - _MACHINERY if module in self._referred else set()
+        # Its name is always sent, so that a module of which nothing is named is made all the same.
+        return sorted((names | {"__name__"}) - self._modules[module].sent)
+
+    def _missing_attributes(self) -> Iterator[Attribute]:
+        for module in self._referred | self._looked_up:
+            stand_in = self._stand_in(module)
+            for name in self._wanted_of(module):
+                self._modules[module].sent.add(name)
+                yield stand_in, name, vars(module)[name]
+
+    def _missing_subclasses(self) -> Iterator[Attribute]:
+        """Setting a class's bases moves it to the end of their subclasses, which puts those in
+        the driver's order."""
+        for base in list(self._classes) if "__subclasses__" in self._names else ():
+            subclasses: list[type] = type.__subclasses__(base)
+            if self._classes[base] != subclasses:
+                self._classes[base] = subclasses
+                yield from ((x, "__bases__", x.__bases__) for x in subclasses)
+
+    def _additions(self) -> dict[tuple[Any, str], Any]:
+        """The accessors that code names, and the user's own code that it names in an installed
+        module or class."""
+        owners: list[Any] = [
+            getattr(sys.modules.get(package), name, None)
+            for package, names in _HOSTS.items()
+            for name in names
+        ]
+        hosts = list(filter(None, owners))
+        owners = [*hosts, *self._hosts, *map(sys.modules.get, sorted(self._by_name))]
+        added = {}
+        for owner in (x for x in owners if x and not is_users(_home_of(x))):
+            attributes = vars(owner)
+            is_any = owner in hosts and self._names & ANY_ATTRIBUTE
+            for name in sorted((self._names | (self._words if is_any else set())) & {*attributes}):
+                origin = _origin_of(attributes[name])
+                is_accessor = owner in hosts and package_of(origin) not in {*SHARED, *_HOSTS}
+                if origin == "__main__" or is_users(origin) or is_accessor:
+                    added[owner, name] = attributes[name]
+        return added
+
+    def _packages(self) -> Iterator[str]:
+        """The installed modules that the user's import, as they may register plug-ins."""
+        for module in (x for x in self._modules if x.__name__ != "__main__"):
+            for value in list(vars(module).values()):
+                name = value.__name__ if type(value) is ModuleType else "sys"
+                if package_of(name) not in SHARED and name in sys.modules and not is_users(name):
+                    yield name
+
+
+def _settings(modules: set[str], names: set[str]) -> Iterator[tuple[str, str, Any]]:
+    """The plain data that is named in installed modules, which workers import for themselves."""
+    for module in sorted({*modules, *map(package_of, modules)} & sys.modules.keys()):
+        if package_of(module) in ("skerry", "sys", "__main__") or is_users(module):
+            continue
+        attributes = getattr(sys.modules[module], "__dict__", {})
+        for name in sorted(names & attributes.keys()):
+            if (name[0] != "_" or name == "__version__") and _is_plain(attributes[name]):
+                yield module, name, attributes[name]
+
+
+def _is_plain(x: Any, depth: int = 3) -> bool:
+    """Whether it is a number or a string, or a small collection of them."""
+    kind = type(x)
+    if kind in SCALARS or issubclass(kind, np.generic):
+        return True
+    if kind is np.ndarray:
+        return bool(x.size <= _MOST_COMPARED and not x.dtype.hasobject)
+    if kind not in (tuple, list, dict) or not depth or len(x) > _MOST_COMPARED:
+        return False
+    return all(_is_plain(item, depth - 1) for item in (x.items() if kind is dict else x))
+
+
+def _hashes_alone(x: Any) -> bool:
+    """Whether a set of such things has another order in another process, and is safe to make before
+    all that they refer to has been."""
+    return isinstance(x, (str, os.PathLike, enum.Enum, type, FunctionType, datetime.date))
+
+
+def _home_of(owner: Any) -> Any:
+    return owner.__name__ if isinstance(owner, ModuleType) else owner.__module__
+
+
+def _origin_of(attribute: Any) -> Any:
+    """The module whose code an attribute of a module or a class would run."""
+    if isinstance(attribute, ModuleType):
+        return "builtins"
+    if type(attribute).__name__.endswith("Accessor"):
+        attribute = getattr(attribute, "_accessor", attribute)
+    if type(attribute) in (property, classmethod, staticmethod):
+        attribute = getattr(attribute, "fget", None) or getattr(attribute, "__func__", None)
+    if type(attribute) is FunctionType:
+        return attribute.__globals__.get("__name__")
+    return (attribute if isinstance(attribute, type) else type(attribute)).__module__
+
+
+def _may_be_users(name: str) -> bool:
+    """For a module that has not been imported. A relative import's name is not found at all."""
+    top = package_of(name)
+    with contextlib.suppress(ImportError, ValueError):
+        if spec := importlib.util.find_spec(top):
+            return not spec.origin or is_users_file(top, spec.origin)
+    return True
+
+
+def _can_be_pickled(x: Any) -> bool:
+    try:
+        cloudpickle.dump(x, io.BytesIO(), 5, lambda _: None)
+    except Exception:
+        return False
+    return True
+
+
+def _cached(function: Any, parameters: dict[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
+
+
+def _same(x: Any) -> Any:
+    return x
+
+
+def _nothing(_: Any) -> list[Attribute]:
+    return []

@@ -1,0 +1,159 @@
+"""A function as a worker has it, with the driver's state, which is in place only while it runs."""
+
+import contextlib
+import importlib
+import io
+import pickle
+import sys
+from collections.abc import Iterator
+from types import ModuleType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.ops.shipping import refusals
+from skerry.ops.shipping.compiled import Attribute
+from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
+from skerry.ops.shipping.importing import Importer
+from skerry.ops.shipping.owners import package_of
+from skerry.ops.shipping.surroundings import Surroundings
+
+_MISSING = object()
+_UNCOMPARED = sys.stdlib_module_names - {"math"}  # Most of their data describes the process.
+
+
+class Opening(NamedTuple):
+    """What a worker needs before it can unpickle the function."""
+
+    surroundings: Surroundings
+    users: list[str]  # the user's modules that the driver has imported
+    fingerprints: Fingerprints  # of those, if a worker may have to import any
+    by_value: bool
+
+
+class Closing(NamedTuple):
+    """What follows the function, and the attributes that it needs."""
+
+    hooks: list[Attribute]  # of classes. They come last, or making a subclass would run them again
+    patches: list[Attribute]  # what has been added to installed modules and classes
+    script: ModuleType | None  # if the code imports `__main__`
+    packages: list[str]  # installed modules that the user's have imported
+    settings: list[tuple[str, str, Any]]  # the plain data that the code names in installed modules
+    sources: list[Any]  # random generators and iterators
+    uses_random: bool  # Python's module of that name
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, made: Any) -> Any:
+        return made
+
+
+class Snapshot:
+    def __init__(self, blob: bytes) -> None:
+        file = io.BytesIO(blob)
+        opening: Opening = pickle.load(file)
+        self._surroundings = opening.surroundings
+        self._importer = importer = Importer(opening.users, opening.fingerprints)
+        self._modules: dict[str, ModuleType] = {}
+        self._patches: list[Attribute] = []
+        self._attributes: list[Attribute] = []  # Nothing else may keep a subclass alive.
+        with self.entered():
+            importlib.invalidate_caches()
+            if not opening.by_value:
+                importer.reuse()
+            closing = self._load(_Unpickler(file))
+            if not opening.by_value:
+                importer.remember()
+        self._patches += closing.patches
+        if closing.script:
+            self._patches.append((sys.modules, "__main__", closing.script))
+        importer.sources += ((x, state_of(x)) for x in closing.sources)
+        self.sources, self.uses_random = importer.sources, closing.uses_random
+
+    def _load(self, unpickler: pickle.Unpickler) -> Closing:
+        self.function = unpickler.load()
+        while not isinstance(more := unpickler.load(), Closing):
+            self._attributes += more
+            for owner, name, value in more:
+                setattr(owner, name, value)
+        for owner, name, value in more.hooks:
+            setattr(owner, name, value)
+        for name in more.packages:
+            with contextlib.suppress(ImportError):  # If the function needs it, that will raise.
+                importlib.import_module(name)
+        for module, name, value in more.settings:
+            if module in sys.modules:
+                self._compare(sys.modules[module], name, value)
+        return more
+
+    def _compare(self, module: ModuleType, name: str, drivers: Any) -> None:
+        ours, digest = vars(module).get(name, _MISSING), Digester(()).digest
+        if ours is _MISSING and name != "__version__":  # The user has added it.
+            self._patches.append((module, name, drivers))
+        elif package_of(module.__name__) not in _UNCOMPARED and digest(ours) != digest(drivers):
+            refusals.refuse(
+                f"{module.__name__}.{name} is {drivers!r:.200} on the driver, but "
+                f"{getattr(module, name, None)!r:.200} on a worker, which imports "
+                f"{module.__name__} for itself. Pass a setting as an argument, or set it inside "
+                f"the function; after installing another version, start a new mesh"
+            )
+
+    @property
+    def is_entered(self) -> bool:
+        return _current is self
+
+    @contextlib.contextmanager
+    def entered(self) -> Iterator[None]:
+        outer = _current
+        try:
+            _switch_to(self)
+            with np.errstate():  # The function may change NumPy's, on which our own kernels rely.
+                yield
+        finally:
+            refusal = refusals.take()
+            _switch_to(outer)
+        if refusal:
+            raise RuntimeError(refusal)
+
+    def _enter(self, undo: contextlib.ExitStack) -> None:
+        self._surroundings.enter(undo)
+        # The worker may have imported some of the user's modules for other ends.
+        hidden = {name: sys.modules[name] for name in self._importer.names if name in sys.modules}
+        undo.callback(self._put_modules_away, hidden)
+        for name in hidden:
+            del sys.modules[name]
+        sys.modules.update(self._modules)
+        sys.meta_path.insert(0, self._importer)
+        undo.callback(sys.meta_path.remove, self._importer)
+        for owner, name, value in self._patches:
+            attributes = owner if owner is sys.modules else vars(owner)
+            undo.callback(_put, owner, name, attributes.get(name, _MISSING))
+            _put(owner, name, value)
+
+    def _put_modules_away(self, hidden: dict[str, ModuleType]) -> None:
+        names = [name for name in self._importer.names if name in sys.modules]
+        self._modules |= {name: sys.modules.pop(name) for name in names}
+        sys.modules.update(hidden)
+
+
+_current: Snapshot | None = None
+_undo = contextlib.ExitStack()
+
+
+def _switch_to(snapshot: Snapshot | None) -> None:
+    """A cancellation may break in at any point, so it begins by undoing whatever is left."""
+    global _current
+    _current = None
+    _undo.close()
+    if snapshot:
+        snapshot._enter(_undo)
+    _current = snapshot
+
+
+def _put(owner: Any, name: str, value: Any) -> None:
+    if owner is sys.modules:
+        owner[name] = value
+    elif value is not _MISSING:
+        setattr(owner, name, value)
+    elif name in vars(owner):
+        delattr(owner, name)

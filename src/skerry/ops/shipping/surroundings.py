@@ -1,0 +1,144 @@
+"""What a function may depend on without referring to it."""
+
+import contextlib
+import decimal
+import functools
+import importlib
+import os
+import re
+import runpy
+import sys
+import time
+from collections.abc import Collection, Mapping
+from typing import Any, NamedTuple
+
+from skerry.ops.shipping.owners import is_installed
+
+_NOWHERE = "/proc"  # it holds nobody's files, and none can be made in it
+_BOOT_PATH, _BOOT_VARIABLES = tuple(sys.path), dict(os.environ)
+_STANDARD_LIBRARY = re.compile(r".*/lib(64)?/python3\.?\d+t?(\.zip|/lib-dynload)?")
+# The launcher sets these, as they decide a worker's bits and its share of the machine.
+_PINNED = re.compile(
+    r"(OMP|OPENBLAS|MKL)_NUM_THREADS|OPENBLAS_CORETYPE|NPY_DISABLE_CPU_FEATURES|GLIBC_TUNABLES"
+    r"|MALLOC_.*|PYTHONHASHSEED"
+)
+# These describe a machine, its software or its place in a job.
+_MACHINES_OWN = re.compile(
+    r"(SLURMD?(?!_ARRAY)|SRUN|RAY|PMIX?|OMPI|UCX|XDG|SSH|LD|CONDA)_.*|PYTHON.*|PATH|VIRTUAL_ENV"
+    r"|HOST(NAME)?|TE?MP(DIR)?|DISPLAY|CUDA_VISIBLE_DEVICES"
+)
+_CREDENTIAL = re.compile(r".*(ACCESS_KEY|API_?KEY|TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIAL).*")
+_XARRAY_OPTIONS, _PANDAS_OPTIONS = "xarray.core.options", "pandas._config.config"
+_ever_set = set(_BOOT_VARIABLES)
+
+
+class Surroundings(NamedTuple):
+    folder: str
+    path: tuple[str, ...]
+    argv: tuple[str, ...]
+    variables: dict[str, str | None]  # of the environment. None is for one that has been removed
+    xarray_options: dict[str, Any]  # those that are not the defaults
+    pandas_options: dict[str, Any]
+    decimals: decimal.Context
+
+    @classmethod
+    def of_driver(cls, words: Collection[str]) -> "Surroundings":
+        """`words` are those in the strings of the function's code."""
+        folder = os.readlink("/proc/self/cwd")  # unlike `getcwd`, it works in a deleted folder
+        path = tuple(os.path.normpath(os.path.join(folder, entry)) for entry in sys.path)
+        options = _changed_in_xarray(), _changed_in_pandas()
+        return cls(folder, path, tuple(sys.argv), _variables(words), *options, decimal.getcontext())
+
+    def enter(self, undo: contextlib.ExitStack) -> None:
+        """The folder and the path stay until the worker calls another function."""
+        use_path(self.path)
+        os.chdir(self.folder if os.access(self.folder, os.X_OK) else _NOWHERE)
+        undo.callback(setattr, sys, "argv", sys.argv)
+        sys.argv = list(self.argv)
+        changes = {name: x for name, x in self.variables.items() if os.environ.get(name) != x}
+        if not os.path.isdir(changes.get("HOME") or "/"):  # Packages keep their caches there.
+            del changes["HOME"]
+        undo.callback(_set_variables, {name: os.environ.get(name) for name in changes})
+        _set_variables(changes)
+        undo.enter_context(decimal.localcontext(self.decimals))
+        if self.xarray_options or _XARRAY_OPTIONS in sys.modules:
+            # All are set, as an earlier function may have changed any of them.
+            options = importlib.import_module(_XARRAY_OPTIONS).OPTIONS
+            options.update(_xarray_defaults() | self.xarray_options)
+        if self.pandas_options:
+            pairs = (x for pair in self.pandas_options.items() for x in pair)
+            undo.enter_context(importlib.import_module("pandas").option_context(*pairs))
+
+
+def note_variables() -> None:
+    """Workers that start now inherit these, so they must be told if any is later removed."""
+    _ever_set.update(os.environ)
+
+
+def _variables(words: Collection[str]) -> dict[str, str | None]:
+    """All of the script's, whenever they were set, since a cluster's workers inherit none. A
+    machine's own and credentials go only if the script has set them, or for credentials, if the
+    code names them."""
+    note_variables()
+    variables = {}
+    for name in sorted(x for x in _ever_set if not _PINNED.fullmatch(x)):
+        value = os.environ.get(name)
+        is_as_at_boot = value is not None and value == _BOOT_VARIABLES.get(name)
+        is_secret = _CREDENTIAL.fullmatch(name) and name not in words
+        if not (is_as_at_boot and (is_secret or _MACHINES_OWN.fullmatch(name))):
+            variables[name] = value
+    return variables
+
+
+def _set_variables(variables: Mapping[str, str | None]) -> None:
+    for name, value in variables.items():
+        if value is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = value
+    if "TZ" in variables:
+        time.tzset()
+
+
+def use_path(drivers: tuple[str, ...]) -> None:
+    sys.path[:] = _merged_path(tuple(drivers))
+
+
+@functools.lru_cache(maxsize=16)
+def _merged_path(drivers: tuple[str, ...]) -> tuple[str, ...]:
+    """The driver's order is kept. A worker may have another Python, so its own standard library
+    and its own packages come just before the driver's."""
+    path, own = list(drivers), [entry for entry in _BOOT_PATH if entry not in drivers]
+    is_standard = _STANDARD_LIBRARY.fullmatch
+    packages = (k for k, x in enumerate(path) if is_installed(x + os.sep) and not is_standard(x))
+    place = next(packages, len(path))
+    path[place:place] = [entry for entry in own if not is_standard(entry)]
+    place = next((k for k, entry in enumerate(path) if is_standard(entry)), place)
+    path[place:place] = filter(is_standard, own)
+    return tuple(dict.fromkeys(path))
+
+
+@functools.cache
+def _xarray_defaults() -> dict[str, Any]:
+    """xarray keeps no copy of them, so its file of options is run again."""
+    return dict(runpy.run_path(str(sys.modules[_XARRAY_OPTIONS].__file__))["OPTIONS"])
+
+
+def _changed_in_xarray() -> dict[str, Any]:
+    options = getattr(sys.modules.get(_XARRAY_OPTIONS), "OPTIONS", {})
+    return {
+        name: value
+        for name, value in options.items()
+        if not name.startswith(("display", "cmap")) and value != _xarray_defaults().get(name)
+    }
+
+
+def _changed_in_pandas() -> dict[str, Any]:
+    config = sys.modules.get(_PANDAS_OPTIONS)
+    registered, groups = (getattr(config, x, {}) for x in ("_registered_options", "_global_config"))
+    return {
+        key: value
+        for group in ("mode", "future", "compute")
+        for name, value in groups.get(group, {}).items()
+        if (key := f"{group}.{name}") in registered and value != registered[key].defval
+    }
