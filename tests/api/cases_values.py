@@ -127,26 +127,9 @@ def map_blocks_imported_by_name_still_works_by_chunks():
             assert not found.any(), f"the anomalies are {np.unique(found)}, and not zero"
 
 
-@known_bug
 @case("wrong")
 def copies_of_an_applied_result_are_equal():
-    """One persisted array has four different values, and each worker uses its own.
-
-    docs/accuracy.md: "replicas are byte-equal". Of a function that does not repeat itself, it says
-    that the check "catches unseeded random numbers", and "`persist()` its result to have it run
-    just once".
-
-    A bootstrap makes its own `default_rng()`. Its result is small, and so replicated, as is any
-    result that leaves a mesh axis unsplit. Every worker runs the function, `persist()` or not, and
-    nothing compares them. The user reads one worker's number, and `sst - level` subtracts four.
-
-    Cause (inferred): `batched` in src/skerry/ops/blockwise.py lets a foreign kernel run on every
-    replica. The check in src/skerry/worker/rechecking.py compares a worker only with itself, and
-    only for a result that is not stored.
-
-    Fix: run a foreign step on one replica and copy the result, or compare the replicas' digests as
-    `local_map` does. Digests of foreign results are already taken, for recovery.
-    """
+    """A replicated result has one value, though its function makes its own generator."""
 
     def resampled_mean(series):
         return np.random.default_rng().choice(series, len(series)).mean()
@@ -207,22 +190,10 @@ def seeds_spawned_inside_a_function_are_not_repeated():
         assert len(np.unique(members)) == 400, f"{len(np.unique(members))} distinct of 400"
 
 
-@known_bug
 @case("wrong")
 def one_element_read_twice_has_one_value():
-    """`float(y[0, 0])` is 1.0, and then 2.0, with no write to `y`. This one is documented.
-
-    docs/accuracy.md warns that the check does not catch "a function that depends on the clock or on
-    a file". That is a wrong answer with a label: the README promises NumPy's values, and
-    NumPy's array would keep its first one. It showed only for an operand that is still in its file.
-
-    Cause (inferred): src/skerry/driver/passes/selections.py computes only the selected part of a
-    foreign step and keeps none of it. `checked` in src/skerry/worker/rechecking.py then compares
-    two runs within one read, and never a read with an earlier one.
-
-    Fix: keep a digest of each block that has been shown, and raise if it changes. Or store the
-    blocks of a foreign step that have been computed, and never compute them again.
-    """
+    """An element that is read twice has one value or raises, though the function's file has
+    changed."""
     calibration = Path("calibration.txt").absolute()
 
     def calibrated(line):

@@ -13,7 +13,7 @@ from skerry.driver.deferred import formula_of, side_by_side
 from skerry.driver.graph import Value
 from skerry.driver.program import TWO_MESHES, Program
 from skerry.layout import Layout, Spec
-from skerry.ops import creation, placing, views
+from skerry.ops import creation, placing, replicas, views
 from skerry.ops.captured import Captured
 from skerry.ops.elementwise import elementwise as elementwise_rule
 from skerry.plan.engine import plan_for
@@ -41,6 +41,8 @@ def apply(
     plan = plan_for(rule, tuple([x.spec for x in operands]), program.policy, *params)
     if on_plan := _on_plan():
         on_plan(plan, arguments)
+    if plan.is_foreign:
+        plan = replicas.with_equal_replicas(plan, program.policy.large)
     return program.run(plan, operands, arguments)
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ from skerry.ops.shipping.fingerprints import state_of
 from skerry.ops.shipping.pickling import dumps
 from skerry.ops.shipping.snapshots import Snapshot
 from skerry.plan.kernel import ShapeDtype
+from skerry.worker import rechecking
 
 # How a result may become the dtype that was expected of it. Floats and times are rounded only to a
 # dtype that the user "stated". One that a trial suggested must keep the "same values", as integers
@@ -131,13 +133,25 @@ class Guarded:
     dtypes: tuple[np.dtype, ...]
     casting: Casting = "stated"
     operands: tuple[np.dtype, ...] = ()  # needed only if some are times
+    # It tells this application of the function from others, which may rightly give other results.
+    application: bytes = field(default_factory=lambda: os.urandom(8), compare=False, repr=False)
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
         return self.on_copies(*(block.copy() for block in blocks))
 
     def on_copies(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
+        return self.watching(lambda typed: self.checked(self.function(*typed)), blocks)
+
+    def watching(
+        self, run: Callable[[Sequence[np.ndarray]], Any], blocks: Sequence[np.ndarray]
+    ) -> tuple[np.ndarray, ...]:
+        """Call `run`, and see that the function draws nothing and gives what it gave before."""
         with self.function.refusing_draws():
-            return self.checked(self.function(*self.typed(blocks)))
+            # A worker has a new copy of this for each read, and the driver keeps no witness.
+            if "_has_run" not in vars(self) and not self.function._original:
+                rechecking.check_witness(self.application, run)
+                vars(self)["_has_run"] = True
+            return tuple(rechecking.remembered(self.application, run, self.typed(blocks)))
 
     def typed(self, blocks: Sequence[np.ndarray]) -> Sequence[np.ndarray]:
         return [x.view(dtype) for x, dtype in zip(blocks, self.operands)] or blocks
@@ -179,8 +193,7 @@ class Looped:
     wanted: tuple[ShapeDtype, ...]
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
-        with self.function.function.refusing_draws():
-            return self._loop(self.function.typed(blocks))
+        return self.function.watching(self._loop, blocks)
 
     def _loop(self, blocks: Sequence[np.ndarray]) -> tuple[np.ndarray, ...]:
         splits = [(x, x.ndim - core) for x, core in zip(blocks, self.cores, strict=True)]

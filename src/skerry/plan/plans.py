@@ -79,6 +79,11 @@ class Plan:
         ]
         return max(needs, key=lambda need: need[0], default=(0, Step()))
 
+    @cached_property
+    def is_foreign(self) -> bool:
+        """Whether it runs the user's own code."""
+        return any(call.step.foreign for call in self.calls)
+
     @property
     def moved(self) -> int:
         return sum(call.step.moved for call in self.calls)

@@ -19,7 +19,7 @@ from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
-from skerry.worker.rechecking import check_same
+from skerry.worker.rechecking import check_same, recording
 from skerry.worker.spill import spill
 from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
@@ -40,7 +40,10 @@ def _compute(step: steps.Compute, worker: Worker) -> Handler:
 
     def run(shards: list[Any], arguments: tuple[Any, ...]) -> Sequence[Local]:
         shards += arguments
-        first = kernel(list(shards), wanted) if step.recheck else ()
+        first: Sequence[Local] = ()
+        if step.recheck:
+            with recording():
+                first = kernel(list(shards), wanted)
         results = kernel(shards, wanted)
         for pair in zip(first, results):
             check_same(*pair)

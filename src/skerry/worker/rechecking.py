@@ -1,12 +1,77 @@
-"""Calling a user's function a second time on the same real data, to see that it repeats itself."""
+"""Calling a user's function a second time on the same real data, to see that it repeats itself.
 
-from collections.abc import Sequence
+That is done within one read, and also from one read to the next, which shows up a function that
+depends on a file or on the clock.
+"""
+
+import contextlib
+import hashlib
+from collections import OrderedDict
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
 from skerry.plan.kernel import TileFunction
 from skerry.plan.steps import Recheck
+from skerry.units import MiB
+
+Blocks = Sequence[np.ndarray]
+
+_MOST_DIGESTS = 2**13
+_MOST_WITNESSED = 4 * MiB
+_is_recording = False
+# By an application of a function and the digest of some operands: the digest of their results.
+_digests: OrderedDict[tuple[bytes, bytes], bytes] = OrderedDict()
+# By an application: the first operands that it was given. A later read may cut its blocks in
+# another way, and so meet none of those digests, but it can try these again.
+_witnesses: OrderedDict[bytes, tuple[Blocks, bytes]] = OrderedDict()
+
+
+@contextlib.contextmanager
+def recording() -> Iterator[None]:
+    """For blocks whose results are not kept, so that a later read may compute them again."""
+    global _is_recording
+    _is_recording = True
+    try:
+        yield
+    finally:
+        _is_recording = False
+
+
+def check_witness(application: bytes, function: Callable[[Blocks], Blocks]) -> None:
+    if application in _witnesses:
+        blocks, results = _witnesses[application]
+        check_same(results, _digest(function([block.copy() for block in blocks])))
+
+
+def remembered(application: bytes, function: Callable[[Blocks], Blocks], blocks: Blocks) -> Any:
+    """Call `function`, which may write to `blocks`, and compare with any earlier such call."""
+    if not _is_recording:
+        return function(blocks)
+    key = application, _digest(blocks)
+    is_witness = application not in _witnesses and _nbytes(blocks) <= _MOST_WITNESSED
+    copies = [block.copy() for block in blocks] if is_witness else []
+    digest = _digest(results := function(blocks))
+    check_same(_digests.setdefault(key, digest), digest)
+    if len(_digests) > _MOST_DIGESTS:
+        _digests.popitem(last=False)
+    if is_witness:
+        _witnesses[application] = copies, digest
+        while sum(_nbytes(kept) for kept, _ in _witnesses.values()) > _MOST_WITNESSED:
+            _witnesses.popitem(last=False)
+    return results
+
+
+def _nbytes(blocks: Blocks) -> int:
+    return sum(block.nbytes + 256 for block in blocks)  # with the array's own header
+
+
+def _digest(blocks: Blocks) -> bytes:
+    digest = hashlib.sha256(repr([np.shape(block) for block in blocks]).encode())
+    for block in blocks:
+        digest.update(np.ravel(block).view(np.uint8).data)
+    return digest.digest()[:16]
 
 
 def check_same(first: Any, second: Any) -> None:
@@ -14,7 +79,8 @@ def check_same(first: Any, second: Any) -> None:
         raise RuntimeError(
             "a function gave two different results for the same data. Only a part of its result is "
             "being computed, or none of it is being kept, so another read could differ from this "
-            "one. Make the function deterministic, or call persist() on its result before any read"
+            "one. Make the function deterministic and leave what it reads as it is, or "
+            "call persist() on its result before any read"
         )
 
 
@@ -28,7 +94,8 @@ def checked(function: TileFunction, recheck: Recheck) -> TileFunction:
         is_due, passed = passed >= due, passed + 1
         if not is_due:
             return function(bounds, blocks, out)
-        function(bounds, list(blocks), first := np.empty_like(out))  # `out` may be an operand
+        with recording():
+            function(bounds, list(blocks), first := np.empty_like(out))  # `out` may be an operand
         function(bounds, blocks, out)
         due = 2 * passed - 1 if recheck is Recheck.SOME and _varies(first) else due
         return check_same(first, out)

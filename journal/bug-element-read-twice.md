@@ -1,0 +1,29 @@
+# An element of a function's result changes from one read to the next
+
+Kind: wrong. State: partly fixed.
+
+## How it showed
+
+`float(y[0, 0])` was 1.0 and then 2.0, after a file that the function reads had changed.
+
+## Cause
+
+A result that is not stored is computed by each read. Two runs were compared only within one read.
+
+## Fix
+
+A worker keeps the digests of the blocks that it rechecks, and a later run on the same block must match. It
+also keeps the operands of the first such block, and runs the function on them again at each later read, as
+that may cut its blocks in another way.
+
+What is left: a change that touches neither that block nor one with a digest, a worker that has been replaced,
+and a ufunc made from Python code. Closing that needs every result to be stored, or every element's digest.
+
+## Cost
+
+Up to 6 MiB on each worker, a digest of each rechecked block, and one more block for each later read.
+
+## Tests
+
+`tests/api/cases_values.py`: `one_element_read_twice_has_one_value`. `tests/api/cases_shipping.py` has what is
+left, as a known bug.

@@ -1,0 +1,58 @@
+"""Users' functions that depend on files, or whose modules write them."""
+
+import contextlib
+from pathlib import Path
+
+import skerry as sk
+from tests.support.cases import case, known_bug, main
+
+
+def read_before_and_after_a_change(calibrated, first_read):
+    """Element [500, 0] as `first_read` gives it, and then by itself, or None if that is refused."""
+    with sk.Mesh((2, 2)):
+        rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
+        sk.to_zarr(rows, "raw.zarr", chunks=(100, 2000))
+        Path("calibration.txt").write_text("1")
+        raw = sk.open_zarr("raw.zarr")
+        y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
+        first = first_read(y)
+        Path("calibration.txt").write_text("2")
+        with contextlib.suppress(RuntimeError):
+            return first, float(y[500, 0])
+    return first, None
+
+
+@case("wrong")
+def element_read_with_others_and_then_alone_has_one_value():
+    """The second read cuts other blocks, so it meets none of the first one's digests."""
+
+    def calibrated(line):
+        return line + float(Path("calibration.txt").read_text())
+
+    first, second = read_before_and_after_a_change(
+        calibrated, lambda y: y[500:503].to_numpy()[0, 0]
+    )
+    assert second in (first, None), f"the same element was {first}, and then {second}"
+
+
+@known_bug
+@case("wrong")
+def change_that_spares_the_first_block_is_noticed():
+    """A file changes, which matters to one line alone, and that is read in another block.
+
+    Cause: worker/rechecking.py repeats only the first block of an earlier read.
+    """
+
+    def calibrated(line):
+        return line + float(Path("calibration.txt").read_text()) * (line[0] == 500)
+
+    def first_read(y):
+        y[501].to_numpy()
+        return y[500:503].to_numpy()[0, 0]
+
+    first, second = read_before_and_after_a_change(calibrated, first_read)
+    assert second in (first, None), f"the same element was {first}, and then {second}"
+
+
+if __name__ == "__main__":
+    main()
