@@ -10,6 +10,7 @@ import random
 import subprocess
 import sys
 import textwrap
+import warnings
 
 import numpy as np
 import pytest
@@ -374,6 +375,7 @@ with sk.Mesh(2):
     "line, reason, printed",
     [
         ("outcome(lambda a: a * ('UNSENDABLE' in globals()))", "", "1.0"),
+        ("G = 2; outcome(lambda a: a * getattr(sys.modules[__name__], 'G', 0))", "", "2.0"),
         ("outcome(lambda a: a * eval('TABLE[0]'))", "", "2.0"),
         ("outcome(lambda a: a * globals().get(KEY, [0])[0])", "TABLE was not sent", "refused"),
         ("del os.environ['REMOVED']; outcome(lambda a: a * ('REMOVED' in os.environ))", "", "0.0"),
@@ -384,3 +386,51 @@ def test_a_function_of_the_script_is_right_or_refused(tmp_path, line, reason, pr
     (script := tmp_path / "job.py").write_text(SCRIPT.format(line))
     done = subprocess.run([sys.executable, script, reason], capture_output=True, text=True)
     assert done.stdout.strip() == printed, done.stderr
+
+
+INSTALLED = """
+GRAVITY, _order, _calls = 9.0, 1, 0
+class Config: density = 1
+config = Config()
+config.depth = 1
+def set_order(order):
+    global _order
+    _order = order
+def _weight(a):
+    global _calls
+    _calls += 1
+    return a * GRAVITY * _order + 0 * _calls
+def weight(a): return _weight(a)
+"""
+
+
+@pytest.mark.parametrize(
+    "place, change",
+    list(enumerate(["GRAVITY = 3.0", "set_order(2)", "Config.density = 2", "config.depth = 2"])),
+)
+def test_a_setting_deep_in_an_installed_package_is_noticed(mesh, module, place, change):
+    package = module(INSTALLED, f"deep{place}", "site-packages")
+
+    def weight(a):
+        return package.weight(a) * package.Config.density * package.config.depth
+
+    assert weight(1) == mapped(weight) == mapped(weight) == 9
+    exec(change, vars(package))
+    with pytest.raises(RuntimeError, match=rf"deep{place}\.\S+ is \S+ on the driver"):
+        mapped(weight)
+
+
+def test_a_function_may_catch_numpys_warnings_and_errors(mesh):
+    def root(a):
+        try:
+            with warnings.catch_warnings(action="error"):
+                return np.sqrt(-a)
+        except RuntimeWarning:
+            return a * 2
+        except FloatingPointError:
+            return a * 3
+
+    with np.errstate(invalid="warn"):
+        assert mapped(root) == 2
+    with np.errstate(invalid="raise"):
+        assert mapped(root) == 3

@@ -10,5 +10,5 @@ user's but through that. The user's own modules are those that are not installed
 - `surroundings` are the driver's folder, import path, environment and packages' options.
 - `snapshots` put all of that in place for each call, and take it away afterwards.
 
-Installed packages are always imported. The settings of theirs that the code names are compared.
+Installed packages are always imported. Their `settings` are compared with the driver's.
 """

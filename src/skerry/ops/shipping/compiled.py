@@ -119,6 +119,8 @@ def taken_apart(compiled: Any, frozen: Frozen, attributes: list[Attribute]) -> A
 def _rebuilt(key: str, attributes: list[Attribute], build: Callable[..., Any], states: Any) -> Any:
     for module, name, value in attributes:
         setattr(module, name, value)
+    if key.startswith("UFuncDispatcher"):  # It is part of a ufunc, which must find it uncompiled.
+        return build(**states)
     _copies[key] = _copies.pop(key) if key in _copies else build(**states)
     if len(_copies) > _MOST_KEPT:
         _copies.popitem(last=False)

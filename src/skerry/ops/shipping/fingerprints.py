@@ -3,10 +3,12 @@
 A pickle will not do, as its bytes depend on which equal objects happen to be one and the same.
 """
 
+import contextlib
 import ctypes
 import functools
 import hashlib
 import io
+import operator
 import pickle
 import random
 import re
@@ -28,6 +30,7 @@ import numpy as np
 from skerry.ops.shipping.owners import (
     ANY_ATTRIBUTE,
     ANY_GLOBAL,
+    SHARED,
     is_ordinary,
     mentions_of,
     package_of,
@@ -58,6 +61,8 @@ class Fingerprint(NamedTuple):
     # Private data may be a cache, which is empty in a fresh import. Then it is filled from this
     # pickle, or if that is empty because the data cannot be pickled, is left to fill itself.
     cache: bytes | None = None
+    # An object of an installed class fills caches of its own, so the driver's takes its place.
+    replaces: bool = False
 
 
 Fingerprints = dict[str, dict[str, Fingerprint]]  # by module and attribute
@@ -82,9 +87,11 @@ def python_function_of(x: Any) -> FunctionType | None:
     """The function that one of Numba's objects was made from."""
     if package_of(type(x).__module__) != "numba" or isinstance(x, type):
         return None
-    owners = x, getattr(x, "_dispatcher", None), getattr(x, "gufunc_builder", None)
-    functions = (getattr(owner, "py_func", None) for owner in owners)
-    return next((f for f in functions if isinstance(f, FunctionType)), None)
+    for path in ("py_func", "_dispatcher.py_func", "gufunc_builder.py_func"):
+        with contextlib.suppress(AttributeError, KeyError):  # A stencil raises the latter.
+            if isinstance(function := operator.attrgetter(path)(x), FunctionType):
+                return function
+    return None
 
 
 def closure_of(function: FunctionType) -> dict[str, Any]:
@@ -133,8 +140,15 @@ class Digester:
             if not due:
                 return taken
             for module, name, value in due:
-                taken[module][name] = Fingerprint(self.digest(value), _as_cache(name, value))
+                taken[module][name] = self._fingerprint(name, value)
             left = [x for x in left if x[1] not in taken[x[0]]]
+
+    def _fingerprint(self, name: str, value: Any) -> Fingerprint:
+        maker = type(value).__module__
+        is_installed = package_of(maker) not in {*SHARED, "numba"} and maker not in self._users
+        is_code = isinstance(value, (type, FunctionType, ModuleType))
+        cache = _pickled(value) if (is_installed or name[0] == "_") and not is_code else None
+        return Fingerprint(self.digest(value), cache, is_installed and bool(cache))
 
     def _outline(self, x: Any) -> Any:
         if type(x) in SCALARS:
@@ -173,6 +187,8 @@ class Digester:
         if issubclass(kind, type):
             if x.__module__ not in self._users:
                 return x.__module__, x.__qualname__
+            if package_of(kind.__module__) == "numba":  # A jitclass keeps its own class inside.
+                return self._each(x.__bases__, getattr(x.class_type, "jit_methods", None))
             own = {name: y for name, y in vars(x).items() if name not in _BOOKKEEPING}
             return self._each(x.__bases__, own)
         if kind is FunctionType:
@@ -213,9 +229,7 @@ def _hashed(outline: Any) -> bytes:
     return hashlib.sha256(repr(outline).encode()).digest()[:16]
 
 
-def _as_cache(name: str, value: Any) -> bytes | None:
-    if not name.startswith("_") or isinstance(value, (type, FunctionType, ModuleType)):
-        return None
+def _pickled(value: Any) -> bytes | None:
     try:
         pickled = cloudpickle.dumps(value)
     except Exception:

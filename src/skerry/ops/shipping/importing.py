@@ -67,12 +67,12 @@ class Importer:
         _running.append(name)
         try:
             SourceFileLoader.exec_module(loader, module)
+            self._unchecked.append(module)
         finally:
             _running.pop()
-        self._unchecked.append(module)
-        if not _running:  # Until now, one module could still have changed another's settings.
-            _created.clear()
-            self._check()
+            if not _running:  # Until now, one module could still have changed another's settings.
+                _created.clear()
+                self._check()
 
     def remember(self) -> None:
         """For a snapshot with no stand-ins, to which its modules could otherwise refer."""
@@ -103,7 +103,7 @@ class Importer:
             if name not in attributes and f"{module.__name__}.{name}" in self.users:
                 continue  # It is a submodule that has not been needed.
             is_empty = ours is None or (isinstance(ours, (dict, list, set)) and not ours)
-            if not (fills and is_empty and drivers.cache is not None):
+            if not (fills and (is_empty or drivers.replaces) and drivers.cache is not None):
                 differing.append(name)
             elif drivers.cache:
                 attributes[name] = pickle.loads(drivers.cache)

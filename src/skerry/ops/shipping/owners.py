@@ -14,15 +14,24 @@ SHARED = {"skerry", "numpy", "cloudpickle", *sys.stdlib_module_names}  # alike o
 ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "getmembers"}
 ANY_GLOBAL = {"globals", "eval", "exec", "__globals__", "f_globals"}
 _INSTALLED = tuple(sysconfig.get_path(name) + os.sep for name in ("stdlib", "purelib", "platlib"))
+_latest_users: list[Any] = [None, []]
 
 
 def is_installed(path: str) -> bool:
     return path.startswith(_INSTALLED) or "/site-packages/" in path or "/dist-packages/" in path
 
 
+def attributes_of(module: Any) -> dict[str, Any]:
+    """By its name. A lazy module is not loaded by this, as it would be by `vars`."""
+    try:
+        return object.__getattribute__(sys.modules.get(module), "__dict__")  # type: ignore[no-any-return]
+    except AttributeError:
+        return {}
+
+
 def is_users(name: Any) -> bool:
     """Whether this names a module of the user's own, written in Python, that has been imported."""
-    attributes = getattr(sys.modules.get(name), "__dict__", {})
+    attributes = attributes_of(name)
     if not (file := attributes.get("__file__")):  # A namespace package has no file.
         file = next((f"{folder}/__init__.py" for folder in attributes.get("__path__", ())), "")
     return isinstance(file, str) and is_users_file(name, file)
@@ -37,15 +46,13 @@ def is_users_file(name: str, file: str) -> bool:
 
 
 def users_modules() -> list[str]:
-    """All but the script itself. Only names are looked at for what belongs to another package."""
-    names = [name for name in list(sys.modules) if name not in ("__main__", "__mp_main__")]
-    tops = {name for name in names if "." not in name and is_users(name)}
-    tops |= {top for top in set(map(package_of, names)) if _has_no_file(top)}
-    return [name for name in names if name.partition(".")[0] in tops and is_users(name)]
-
-
-def _has_no_file(name: str) -> bool:
-    return not getattr(sys.modules.get(name), "__dict__", {}).get("__file__")
+    """All but the script itself."""
+    modules = dict(sys.modules)
+    identities = tuple(modules), tuple(map(id, modules.values()))
+    if _latest_users[0] != identities:  # Looking at thousands of modules takes milliseconds.
+        names = (name for name in modules if name not in ("__main__", "__mp_main__"))
+        _latest_users[:] = identities, list(filter(is_users, names))
+    return list(_latest_users[1])
 
 
 @functools.cache
@@ -68,7 +75,8 @@ class Mentions(NamedTuple):
     """What some code refers to, together with the functions and classes inside it."""
 
     names: frozenset[str]  # of globals and attributes
-    globals: frozenset[str]
+    globals: frozenset[str]  # that it reads
+    assigned: frozenset[str]  # the globals that it assigns to
     words: frozenset[str]  # in its strings
     imports: frozenset[str]  # as its `import` statements spell them
 
@@ -81,6 +89,7 @@ def mentions_of(code: CodeType) -> Mentions:
     own = Mentions(
         frozenset(part for name in code.co_names for part in name.split(".")),
         frozenset(x.argval for x in steps if x.opname == "LOAD_GLOBAL"),
+        frozenset(x.argval for x in steps if x.opname == "STORE_GLOBAL"),
         frozenset(w for x in constants if isinstance(x, str) for w in re.findall(r"\w+", x)),
         frozenset(x.argval for x in steps if x.opname == "IMPORT_NAME"),
     )

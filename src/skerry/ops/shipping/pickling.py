@@ -6,12 +6,9 @@ name instead, with their fingerprints. The script itself always goes by value.
 
 import contextlib
 import ctypes
-import datetime
-import enum
 import functools
 import importlib.util
 import io
-import os
 import pickle
 import pkgutil
 import sys
@@ -26,7 +23,6 @@ import numpy as np
 from skerry.ops.shipping import compiled, namespaces
 from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import (
-    SCALARS,
     Digester,
     Fingerprints,
     is_drawn_from,
@@ -36,6 +32,7 @@ from skerry.ops.shipping.owners import (
     ANY_ATTRIBUTE,
     ANY_GLOBAL,
     SHARED,
+    attributes_of,
     is_ordinary,
     is_users,
     is_users_file,
@@ -43,6 +40,7 @@ from skerry.ops.shipping.owners import (
     package_of,
     users_modules,
 )
+from skerry.ops.shipping.settings import is_plain, settings_of
 from skerry.ops.shipping.snapshots import Closing, Opening
 from skerry.ops.shipping.surroundings import Surroundings
 
@@ -60,7 +58,6 @@ _HOSTS = {
     "xarray": ("DataArray", "Dataset", "DataTree"),
     "pandas": ("DataFrame", "Series", "Index"),
 }
-_MOST_COMPARED = 2000  # items of an installed module's list, dict or array
 
 
 def dumps(function: Any) -> tuple[bytes, list[Any]]:
@@ -102,12 +99,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._modules: dict[ModuleType, _Module] = {}  # the user's that have stand-ins
         self._referred: dict[ModuleType, None] = {}  # those of them that code holds or imports
         self._looked_up: dict[ModuleType, None] = {}  # and those whose globals it searches
+        self._members: dict[ModuleType, set[str]] = {}  # their functions and classes that are sent
         self._by_name: set[str] = set()  # the modules that workers import
         self._classes: dict[type, list[type]] = {}  # sent by value, and their subclasses if sent
         self._hosts: dict[type, None] = {}  # installed classes
+        self._functions: list[FunctionType] = []  # and functions
+        self._has_users_code = False
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
         self._sets: dict[int, tuple[Any, _Call]] = {}
+        self._tried: dict[int, bool] = {}
         self._taken_apart: set[int] = set()
         self._may_import = not by_value
 
@@ -120,17 +121,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             fingerprints = digester.fingerprints(self._users, self._names)
         # The code of the modules that workers import counts too.
         met, names = (set(), set()) if self._by_value else (digester.modules, digester.names)
-        settings = list(_settings(self._by_name | met, self._names | names))
-        packages = {*self._packages(), *(x for x, _, _ in settings if x in self._by_name)}
-        script = sys.modules["__main__"]
+        modules = self._by_name | met | {x.__module__ for x in self._hosts}
+        names |= self._names | {x.__name__ for x in self._hosts}
+        settings = settings_of(modules, names, self._functions)
+        packages = {*self._packages(), *(x.module for x in settings if x.module in self._by_name)}
+        packages |= self._by_name.intersection(self._users)
+        script = self._modules.get(sys.modules["__main__"])
         closing = Closing(
             self._hooks,
             [(*place, value) for place, value in self._patches.items()],
-            script if script in self._referred else None,
+            script and script.stand_in,
             sorted(packages),
             settings,
             self.sources,
             "random" in self._by_name | met,
+            np.geterr() if self._has_users_code else {},
         )
         self.dump(closing)
         surroundings = Surroundings.of_driver(self._words)
@@ -151,10 +156,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             done = len(later)
 
     def persistent_id(self, obj: Any) -> Any:
-        """Sets do not come to `reducer_override`. Those of numbers need no help."""
+        """Sets do not come to `reducer_override`. Most of integers need no help."""
         if (type(obj) is not set and type(obj) is not frozenset) or len(obj) < 2:
             return None
-        if not all(type(x) in (str, bytes, tuple) or _hashes_alone(x) for x in obj):
+        if all(type(x) is int for x in obj) and list(obj) == list(set(iter(obj))):
             return None
         ordered = _Call(namespaces.ordered_set, tuple(obj), type(obj) is frozenset)
         return self._sets.setdefault(id(obj), (obj, ordered))[1]
@@ -197,7 +202,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _stand_in(self, module: ModuleType) -> _Call:
         if module not in self._modules:
             attributes = vars(module)
-            basics = {x: attributes[x] for x in _BASICS if _is_plain(attributes.get(x, module))}
+            basics = {x: attributes[x] for x in _BASICS if is_plain(attributes.get(x, module))}
             basics |= {"__path__": list(module.__path__)} if "__path__" in attributes else {}
             names = [x for x in attributes if is_ordinary(x) and x != "__getattr__"]
             call = _Call(namespaces.stand_in, module.__name__, names, basics)
@@ -210,10 +215,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         home = sys.modules.get(function.__globals__.get("__name__", ""))
         if home and vars(home) is function.__globals__ and self._sends(home.__name__):
             self._stand_in(home)
+            self._note_member(function)
             self._looked_up |= {home: None} if mentions.names & ANY_GLOBAL else {}
+        elif home and is_users(home.__name__) and mentions.names & ANY_GLOBAL:
+            self.globals_ref[id(vars(home))] = _Call(vars, home)
         reduce = self._dynamic_function_reduce if self._sends(module) else super().reducer_override
         if (reduced := reduce(function)) is NotImplemented:
             self._by_name.add(module)
+            self._functions.append(function)
         if package_of(function.__globals__.get("__name__")) in SHARED:
             return reduced
         if reduced is NotImplemented:  # What it looks up is not in a stand-in.
@@ -222,10 +231,17 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._names |= mentions.names
             self._words |= mentions.words
         if reduced is not NotImplemented or is_users(module):
+            self._has_users_code = True
             self._note_imports(function)
         else:
             self._refer_to(self._importable_by(function, self._users))
         return reduced
+
+    def _note_member(self, definition: Any) -> None:
+        """It goes in its module's stand-in too, so that a search by name finds the same object."""
+        module, name = definition.__module__, definition.__name__
+        if self._sends(module) and attributes_of(module).get(name) is definition:
+            self._members.setdefault(sys.modules[module], set()).add(name)
 
     def _importable_by(self, function: FunctionType, modules: list[str]) -> list[str]:
         """Those of `modules` that it may import as it runs, going by the parts of their names."""
@@ -234,7 +250,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not (mentions.imports or is_dynamic):
             return []
         parts = {*mentions.names, *(function.__globals__.get("__package__") or "").split(".")}
-        parts |= mentions.words if is_dynamic else set()
+        if is_dynamic:
+            own = function.__globals__.get("__name__", "") if "__name__" in parts else ""
+            parts |= {*mentions.words, *own.split(".")}
         return [name for name in modules if parts.issuperset(name.split("."))]
 
     def _note_imports(self, function: FunctionType) -> None:
@@ -252,6 +270,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _class(self, cls: type) -> Any:
         if self._sends(cls.__module__) and not cls.__flags__ & _NATIVE:
             reduced = cloudpickle.cloudpickle._dynamic_class_reduce(cls)
+            self._note_member(cls)
         else:
             reduced = super().reducer_override(cls)
         if reduced is NotImplemented and not cls.__flags__ & _NATIVE:
@@ -284,20 +303,28 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _wanted_of(self, module: ModuleType) -> list[str]:
         """The attributes that some code may refer to, and that have not yet been sent."""
         attributes, wanted = vars(module), set[str]()
-        wants_all = module in self._referred and self._names & ANY_ATTRIBUTE
-        if module in self._looked_up and module.__name__ == "__main__":
+        is_searched = module in self._referred and self._names & ANY_ATTRIBUTE
+        if (is_searched or module in self._looked_up) and module.__name__ == "__main__":
             # A script's globals include its arrays, so only the likely ones are taken.
-            wanted |= {name for name, x in attributes.items() if _is_plain(x) and name[0] != "_"}
-            wanted |= {x for x in self._words if _can_be_pickled(attributes.get(x))}
-        elif wants_all or module in self._looked_up:
-            wanted |= attributes.keys()
+            kinds = FunctionType, type, ModuleType
+            likely = {x for x, y in attributes.items() if is_plain(y) or isinstance(y, kinds)}
+            likely = {name for name in likely if name[0] != "_"} | self._words & attributes.keys()
+            wanted = {name for name in likely if self._can_be_sent(attributes[name])}
+        elif is_searched or module in self._looked_up:
+            wanted = set(attributes)
         names = {name for name in wanted & attributes.keys() if is_ordinary(name)}
         names |= self._names & attributes.keys() - _MACHINERY if module in self._referred else set()
+        names |= self._members.get(module, set())
         # Its name is always sent, so that a module of which nothing is named is made all the same.
         return sorted((names | {"__name__"}) - self._modules[module].sent)
 
+    def _can_be_sent(self, x: Any) -> bool:
+        if id(x) not in self._tried:
+            self._tried[id(x)] = _can_be_pickled(x)
+        return self._tried[id(x)]
+
     def _missing_attributes(self) -> Iterator[Attribute]:
-        for module in self._referred | self._looked_up:
+        for module in dict.fromkeys([*self._referred, *self._looked_up, *self._members]):
             stand_in = self._stand_in(module)
             for name in self._wanted_of(module):
                 self._modules[module].sent.add(name)
@@ -335,40 +362,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _packages(self) -> Iterator[str]:
         """The installed modules that the user's import, as they may register plug-ins."""
-        for module in (x for x in self._modules if x.__name__ != "__main__"):
+        for module in (x for x in (*self._referred, *self._members) if x.__name__ != "__main__"):
             for value in list(vars(module).values()):
                 name = value.__name__ if type(value) is ModuleType else "sys"
                 if package_of(name) not in SHARED and name in sys.modules and not is_users(name):
                     yield name
-
-
-def _settings(modules: set[str], names: set[str]) -> Iterator[tuple[str, str, Any]]:
-    """The plain data that is named in installed modules, which workers import for themselves."""
-    for module in sorted({*modules, *map(package_of, modules)} & sys.modules.keys()):
-        if package_of(module) in ("skerry", "sys", "__main__") or is_users(module):
-            continue
-        attributes = getattr(sys.modules[module], "__dict__", {})
-        for name in sorted(names & attributes.keys()):
-            if (name[0] != "_" or name == "__version__") and _is_plain(attributes[name]):
-                yield module, name, attributes[name]
-
-
-def _is_plain(x: Any, depth: int = 3) -> bool:
-    """Whether it is a number or a string, or a small collection of them."""
-    kind = type(x)
-    if kind in SCALARS or issubclass(kind, np.generic):
-        return True
-    if kind is np.ndarray:
-        return bool(x.size <= _MOST_COMPARED and not x.dtype.hasobject)
-    if kind not in (tuple, list, dict) or not depth or len(x) > _MOST_COMPARED:
-        return False
-    return all(_is_plain(item, depth - 1) for item in (x.items() if kind is dict else x))
-
-
-def _hashes_alone(x: Any) -> bool:
-    """Whether a set of such things has another order in another process, and is safe to make before
-    all that they refer to has been."""
-    return isinstance(x, (str, os.PathLike, enum.Enum, type, FunctionType, datetime.date))
 
 
 def _home_of(owner: Any) -> Any:

@@ -1,10 +1,12 @@
 """A function as a worker has it, with the driver's state, which is in place only while it runs."""
 
 import contextlib
+import functools
 import importlib
 import io
 import pickle
 import sys
+import warnings
 from collections.abc import Iterator
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -15,7 +17,8 @@ from skerry.ops.shipping import refusals
 from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
 from skerry.ops.shipping.importing import Importer
-from skerry.ops.shipping.owners import package_of
+from skerry.ops.shipping.owners import attributes_of, package_of
+from skerry.ops.shipping.settings import Setting
 from skerry.ops.shipping.surroundings import Surroundings
 
 _MISSING = object()
@@ -36,11 +39,12 @@ class Closing(NamedTuple):
 
     hooks: list[Attribute]  # of classes. They come last, or making a subclass would run them again
     patches: list[Attribute]  # what has been added to installed modules and classes
-    script: ModuleType | None  # if the code imports `__main__`
+    script: Any  # the stand-in for `__main__`, if there is one
     packages: list[str]  # installed modules that the user's have imported
-    settings: list[tuple[str, str, Any]]  # the plain data that the code names in installed modules
+    settings: list[Setting]
     sources: list[Any]  # random generators and iterators
     uses_random: bool  # Python's module of that name
+    float_errors: Any  # as `np.geterr` gives them. The user's code may catch the warning or error
 
 
 class _Unpickler(pickle.Unpickler):
@@ -57,6 +61,7 @@ class Snapshot:
         self._modules: dict[str, ModuleType] = {}
         self._patches: list[Attribute] = []
         self._attributes: list[Attribute] = []  # Nothing else may keep a subclass alive.
+        self._float_errors: dict[str, Any] = {}
         with self.entered():
             importlib.invalidate_caches()
             if not opening.by_value:
@@ -65,6 +70,9 @@ class Snapshot:
             if not opening.by_value:
                 importer.remember()
         self._patches += closing.patches
+        errors = closing.float_errors.items()
+        self._float_errors = {kind: how for kind, how in errors if how in ("warn", "raise")}
+        _silence_float_warnings()
         if closing.script:
             self._patches.append((sys.modules, "__main__", closing.script))
         importer.sources += ((x, state_of(x)) for x in closing.sources)
@@ -81,21 +89,25 @@ class Snapshot:
         for name in more.packages:
             with contextlib.suppress(ImportError):  # If the function needs it, that will raise.
                 importlib.import_module(name)
-        for module, name, value in more.settings:
-            if module in sys.modules:
-                self._compare(sys.modules[module], name, value)
+        for setting in more.settings:
+            if setting.module in sys.modules:
+                self._compare(*setting)
         return more
 
-    def _compare(self, module: ModuleType, name: str, drivers: Any) -> None:
-        ours, digest = vars(module).get(name, _MISSING), Digester(()).digest
-        if ours is _MISSING and name != "__version__":  # The user has added it.
-            self._patches.append((module, name, drivers))
-        elif package_of(module.__name__) not in _UNCOMPARED and digest(ours) != digest(drivers):
+    def _compare(self, module: str, path: tuple[str, ...], drivers: Any) -> None:
+        ours, digest = attributes_of(module).get(path[0], _MISSING), Digester(()).digest
+        if ours is _MISSING and path[1:]:  # It is made when it is first needed.
+            return
+        owner = ours if path[1:] else sys.modules[module]
+        ours = getattr(owner, "__dict__", {}).get(path[-1], _MISSING)
+        if ours is _MISSING and path != ("__version__",):  # The user has added it.
+            self._patches.append((owner, path[-1], drivers))
+        elif package_of(module) not in _UNCOMPARED and digest(ours) != digest(drivers):
             refusals.refuse(
-                f"{module.__name__}.{name} is {drivers!r:.200} on the driver, but "
-                f"{getattr(module, name, None)!r:.200} on a worker, which imports "
-                f"{module.__name__} for itself. Pass a setting as an argument, or set it inside "
-                f"the function; after installing another version, start a new mesh"
+                f"{module}.{'.'.join(path)} is {drivers!r:.200} on the driver, but "
+                f"{None if ours is _MISSING else ours!r:.200} on a worker, which imports {module} "
+                f"for itself. Pass a setting as an argument, or set it inside the function; after "
+                f"installing another version, start a new mesh"
             )
 
     @property
@@ -107,7 +119,7 @@ class Snapshot:
         outer = _current
         try:
             _switch_to(self)
-            with np.errstate():  # The function may change NumPy's, on which our own kernels rely.
+            with np.errstate(**self._float_errors):  # This also undoes any `np.seterr` inside.
                 yield
         finally:
             refusal = refusals.take()
@@ -134,6 +146,12 @@ class Snapshot:
         names = [name for name in self._importer.names if name in sys.modules]
         self._modules |= {name: sys.modules.pop(name) for name in names}
         sys.modules.update(hidden)
+
+
+@functools.cache
+def _silence_float_warnings() -> None:
+    """Every worker would print them. A filter that the function sets still comes first."""
+    warnings.filterwarnings("ignore", ".* encountered in ", RuntimeWarning)
 
 
 _current: Snapshot | None = None
