@@ -35,6 +35,7 @@ from skerry.driver.recovery.time_limit import TimeLimit
 from skerry.errors import Cancelled, MeshError
 from skerry.io.store.cluster import choose_store
 from skerry.net.threads import in_background
+from skerry.net.watchdog import comes_true
 from skerry.ops.shipping.surroundings import note_variables
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
@@ -43,6 +44,9 @@ from skerry.units import format_bytes, parse_bytes
 _log = logging.getLogger("skerry")
 _REPORT = Report()
 _IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
+# Seconds for which `close` waits for the store. The second is for when an error waits to be seen.
+_CLOSE, _URGENT_CLOSE = 25.0, 5.0
+_RETRY = 2.0  # seconds before the mesh's own thread tries again what has failed
 
 
 class WorkerInfo(NamedTuple):
@@ -166,6 +170,7 @@ class Mesh:
         lease = default_lease(cluster) if lease == "auto" else lease
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
         self._supervisor: Supervisor | None = None
+        self._closer: threading.Thread | None = None
         ledger = Ledger(memory_limit, None if spill is False else sys.maxsize)
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger, fuse)
         program.owner = self
@@ -194,11 +199,13 @@ class Mesh:
             try:
                 self._open(partial(self._new_session, start, deadline), recovers)
             except BaseException:
+                self._launcher.end_last_session()
                 self._launcher.close()
                 raise
 
     def _open(self, start: Callable[[], Session], recovers: bool) -> None:
         program, launcher, store = self._program, self._launcher, self._store
+        launcher.look = program.look_for_caller
         launcher.lease = self._lease if store else math.inf  # or arrays might be lost
         launcher.preload += (saving.__name__,) if store else ()
         if "zarr" in sys.modules or "xarray" in sys.modules:  # so files are likely to be read
@@ -272,7 +279,7 @@ class Mesh:
     def stats(self) -> Stats:
         """Wait, then give the workers' own counts. A dry run gives the predicted ones."""
         program = self._program
-        with program.locked():
+        with program.interruptible(), program.lock:
             program.begin(sites.site_of(sys._getframe()))
             program.compute_all()
             if self.dry_run:
@@ -293,14 +300,13 @@ class Mesh:
     def recover(self) -> None:
         """Start new workers, and recompute the live arrays bit for bit. See docs/recovery.md.
 
-        It does nothing to a mesh that has not failed. If an array cannot be recomputed, it raises
-        `MeshError` and names the line that made it.
+        It does nothing to a mesh that has not failed, unless its workers will not leave cancelled
+        work. If an array cannot be recomputed, it raises `MeshError` and names the line that made
+        it.
         """
-        with self._program.locked():
+        with self._program.interruptible(), self._program.lock:
             if self._program.closed:
                 self._program.check()
-            if settle := self._program.settle:
-                settle()
             if self._supervisor:
                 self._supervisor.recover()
 
@@ -317,7 +323,7 @@ class Mesh:
         program.cancel()
         if program.lock._is_owned():  # type: ignore[attr-defined]
             return  # this is a signal's handler, and the call that it interrupted must end first
-        with contextlib.suppress(CancelledError), program.locked():
+        with contextlib.suppress(CancelledError), program.interruptible(), program.lock:
             if (settle := program.settle) and not program.closed:
                 settle()
 
@@ -329,7 +335,7 @@ class Mesh:
         if self._is_only_looked_at:
             return False
         program = self._program
-        with program.locked():
+        with program.interruptible(), program.lock:
             if self._supervisor and self._supervisor.released:
                 return True
             self.wait()  # which also notes the workers' counters
@@ -351,7 +357,23 @@ class Mesh:
             self._program.session.close()
             self._launcher.close()  # a failed mesh may have kept its machines
         if self._store and self._owns_store:
+            self._close_store()
+
+    def _close_store(self) -> None:
+        """It goes on in the background if a disk is slow, and after that in `Cleanup`'s process."""
+        assert self._store
+        has_failed = self._supervisor and self._supervisor.current.cause
+        is_in_handler = self._program.lock._is_owned()  # type: ignore[attr-defined]
+        is_urgent = has_failed or is_in_handler or sys.exc_info()[0]
+        try:
+            with interrupts.held_back():
+                if not (self._closer and self._closer.is_alive()):
+                    self._closer = in_background(self._cleanup.close, self._store)
+                closer = self._closer
+        except RuntimeError:  # Newer Pythons start no threads at exit.
             self._cleanup.close(self._store)
+        else:
+            comes_true(lambda: not closer.is_alive(), _URGENT_CLOSE if is_urgent else _CLOSE, 0.002)
 
     @property
     def _is_only_looked_at(self) -> bool:
@@ -393,12 +415,21 @@ class Mesh:
         return mesh_html(self, live.link_to(self) if has_page else None)
 
     def _send_when_idle(self) -> None:
+        """It outlives any error, and one chore that keeps failing does not hold up the others."""
+        chores = self._program.flush_if_idle, self._release_if_wanted, self._time_limit.look
+        due, said = [0.0] * len(chores), [""] * len(chores)
         while not self._closing.wait(_IDLE):
-            # The analyst hears of it at the next operation.
-            with contextlib.suppress(MeshError, Cancelled, CancelledError):
-                self._program.flush_if_idle()
-                self._release_if_wanted()
-                self._time_limit.look()
+            for k, chore in enumerate(chores):
+                try:
+                    if time.monotonic() >= due[k]:
+                        chore()
+                except (MeshError, Cancelled, CancelledError):
+                    pass  # The analyst hears of it at the next operation.
+                except BaseException as error:  # A read of the array at fault will raise it too.
+                    due[k] = time.monotonic() + _RETRY
+                    if said[k] != (text := f"{type(error).__name__}: {error}"):
+                        said[k] = text
+                        _log.warning("skerry: while the mesh was idle, it met %s", text)
 
     def _release_if_wanted(self) -> None:
         supervisor, lock = self._supervisor, self._program.lock

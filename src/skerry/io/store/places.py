@@ -222,8 +222,8 @@ class Shared(InFolder):
         first, is_nested, _ = name.partition("/")
         if not (self._is_bucket or (is_nested and STAND_IN.fullmatch(first))):
             with contextlib.suppress(OSError):
-                root, versions = partial(os.path.realpath, self._root), f"{INSIDE}/versions"
-                unless_hung(lambda: Folder(root()).link(name, folder, among=versions))
+                versions = f"{INSIDE}/versions"
+                unless_hung(lambda: Folder(self._root).link(name, folder, among=versions))
 
 
 class StandIns(InFolder):
