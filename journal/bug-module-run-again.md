@@ -1,6 +1,6 @@
 # Applying a function deletes finished results, or starts meshes without end
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 ## How it showed
 
@@ -20,8 +20,13 @@ A module must still be imported if a function needs something of it that cannot 
 refuses to overwrite or delete a file that was already there, or to run a program. A worker refuses to start a
 mesh.
 
-The hook does not see a file that a C library opens by itself, as `netCDF4.Dataset(path, "w")` does. That is
-left only for a module whose function also uses something that cannot be pickled.
+NetCDF and HDF5 open files in C, so the module's lines are also traced for the calls that make those anew.
+
+What is left is any other C or Fortran library that destroys a file as the module is imported, if the function
+also needs something that cannot be pickled. Only the kernel could stop that. Landlock would, but clusters'
+kernels often lack it, and every thread that the import starts would stay confined. Refusing all such imports
+would end every function that calls a shared library. The case is
+`library_in_c_that_empties_a_file_at_import_is_stopped`, in `tests/api/cases_shipping.py`.
 
 ## Cost
 

@@ -25,7 +25,9 @@ Each snapshot has its own classes, whose hooks are set last. A set that is sent 
 
 ## Cost
 
-Applying a function, and each call of it on a block, take a little longer.
+For a function of one line, pickling takes 0.46 ms where it took 0.07, and each block 0.115 ms where it took 0.10.
+Applying it to a tiny replicated array and reading that takes 5.5 ms where it took 2.1, with the comparison of
+replicas. `vectorize=True` over 200,000 lines is unchanged. A changed setting that used to be ignored is refused.
 
 ## Tests
 

@@ -1,6 +1,9 @@
 """Users' functions that depend on files, or whose modules write them."""
 
 import contextlib
+import importlib
+import os
+import sys
 from pathlib import Path
 
 import skerry as sk
@@ -52,6 +55,29 @@ def change_that_spares_the_first_block_is_noticed():
 
     first, second = read_before_and_after_a_change(calibrated, first_read)
     assert second in (first, None), f"the same element was {first}, and then {second}"
+
+
+@known_bug
+@case("lost")
+def library_in_c_that_empties_a_file_at_import_is_stopped():
+    """A function needs its module's shared library, so each worker imports the module, and that
+    has the library empty a file.
+
+    Cause: ops/shipping/harmless.py sees only Python's own calls, and those of NetCDF and HDF5.
+    """
+    Path("model.py").write_text(
+        "import ctypes\n"
+        "LIBRARY = ctypes.CDLL(None)\n"
+        "LIBRARY.truncate(b'results.txt', ctypes.c_long(0))\n"
+        "def scaled(x):\n"
+        "    return x * LIBRARY.abs(-2)\n"
+    )
+    sys.path.insert(0, os.getcwd())
+    model = importlib.import_module("model")
+    Path("results.txt").write_text("a day's work")
+    with sk.Mesh(2), contextlib.suppress(RuntimeError):
+        sk.apply_gufunc(model.scaled, "()->()", sk.ones(4)).to_numpy()
+    assert Path("results.txt").read_text() == "a day's work"
 
 
 if __name__ == "__main__":

@@ -158,6 +158,9 @@ def scale(a):
         "open('results/table', 'w').close()",
         "pathlib.Path('results/table').unlink(missing_ok=True)",
         "os.system('rm -f results/table')",
+        "import netCDF4\nnetCDF4.Dataset(\n'results/table',\n'w').close()",
+        "import xarray\nxarray.Dataset().to_netcdf('results/table')",
+        "import zarr\nzarr.open_group('results', mode='w')",
         "try: np.savetxt('results/table', [0])\nexcept Exception: pass",
     ],
 )

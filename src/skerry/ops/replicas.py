@@ -6,8 +6,10 @@ from typing import Any
 
 import numpy as np
 
+from skerry.layout.layout import peers
 from skerry.plan.plans import Call, Plan
 from skerry.plan.steps import Task, rechecked
+from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.tree import Tree
@@ -36,10 +38,14 @@ def with_equal_replicas(plan: Plan, most_stored: int) -> Plan:
 def _first_copy(axes: tuple[int, ...], worker: Worker, shards: list[Any]) -> list[np.ndarray]:
     shard = shards[0] if memory.is_donated(shards[0]) else memory.copy(shards[0])
     shard = np.asarray(shard, order="C")
-    digest = np.frombuffer(hashlib.sha256(shard.reshape(-1).view(np.uint8).data).digest(), np.uint8)
+    data = shard.reshape(-1).view(np.uint8)
+    digest = np.frombuffer(hashlib.sha256(data.data).digest(), np.uint8)
+    tree = Tree(worker, axes, np.bitwise_or, True)
     with worker.uncounted():
         # Only if all digests are equal is no bit set both in one of them and in a complement.
-        (seen,) = Tree(worker, axes, np.bitwise_or, True).run([np.stack([digest, ~digest])], ())
+        (seen,) = tree.run([np.stack([digest, ~digest])], ())
         if (seen[0] & seen[1]).any():
-            shard[...] = Tree(worker, axes, lambda *_, out: None, True).run([shard], ())[0]
+            is_first = peers(worker.mesh, axes, worker.rank)[0] == worker.rank
+            for part in np.array_split(data, -(-data.size // MiB)):
+                part[...] = tree.run([part if is_first else np.zeros_like(part)], ())[0]
     return [shard]

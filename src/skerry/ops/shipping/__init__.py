@@ -6,7 +6,7 @@ user's but through that. The user's own modules are those that are not installed
 - `pickling` sends what the code names of those modules by value, so none of them is run again.
 - `namespaces` gives each module a stand-in on the worker. What was not sent raises if it is used.
 - `importing` sees every import of one of them, however it is asked for. It runs the module only if
-  the driver has sent its `fingerprints`, keeps it from harming files, and compares the outcome.
+  the driver has sent its `fingerprints`, keeps it `harmless` to files, and compares the outcome.
 - `surroundings` are the driver's folder, import path, environment and packages' options.
 - `snapshots` put all of that in place for each call, and take it away afterwards.
 

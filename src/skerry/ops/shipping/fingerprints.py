@@ -58,8 +58,8 @@ class Fingerprint(NamedTuple):
     """One attribute of a module, as the driver has it."""
 
     digest: bytes
-    # Private data may be a cache, which is empty in a fresh import. Then it is filled from this
-    # pickle, or if that is empty because the data cannot be pickled, is left to fill itself.
+    # Data that is private, or that a function assigns, may be a cache. If it is empty in a fresh
+    # import it is filled from this pickle, or is left to fill itself if the pickle is empty.
     cache: bytes | None = None
     # An object of an installed class fills caches of its own, so the driver's takes its place.
     replaces: bool = False
@@ -111,6 +111,7 @@ class Digester:
     def __init__(self, users: Collection[str]) -> None:
         self._users = users
         self._seen: dict[int, tuple[Any, bytes]] = {}
+        self._assigned: set[str] = set()
         # What it has met on the way.
         self.names: set[str] = set()
         self.modules: set[str] = set()
@@ -139,7 +140,7 @@ class Digester:
             due = [x for x in left if wants_all or x[1] in self.names or callable(x[2])]
             if not due:
                 return taken
-            for module, name, value in due:
+            for module, name, value in sorted(due, key=lambda x: not callable(x[2])):
                 taken[module][name] = self._fingerprint(name, value)
             left = [x for x in left if x[1] not in taken[x[0]]]
 
@@ -147,7 +148,8 @@ class Digester:
         maker = type(value).__module__
         is_installed = package_of(maker) not in {*SHARED, "numba"} and maker not in self._users
         is_code = isinstance(value, (type, FunctionType, ModuleType))
-        cache = _pickled(value) if (is_installed or name[0] == "_") and not is_code else None
+        may_be_cache = is_installed or name[0] == "_" or name in self._assigned
+        cache = _pickled(value) if may_be_cache and not is_code else None
         return Fingerprint(self.digest(value), cache, is_installed and bool(cache))
 
     def _outline(self, x: Any) -> Any:
@@ -183,6 +185,7 @@ class Digester:
         kind = type(x)
         if kind is CodeType:
             self.names |= mentions_of(x).names
+            self._assigned |= mentions_of(x).assigned
             return x.co_code, x.co_names, self._each(*x.co_consts)
         if issubclass(kind, type):
             if x.__module__ not in self._users:

@@ -1,26 +1,21 @@
 """A worker's imports of the user's own modules, which all come through one finder.
 
 Such an import is the last resort, for what could not be sent by value. It runs the module's set-up
-once more, so that is kept from harming files, and the outcome must be what the driver has.
+once more, so that is kept `harmless`, and the outcome must be what the driver has.
 """
 
-import functools
-import os
 import pickle
 import sys
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection
 from importlib.machinery import ModuleSpec, SourceFileLoader
-from types import FrameType, ModuleType
+from types import ModuleType
 from typing import Any
 
+from skerry.ops.shipping import harmless
 from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
-from skerry.ops.shipping.owners import is_users_file, package_of
+from skerry.ops.shipping.owners import is_users_file
 from skerry.ops.shipping.refusals import refuse
 
-_DESTROYING = {"os.remove": 1, "os.rmdir": 1, "os.truncate": 1, "shutil.rmtree": 1, "os.rename": 2}
-_LAUNCHING = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"}
-_running: list[str] = []  # the user's modules whose set-up is under way, the innermost last
-_created: set[str] = set()  # the files that they have made themselves
 _latest: dict[str, ModuleType] = {}  # what was last imported, which the next function may use too
 
 
@@ -63,15 +58,13 @@ class Importer:
                 f"this function reaches your module {name} in a way that could not be foreseen, "
                 f"so it was not sent. Import what it needs of it by name, inside the function"
             )
-        _watch_for_harm()
-        _running.append(name)
         try:
-            SourceFileLoader.exec_module(loader, module)
+            with harmless.import_of(name):
+                SourceFileLoader.exec_module(loader, module)
             self._unchecked.append(module)
         finally:
-            _running.pop()
-            if not _running:  # Until now, one module could still have changed another's settings.
-                _created.clear()
+            # Until the outermost import ends, one module could still change another's settings.
+            if not harmless.is_importing():
                 self._check()
 
     def remember(self) -> None:
@@ -119,62 +112,3 @@ class _Loader(SourceFileLoader):
 
     def exec_module(self, module: ModuleType) -> None:
         self._importer.run(self, module)
-
-
-def is_importing() -> bool:
-    return bool(_running)
-
-
-@functools.cache
-def _watch_for_harm() -> None:
-    sys.addaudithook(_audit)
-
-
-def _audit(event: str, arguments: Sequence[Any]) -> None:
-    if not _running:
-        return
-    if event in _LAUNCHING:
-        harm = "run another program"
-    elif event in _DESTROYING:
-        harm = _harm_to(arguments[: _DESTROYING[event]], "delete or replace")
-    elif event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
-        harm = "" if arguments[2] & os.O_APPEND else _harm_to(arguments[:1], "overwrite")
-    elif event == "os.mkdir":
-        harm = _harm_to(arguments[:1], "")
-    else:
-        return
-    if harm and _is_users_doing(sys._getframe(1)):
-        refuse(
-            f"this function uses something that cannot be sent, so each worker imports your module "
-            f"{_running[-1]} for itself, and that would {harm} again. Move that step into a "
-            f'function, or under `if __name__ == "__main__":`'
-        )
-
-
-def _harm_to(paths: Sequence[Any], verb: str) -> str:
-    """Nothing for a path that is not there yet, which is then the module's own to change."""
-    for path in (os.path.abspath(os.fsdecode(x)) for x in paths if not isinstance(x, int)):
-        if not os.path.lexists(path):
-            _created.add(path)
-        is_spare = "/__pycache__/" in path or path.startswith(("/dev/", "/proc/"))
-        if verb and not is_spare and path not in _created:
-            return f"{verb} {path}"
-    return ""
-
-
-def _is_users_doing(frame: FrameType) -> bool:
-    """An installed package may tend its caches as it is imported, and Python may probe the
-    machine."""
-    for caller in _callers(frame):
-        module = caller.f_globals.get("__name__")
-        if package_of(module) in ("ctypes", "platform", "uuid", "numba"):
-            return False
-        if caller.f_code.co_name == "<module>" and "__file__" in caller.f_globals:
-            return module in _running
-    return False
-
-
-def _callers(frame: FrameType | None) -> Iterator[FrameType]:
-    while frame:
-        yield frame
-        frame = frame.f_back

@@ -24,7 +24,7 @@ def is_installed(path: str) -> bool:
 def attributes_of(module: Any) -> dict[str, Any]:
     """By its name. A lazy module is not loaded by this, as it would be by `vars`."""
     try:
-        return object.__getattribute__(sys.modules.get(module), "__dict__")  # type: ignore[no-any-return]
+        return object.__getattribute__(sys.modules.get(module), "__dict__")
     except AttributeError:
         return {}
 

@@ -6,6 +6,7 @@ import importlib
 import io
 import pickle
 import sys
+import threading
 import warnings
 from collections.abc import Iterator
 from types import ModuleType
@@ -112,18 +113,19 @@ class Snapshot:
 
     @property
     def is_entered(self) -> bool:
-        return _current is self
+        return _current is self and _thread == threading.get_ident()
 
     @contextlib.contextmanager
     def entered(self) -> Iterator[None]:
-        outer = _current
-        try:
-            _switch_to(self)
-            with np.errstate(**self._float_errors):  # This also undoes any `np.seterr` inside.
-                yield
-        finally:
-            refusal = refusals.take()
-            _switch_to(outer)
+        with _lock:  # What a snapshot puts in place belongs to the whole process.
+            outer = _current
+            try:
+                _switch_to(self)
+                with np.errstate(**self._float_errors):  # This also undoes any `np.seterr` inside.
+                    yield
+            finally:
+                refusal = refusals.take()
+                _switch_to(outer)
         if refusal:
             raise RuntimeError(refusal)
 
@@ -155,17 +157,19 @@ def _silence_float_warnings() -> None:
 
 
 _current: Snapshot | None = None
+_thread = 0  # that has entered it
+_lock = threading.RLock()
 _undo = contextlib.ExitStack()
 
 
 def _switch_to(snapshot: Snapshot | None) -> None:
     """A cancellation may break in at any point, so it begins by undoing whatever is left."""
-    global _current
+    global _current, _thread
     _current = None
     _undo.close()
     if snapshot:
         snapshot._enter(_undo)
-    _current = snapshot
+    _current, _thread = snapshot, threading.get_ident()
 
 
 def _put(owner: Any, name: str, value: Any) -> None:

@@ -17,10 +17,10 @@ from skerry.ops.shipping.owners import is_installed
 _NOWHERE = "/proc"  # it holds nobody's files, and none can be made in it
 _BOOT_PATH, _BOOT_VARIABLES = tuple(sys.path), dict(os.environ)
 _STANDARD_LIBRARY = re.compile(r".*/lib(64)?/python3\.?\d+t?(\.zip|/lib-dynload)?")
-# The launcher sets these, as they decide a worker's bits and its share of the machine.
+# The launcher sets these, as they decide a worker's role, its bits and its share of the machine.
 _PINNED = re.compile(
     r"(OMP|OPENBLAS|MKL)_NUM_THREADS|OPENBLAS_CORETYPE|NPY_DISABLE_CPU_FEATURES|GLIBC_TUNABLES"
-    r"|MALLOC_.*|PYTHONHASHSEED"
+    r"|MALLOC_.*|PYTHONHASHSEED|SKERRY_.*"
 )
 # These describe a machine, its software or its place in a job.
 _MACHINES_OWN = re.compile(
