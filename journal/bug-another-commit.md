@@ -13,6 +13,7 @@ Only `__version__` was compared, which has been the same in every commit.
 ## Fix
 
 The version that is compared includes a digest of the package's source, taken at import.
+Each agent compares its own too, which covers an upgrade under a driver that is still running.
 
 ## Cost
 
@@ -22,3 +23,4 @@ node`, must now have exactly the driver's code.
 ## Tests
 
 `tests/cluster/cases_clusters.py`: `machine_with_another_commit_of_skerry_is_refused`.
+`tests/cluster/test_upgrade.py`.

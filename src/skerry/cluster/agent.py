@@ -50,6 +50,7 @@ _GRACE = 2.0  # seconds for a worker to end by itself before it is killed
 _NUDGE = 0.02  # seconds between signals to a worker whose work has been cancelled
 # Nearly every program needs these, so they are imported once, and not by each worker as it runs.
 _COMMON_OPS = ("blockwise", "creation", "elementwise", "indexing", "products", "scans", "views")
+_UPGRADED = "Skerry's files have changed since the script imported it. Start the script again"
 
 
 class Agent:
@@ -281,6 +282,9 @@ def main() -> None:
     starter = helpers.link_to_starter()
     try:
         settings: AgentSettings = starter.take(AgentSettings, helpers.COLD_START)
+        if settings.source not in ("", numerics.SOURCE):
+            starter.put(Failed(_UPGRADED), helpers.PATIENCE)
+            os._exit(1)
         use_path(settings.path)
         for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
             import_module(module)

@@ -73,6 +73,7 @@ class LocalLauncher(Launcher):
                 cores=self._cores,
                 is_alone=len(self._shares) == 1,
                 hash_seed=numerics.HASH_SEED,
+                source=numerics.SOURCE,
             )
             for machine, ranks in enumerate(self._shares)
         ]

@@ -31,6 +31,7 @@ class AgentSettings(NamedTuple):
     cores: int = 0  # that each of its workers has to itself, or 0 if they share some
     is_alone: bool = False  # the only agent, and the driver's own child, so no link needs TLS
     hash_seed: int = 0  # the same for every agent, so that a set of strings has one order
+    source: str = ""  # the driver's `numerics.SOURCE`, which the agent's must equal
 
     @property
     def label(self) -> str:

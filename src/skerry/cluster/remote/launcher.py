@@ -397,6 +397,7 @@ class RemoteLauncher(Launcher):
                 memory=offer.memory,
                 cores=offer.cores // len(ranks),
                 hash_seed=numerics.HASH_SEED,
+                source=numerics.SOURCE,
             )
             for machine, (offer, ranks) in enumerate(shares)
         ]
