@@ -7,6 +7,7 @@ import itertools
 import os
 import pickle
 import random
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -437,3 +438,39 @@ def test_a_function_may_catch_numpys_warnings_and_errors(mesh):
         assert mapped(root) == 2
     with np.errstate(invalid="raise"):
         assert mapped(root) == 3
+
+
+def test_a_compiled_module_in_the_users_package_is_imported_alone(mesh, module, tmp_path):
+    ran = tmp_path / "ran"
+    module(f"open({str(ran)!r}, 'a').write('x')", "fortran.__init__")
+    del sys.modules["fortran.__init__"]
+    if not (compiled := getattr(importlib.import_module("_bisect"), "__file__", None)):
+        pytest.skip("this Python has no file of a compiled module to borrow")
+    shutil.copy(compiled, tmp_path / "checkout/fortran")
+    text = "from ._bisect import bisect_left\ndef scale(a): return a * bisect_left([1, 2, 3], 3)"
+    model, runs = module(text, "fortran.model"), ran.read_text()
+    assert mapped(model.scale) == 2
+    assert ran.read_text() == runs
+
+
+def test_what_is_pickled_by_its_name_arrives(mesh, module):
+    text = """
+        import typing
+        Kelvin = typing.NewType("Kelvin", float)
+        class Only:
+            def __reduce__(self): return "ONLY"
+        ONLY = Only()
+        def typed(a: Kelvin): return Kelvin(a) * 2
+        def single(a): return a * 3 * isinstance(ONLY, Only)
+    """
+    physics = module(text)
+    assert (mapped(physics.typed), mapped(physics.single)) == (2, 3)
+
+
+def test_an_installed_package_may_import_the_users_plug_in(mesh, module, tmp_path):
+    (record := tmp_path / "checkout/plug_in-1.dist-info").mkdir(parents=True)
+    (record / "METADATA").write_text("Name: plug_in\nVersion: 1\n")
+    (record / "entry_points.txt").write_text("[host.schemes]\nours = plug_in\n")
+    module("FACTOR = 2", "plug_in")
+    text = "def scale(a): return a * __import__('PLUG_IN'.lower()).FACTOR"
+    assert mapped(module(text, "host", "site-packages").scale) == 2

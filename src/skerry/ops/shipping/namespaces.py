@@ -47,6 +47,8 @@ class StandIn(ModuleType):
 
 
 def stand_in(name: str, names: Iterable[str], basics: dict[str, Any]) -> ModuleType:
+    if type(module := sys.modules.get(name)) is StandIn:
+        return module
     module = StandIn(name)
     vars(module).update({x: Unsent(f"{name}.{x}") for x in names} | basics)
     if name != "__main__":

@@ -62,6 +62,21 @@ def _installed_in(folder: str) -> frozenset[str]:
     return frozenset(package_of(line.partition("/")[0]) for lines in records for line in lines)
 
 
+@functools.cache
+def serves_others(package: str) -> bool:
+    """Whether installed code may import this package of the user's, which was installed in editable
+    mode, as a plug-in or as something that it depends on."""
+    from importlib import metadata  # Workers never need it.
+
+    try:
+        groups = metadata.distribution(package).entry_points.groups
+    except (metadata.PackageNotFoundError, ValueError):
+        return False
+    named = re.compile(re.escape(package).replace("_", "[-_.]") + r"(?![\w.-])", re.IGNORECASE)
+    needs = (need for other in metadata.distributions() for need in other.requires or ())
+    return bool(groups - {"console_scripts", "gui_scripts"}) or any(map(named.match, needs))
+
+
 def package_of(module: Any) -> str:
     return str(module).partition(".")[0]
 

@@ -15,7 +15,7 @@ import sys
 import threading
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, NewType, TypeVar
 
 import cloudpickle
 import numpy as np
@@ -38,6 +38,7 @@ from skerry.ops.shipping.owners import (
     is_users_file,
     mentions_of,
     package_of,
+    serves_others,
     users_modules,
 )
 from skerry.ops.shipping.settings import is_plain, settings_of
@@ -100,6 +101,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._referred: dict[ModuleType, None] = {}  # those of them that code holds or imports
         self._looked_up: dict[ModuleType, None] = {}  # and those whose globals it searches
         self._members: dict[ModuleType, set[str]] = {}  # their functions and classes that are sent
+        self._parents: dict[str, _Call] = {}  # see `_note_parents`
         self._by_name: set[str] = set()  # the modules that workers import
         self._classes: dict[type, list[type]] = {}  # sent by value, and their subclasses if sent
         self._hosts: dict[type, None] = {}  # installed classes
@@ -110,7 +112,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._sets: dict[int, tuple[Any, _Call]] = {}
         self._tried: dict[int, bool] = {}
         self._taken_apart: set[int] = set()
-        self._may_import = not by_value
+        self._may_import = not by_value or any(map(serves_others, map(package_of, self._users)))
 
     def pickled(self, function: Any) -> bytes:
         self.dump(function)
@@ -140,7 +142,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.dump(closing)
         surroundings = Surroundings.of_driver(self._words)
         opening = Opening(surroundings, self._users, fingerprints, self._by_value)
-        return pickle.dumps(opening, 5) + self._file.getvalue()
+        parents = pickle.dumps(list(self._parents.values()), 5)
+        return pickle.dumps(opening, 5) + parents + self._file.getvalue()
 
     def _dump_what_is_named(self) -> None:
         """Each thing that is sent may name more."""
@@ -187,7 +190,26 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return kind, (obj.func,), {"attrname": obj.attrname}
         elif function := python_function_of(obj):
             return self._compiled(obj, function)
-        return super().reducer_override(obj)
+        return self._object(obj)
+
+    def _object(self, obj: Any) -> Any:
+        home = getattr(obj, "__module__", None)
+        if not isinstance(home, str) or type(obj) in self.dispatch_table:
+            return NotImplemented
+        if not self._sends(home):
+            self._note_parents(home)
+            return NotImplemented
+        if type(obj) is NewType:
+            return NewType, (obj.__name__, obj.__supertype__)
+        if isinstance(reduced := obj.__reduce_ex__(self.proto), str) and self._by_value:
+            raise pickle.PicklingError("it is known only by its name, and must be imported")
+        return reduced
+
+    def _note_parents(self, module: str) -> None:
+        """A compiled module in the user's package is imported, but the package need not be."""
+        while self._by_value and (module := module.rpartition(".")[0]) and is_users(module):
+            self._parents[module] = self._stand_in(sys.modules[module])
+            self._may_import = True  # The compiled module may import others.
 
     def _sends(self, module: Any) -> bool:
         return module == "__main__" or (self._by_value and is_users(module))
@@ -195,6 +217,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _module(self, module: ModuleType) -> Any:
         if not self._sends(module.__name__):
             self._by_name.add(module.__name__)
+            self._note_parents(module.__name__)
             return super().reducer_override(module)
         self._referred[module] = None
         return _same, (self._stand_in(module),)
@@ -273,6 +296,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._note_member(cls)
         else:
             reduced = super().reducer_override(cls)
+            self._note_parents(str(cls.__module__))
         if reduced is NotImplemented and not cls.__flags__ & _NATIVE:
             self._hosts |= {} if package_of(cls.__module__) in SHARED else {cls: None}
         if reduced is NotImplemented or len(reduced) < 3:

@@ -67,6 +67,7 @@ class Snapshot:
             importlib.invalidate_caches()
             if not opening.by_value:
                 importer.reuse()
+            pickle.load(file)  # the stand-ins for packages that have compiled modules
             closing = self._load(_Unpickler(file))
             if not opening.by_value:
                 importer.remember()
