@@ -105,6 +105,7 @@ class Program:
         self.site = 0
         self.closed = False
         self.why_closed = "this mesh is closed, and its arrays are gone; open a new sk.Mesh"
+        self.is_unanswered = False  # the last `ask` was left while the workers were at it
         self.has_deferred = False  # some value has been, so operands need a second look
         self.next_name = self.first_name = 0  # The second is that of the last batch.
         self._began = 0  # a serial from the start of the running operation
@@ -280,10 +281,13 @@ class Program:
             raise PlanError("a dry run has no values to read; leave out dry_run=True to compute")
 
         def attempt() -> tuple[Replies, list[Value]]:
+            self.is_unanswered = False
             self.check()
             results = self._call(step, operands, arguments)
             try:
-                return self.wait(), list(results)
+                self.is_unanswered = True
+                replies, self.is_unanswered = self.wait(), False
+                return replies, list(results)
             finally:  # a traceback must not keep them, or a recovery would compute them
                 results.clear()
 

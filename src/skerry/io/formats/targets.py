@@ -1,6 +1,5 @@
 """What workers write into: a Zarr array, an Icechunk session, or the bytes of a NetCDF file."""
 
-import contextlib
 import math
 import os
 from abc import ABC, abstractmethod
@@ -10,8 +9,8 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.io.formats import plain, replacing, zarrs
-from skerry.io.formats.base import Key, stamp_of_path
+from skerry.io.formats import plain, zarrs
+from skerry.io.formats.base import Key
 from skerry.io.formats.netcdf import Extent
 from skerry.units import MiB
 
@@ -29,10 +28,6 @@ class Target(ABC):
     grain: tuple[int, ...]  # the shape of the least that only one worker may write
     can_be_reopened = False  # so that several steps may each write a part
 
-    def offered(self) -> contextlib.AbstractContextManager[None]:
-        """What the driver does around the write."""
-        return contextlib.nullcontext()
-
     @abstractmethod
     def open(self) -> None:
         """Raises `NotShared` if what this worker would write to is not what the driver sees."""
@@ -46,21 +41,21 @@ class Target(ABC):
 
 
 class ZarrTarget(Target):
+    """The array is one that `MetadataLast.stage` gave, so its chunks go to a draft."""
+
     can_be_reopened = True
 
     def __init__(self, array: Any) -> None:
-        self._array, self.grain = zarrs.portable(array), tuple(array.shards or array.chunks)
+        self._array, self.grain = array, tuple(array.shards or array.chunks)
         self.location = zarrs.location(array.store_path)
-        self._probe = self._array.store_path / replacing.temporary_name("probe")
-
-    def offered(self) -> contextlib.AbstractContextManager[None]:
-        return replacing.marked(self._probe)
 
     def open(self) -> None:
-        if not zarrs.sync(self._probe.exists()):
+        store = self._array.store
+        if not zarrs.sync(store.exists(store.probe)):
             raise NotShared(
-                f"{self.location} is not the same place for the workers as for this program, so "
-                f"nothing was written. Use a folder that all machines share, or an object store"
+                f"{self.location} is not the same place for the workers as for this program, or "
+                f"another program has replaced it, so nothing was written. Use a folder that all "
+                f"machines share, or an object store"
             )
 
     def write(self, key: Key, block: np.ndarray) -> None:
@@ -118,17 +113,18 @@ class IcechunkTarget(Target):
 
 
 class NetcdfTarget(Target):
-    """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record."""
+    """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The file
+    is a draft, whose name no other write has."""
 
     def __init__(self, path: str, extent: Extent, shape: tuple[int, ...]) -> None:
-        self.location, self._stamp = os.path.abspath(path), stamp_of_path(path)
+        self.location, self._inode = os.path.abspath(path), os.stat(path).st_ino
         self._extent, self._shape, room = extent, shape, _RUN // extent.dtype.itemsize
         rows = [math.prod(shape[d + 1 :]) for d in range(len(shape))]
         self.grain = tuple(min(size, max(1, room // row)) for size, row in zip(shape, rows))
         self._strides = [extent.stride, *(row * extent.dtype.itemsize for row in rows[1:])]
 
     def open(self) -> None:
-        if stamp_of_path(self.location) != self._stamp or not os.access(self.location, os.W_OK):
+        if not os.access(self.location, os.W_OK) or os.stat(self.location).st_ino != self._inode:
             raise NotShared(f"{self.location} is not a file that every worker can write")
 
     def write(self, key: Key, block: np.ndarray) -> None:
@@ -136,6 +132,10 @@ class NetcdfTarget(Target):
         depth = max([*cut, 0 if self._extent.is_one_run(self._shape) else 1])
         corner = self._extent.start + sum(side.start * n for side, n in zip(key, self._strides))
         with open(self.location, "r+b") as file:
+            if os.fstat(file.fileno()).st_ino != self._inode:
+                raise StoreError(f"{self.location} was replaced by another program meanwhile")
             for index in np.ndindex(block.shape[:depth]):
                 file.seek(corner + sum(k * stride for k, stride in zip(index, self._strides)))
                 file.write(np.ascontiguousarray(block[index], self._extent.dtype).data)
+            file.flush()
+            os.fdatasync(file.fileno())  # the driver's own sync does not reach other machines
