@@ -42,6 +42,9 @@ _BACKLOG = 4096
 _MOST_BYTES, _MOST_STEPS = 32 * KiB, 64
 _LONGEST_HANDSHAKE = 30.0  # seconds, after which the caller is dropped
 _TURN = 32  # callers who are dealt with before an acceptor lets its thread do other work
+_SLOWEST_HANDSHAKE = 3  # times a caller's patience
+_ADDRESS_LASTS = 300.0  # seconds
+_addresses: dict[str, tuple[str, float]] = {}
 
 
 def listen(host: str, ports: range | None = None) -> socket.socket:
@@ -54,6 +57,17 @@ def listen(host: str, ports: range | None = None) -> socket.socket:
             port = ports[(start + step) % len(ports)]
             return socket.create_server((host, port), backlog=_BACKLOG)
     raise OSError(f"no port from {ports[0]} to {ports[-1]} is free on {host}")
+
+
+def address_of(host: str) -> str:
+    """A host's address, or its name if it has none. It is remembered, as a look-up may be slow."""
+    now = time.monotonic()
+    address, expires = _addresses.get(host, (host, now))
+    if now >= expires:
+        with contextlib.suppress(OSError, UnicodeError):
+            address = socket.gethostbyname(host)
+        _addresses[host] = address, now + _ADDRESS_LASTS
+    return address
 
 
 def listen_locally() -> socket.socket:
@@ -240,14 +254,16 @@ def connect(address: Address, credentials: Credentials, name: str, patience: flo
 
 
 def dial(address: Address, handshake: Handshake[_T], patience: float) -> _T:
-    deadline = Watchdog(patience)
+    """`patience` limits silence. A listener that a crowd is calling takes each step slowly, but
+    it does take them, so the whole handshake may last several times as long."""
+    deadline, in_all = Watchdog(patience), Watchdog(_SLOWEST_HANDSHAKE * patience)
     while True:
-        connector = Connector(address, handshake)
+        connector, has_spoken = Connector(address, handshake), False
         try:
             while (link := connector.advance()) is None:
-                if deadline.expired():
+                if deadline.expired(alive=not in_all.expired() and has_spoken):
                     raise deadline.error()
-                is_readable(connector.sock, deadline.remaining())
+                has_spoken = is_readable(connector.sock, deadline.remaining())
             return link
         except BaseException as error:
             connector.sock.close()

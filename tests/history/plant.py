@@ -1,0 +1,340 @@
+"""Shows that the checker can fail: plants one violation at a time in a copy of a real record.
+
+    python -m tests.history.plant DIR/WORLD
+
+Each must be reported under its promise, beyond whatever the record had already. The status is 1
+if one is missed, or if the record is too short to have a place for it.
+"""
+
+import sys
+from collections import Counter
+
+from tests.history import check, files, record
+
+PLANTS = []
+
+
+def plants(promise):
+    return lambda function: PLANTS.append((promise, function))
+
+
+class Forger:
+    def __init__(self, events):
+        self.events = [dict(event) for event in events]
+        self.history = check.History(self.events)
+        self.now = self.history.last + 1000  # when no fault can explain anything
+
+    def change(self, op, where=lambda call: True, **fields):
+        """Of the last such call that returned."""
+        call = [x for x in self.history.where(op, "ok") if where(x)][-1]
+        next(x for x in self.history.of["ok"] if x["call"] == call["call"]).update(fields)
+
+    def add(self, event, after=1, **fields):
+        self.now += after
+        self.events.append({"t": self.now, "event": event, "who": "forged", **fields})
+
+    def call(self, op, outcome="ok", seconds=1, recovers=False, **fields):
+        self.add("client", recovers=recovers)
+        self.add("invoke", call=(name := f"forged/{self.now}"), op=op, **fields)
+        self.add(outcome, seconds, call=name, **{"text": "", **fields})
+
+    def fault(self, kind, **fields):
+        self.add("fault", kind=kind, number=(number := -self.now), **fields)
+        self.add("healed", number=number)
+
+    def write(self, mode, number, outcome="ok", lasted=0.5, **fields):
+        """By a second writer, whose errors are all excused."""
+        write = {"path": "n.zarr", "mode": mode, "number": number, "rows": 4, "start": 0}
+        write |= {"outcome": outcome, "kinds": [], "may_raise": fields.get("kinds", [])}
+        self.add("guest", 3, began=self.now + 3 - lasted, end=self.now + 3, **write | fields)
+
+    def look(self, path="n.zarr", litter=(), **found):
+        seen = {"found": found, "hidden": [], "litter": list(litter)}
+        self.add("look", 2, path=path, began=self.now + 1, **seen)
+
+    def first_of_hot(self):
+        save = next(x for x in self.history.where("save", "ok") if x["name"] == "hot")
+        return {"number": save["number"], "got": save["digest"]}
+
+
+def rows(number):
+    return files.labels(number, 4)
+
+
+def is_cold(call):
+    return call["name"].startswith("cold") and call["number"] and "got" in call
+
+
+@plants("P1")
+def a_wrong_stencil(f):
+    f.change("stencil", got="0")
+
+
+@plants("P1")
+def beyond_the_tolerance(f):
+    f.change("rounding", off=1e-9)
+
+
+@plants("P2")
+def other_bits_on_a_rerun(f):
+    call = f.history.where("rounding", "ok")[0]
+    f.call("rounding", seed=call["seed"], shape=call["shape"], off=0, bits="0")
+
+
+@plants("P3")
+def a_partial_counted_twice(f):
+    f.change("partials", got="0")
+
+
+@plants("P4")
+def a_stale_load(f):
+    f.change("load", lambda x: x["name"] == "hot" and "without" not in x, **f.first_of_hot())
+
+
+@plants("P4")
+def a_save_that_vanished(f):
+    f.change("load", lambda x: is_cold(x) and "without" not in x, number=None)
+
+
+@plants("P4")
+def a_failed_save_that_is_seen_and_then_not(f):
+    f.call("save", name="n", number=1, digest="1")
+    f.call("save", "error", name="n", number=2, digest="2", kinds=["StoreError"])
+    f.call("load", name="n", number=2)
+    f.call("load", name="n", number=1)
+
+
+@plants("P4")
+def a_removed_name_that_comes_back(f):
+    f.call("save", name="n", number=1, digest="1")
+    f.call("remove", name="n", status=0)
+    f.call("load", name="n", number=1)
+
+
+@plants("P5")
+def a_name_lost_with_a_machine(f):
+    f.change("load", lambda x: is_cold(x) and "without" in x, number=None)
+
+
+@plants("P5")
+def a_lasting_refusal(f):
+    f.call("load", "error", name="hot", kinds=["StoreError"])
+
+
+@plants("P6")
+def an_error_after_31_seconds(f):
+    f.fault("kill", dooms=["forged"])
+    f.call("chain", "error", seconds=28, kinds=["MeshError"])
+
+
+@plants("P6")
+def a_worker_that_outlives_its_mesh(f):
+    f.add("seen", workers=[["n0", 1]])
+    f.fault("kill", dooms=["forged"])
+    f.add("gone", 31, worker=["n0", 1])
+
+
+@plants("P7")
+def a_second_close_that_hangs(f):
+    f.add("invoke", call="forged/1", op="close")
+    f.add("exit", 300, status=-9)
+
+
+@plants("P8")
+def a_mixture_of_two_versions(f):
+    f.change("load", is_cold, got="0")
+
+
+@plants("P8")
+def a_partly_updated_array(f):
+    f.change("read", got="0")
+
+
+@plants("P14")
+def a_job_that_does_not_carry_on(f):
+    f.fault("kill", dooms=["forged"])
+    f.call("chain", "error", recovers=True, kinds=["MeshError"])
+
+
+@plants("P20")
+def a_driver_killed_by_nobody(f):
+    f.add("exit", status=-9)
+
+
+@plants("P20")
+def a_foreign_error(f):
+    f.call("save", "error", name="n", number=1, kinds=["KeyError"])
+
+
+@plants("P21")
+def a_false_alarm(f):
+    f.fault("pause", seconds=3)
+    f.call("stencil", "error", kinds=["MeshError"])
+
+
+@plants("P46")
+def a_held_load_that_changes(f):
+    f.change("read_held", got="0")
+
+
+@plants("P50")
+def a_store_that_is_not_whole(f):
+    next(x for x in f.history.of["tool"] if x.get("is_final")).update(status=1)
+
+
+@plants("P54")
+def a_half_written_file(f):
+    f.history.of["file"][-1]["got"] = "0"
+
+
+@plants("P7")
+def a_tool_that_does_not_end(f):
+    f.add("tool", tool="repair", began=f.now, status=None, output="")
+
+
+@plants("P7")
+def a_second_writer_that_hangs(f):
+    f.add("guest", path="n", began=f.now, end=f.now, outcome="hung", kinds=[])
+
+
+@plants("P10")
+def a_disagreement_that_is_told_late(f):
+    fields = {"limit": 30, "promise": "P10", "may_raise": ["MeshError"]}
+    f.call("disagree", "error", seconds=31, kinds=["MeshError"], **fields)
+
+
+@plants("P20")
+def an_alarm_that_nobody_set(f):
+    f.call("chain", "error", kinds=["TimeIsUp"])
+
+
+@plants("P30")
+def a_recovery_that_passes_over_a_save(f):
+    f.fault("kill_worker", dooms=["forged"])
+    f.call("read_saved", "error", kinds=["StoreError"], text="its file is gone")
+
+
+@plants("P34")
+def a_job_that_is_lost_at_its_time_limit(f):
+    f.fault("kill_worker", dooms=["forged"])
+    f.call("chain_past_limit", "error", kinds=["MeshError"], text="its job ran out of time")
+
+
+@plants("P40")
+def a_function_with_stale_settings(f):
+    f.call("settings", want=["1"], got="0", promise="P40")
+
+
+@plants("P42")
+def a_dry_run_that_writes(f):
+    f.write("create", 1)
+    f.write("w", 2, dry="explain")
+    f.look(sst=["fill"] * 4)
+
+
+@plants("P47")
+def a_full_disk_that_stops_a_save(f):
+    f.fault("full_disk", touches_store=True)
+    f.call("save_own", "error", kinds=["StoreError"])
+
+
+@plants("P49")
+def a_repair_that_never_ends(f):
+    f.add("repaired", is_whole=False)
+
+
+@plants("P54")
+def a_replacement_that_leaves_nothing(f):
+    f.write("create", 1)
+    f.write("w", 2, "error", kinds=["KeyboardInterrupt"])
+    f.look()
+
+
+@plants("P56")
+def two_appends_that_return_and_one_that_is_there(f):
+    f.write("create", 1)
+    f.write("append", 2)
+    f.write("append", 3, lasted=5)
+    f.look(sst=rows(1) + rows(3), kept=rows(1))
+
+
+@plants("P57")
+def a_persisted_array_that_needs_its_file(f):
+    f.call("read_persisted", "error", kinds=["StoreError"], text="its file is gone")
+
+
+@plants("P69")
+def a_row_that_is_neither_old_nor_right(f):
+    f.write("create", 1)
+    f.write("r+", 2, "error", kinds=["MeshError"])
+    f.look(sst=[*rows(2)[:2], "junk", rows(1)[3]], kept=rows(1))
+
+
+@plants("P69")
+def a_refused_append_that_lengthens(f):
+    f.write("create", 1)
+    f.write("append", 2, "error", kinds=["StoreError"])
+    f.look(sst=rows(1) + rows(2), kept=rows(1))
+
+
+@plants("P70")
+def a_region_that_undoes_another(f):
+    f.write("create", 1)
+    f.write("region", 2, rows=2, start=0)
+    f.write("region", 3, rows=2, start=2, lasted=5)
+    f.look(sst=rows(1)[:2] + rows(3)[:2], kept=rows(1))
+
+
+@plants("P71")
+def a_worker_that_wakes_and_writes(f):
+    f.write("create", 1)
+    f.write("r+", 2, "error", kinds=["MeshError"], is_bait=True)
+    f.write("r+", 3)
+    f.look(sst=rows(3)[:3] + rows(2)[3:], kept=rows(1))
+
+
+@plants("P72")
+def a_netcdf_write_that_drops_a_variable(f):
+    f.write("create", 1, path="n.nc")
+    f.write("r+", 2, path="n.nc")
+    f.look("n.nc", sst=rows(2))
+
+
+@plants("P77")
+def a_killed_script_whose_only_copy_is_litter(f):
+    f.write("create", 1)
+    f.write("w", 2, "died", is_killed=True)
+    f.look(litter=[rows(2)])
+
+
+@plants("P93")
+def damage_that_verify_passes(f):
+    f.add("verified", is_whole=True, damaged=20, left=20)
+
+
+@plants("recorder")
+def a_recorder_that_breaks(f):
+    f.add("broken", text="")
+
+
+def outcome_of(promise, plant, events):
+    try:
+        plant(forger := Forger(events))
+    except (IndexError, StopIteration):
+        return "NO PLACE"
+    before, after = (Counter(x[0] for x in check.violations(y)) for y in (events, forger.events))
+    return "caught" if after[promise] > before[promise] else "MISSED"
+
+
+def main():
+    events, missed = record.read(sys.argv[1]), 0
+    for promise, plant in PLANTS:
+        outcome = outcome_of(promise, plant, events)
+        missed += outcome != "caught"
+        print(f"{outcome:9}{promise:4} {plant.__name__}")
+    print(f"{len(PLANTS) - missed} of {len(PLANTS)} caught")
+    sys.exit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()
