@@ -1,5 +1,6 @@
 """A Zarr store that notes what every process reads and writes."""
 
+import re
 import sys
 from pathlib import Path
 
@@ -21,7 +22,8 @@ class LoggedStore(LocalStore):
         return log.read_text().split() if log.exists() else []
 
     def chunks(self, verb: str) -> list[str]:
-        return [key for key in self.keys(verb) if key[0] in "c0123456789"]
+        keys = (re.sub(r"^\.skerry-draft-\w+/", "", key) for key in self.keys(verb))
+        return [key for key in keys if key[0] in "c0123456789"]
 
     def _note(self, verb: str, key: str) -> None:
         with open(f"{self.root}.{verb}", "a") as log:
