@@ -1,6 +1,6 @@
 # A write to a region goes on into a store that has replaced its own
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -14,11 +14,12 @@ chunks go by name into whichever store is at the path.
 
 ## Fix
 
-None has been tried. A write in place should publish under the same claim as a replacement, and be refused if its array is no longer the one that it opened.
+A region's chunks wait in a draft within the array, which goes with the old store, and are published under the same claim as a
+replacement. So the first script now raises.
 
 ## Cost
 
-None.
+That of [the protocol](bug-zarr-writes-spoil-each-other.md).
 
 ## Tests
 

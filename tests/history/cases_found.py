@@ -59,14 +59,10 @@ def signal_on_a_busy_machine_leaves_no_netcdf_lock_held():
     assert (xr.load_dataset("second.nc").sst == 1).all()
 
 
-@known_bug
 @case("wrong", seconds=120)
 def write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own():
-    """docs/data.md: "A write that returns is all there."
-
-    One script is suspended as it fills a region. Another replaces the whole store, and the first
-    then goes on. The region must hold one script's values, and not some of each.
-    """
+    """One script is suspended as it fills a region. Another replaces the whole store, and the first
+    then goes on. The region must hold one script's values, and not some of each."""
 
     def store_of(values):
         return xr.Dataset({"sst": (DIMS, values)})

@@ -270,7 +270,7 @@ class Client:
 
     def look_at(self, path):
         """What another program finds there, or in a draft that was left for it."""
-        for place in path, *path.glob(".skerry-draft-*"):
+        for place in path, *sorted(path.glob("skerry-new-*")), *sorted(path.glob("skerry-old-*")):
             try:
                 got = jobs.digest(zarr.open_array(place, mode="r")[...])
             except (FileNotFoundError, zarr.errors.NodeTypeValidationError):

@@ -17,6 +17,8 @@ import obstore
 import pytest
 import xarray as xr
 import zarr
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+from fsspec.implementations.local import LocalFileSystem
 from numpy.testing import assert_array_equal
 
 import skerry as sk
@@ -287,7 +289,7 @@ def test_one_writer_at_a_time_has_the_claim_on_objects(objects, monkeypatch):
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(publish, range(8)))
     assert most == [1] * 8
-    objects.store.put(f"g/{folders.CLAIM}/of-a-dead-writer", b"")
+    objects.store.put(f"g/{trees.LEASES}/of-a-dead-writer", b"")
     monkeypatch.setattr(folders, "PATIENCE", 0.2)
     publish(None)
     assert not trees.tree_of(objects).keys("g")
@@ -364,3 +366,49 @@ def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, mo
     finally:
         signal.signal(signal.SIGUSR1, earlier)
     assert moment > 4
+
+
+@pytest.mark.parametrize("kind", ["remote", "obstore", "s3"])
+def test_every_mode_works_through_each_kind_of_store(mesh, tmp_path, request, kind):
+    if kind == "remote":
+        options = {"asynchronous": True, "skip_instance_cache": True}
+        remote = AsyncFileSystemWrapper(LocalFileSystem(auto_mkdir=True), **options)
+        remote.protocol = "remote"  # so the driver uses it as it would an object store
+        store = zarr.storage.FsspecStore(remote, path=str(tmp_path))
+    elif kind == "obstore":
+        store = zarr.storage.ObjectStore(obstore.store.LocalStore(tmp_path))
+    else:
+        store = request.getfixturevalue("objects")
+    names, expected = {"sst": "sst [K]"} if kind == "remote" else {}, LONGER.copy()
+    for values in -OLD, OLD:
+        ours(values).rename(names).to_zarr(store, mode="w")
+    ours(OLD + 10, 5).rename(names).to_zarr(store, append_dim="time", safe_chunks=False)
+    expected[2:4] = np.nan  # zarr deletes such a chunk
+    ours(expected[2:4]).rename(names).to_zarr(store, region={"time": slice(2, 4)})
+    xr.testing.assert_identical(xr.open_zarr(store, chunks=None), dataset(expected).rename(names))
+
+
+def test_parts_of_shards_are_written(mesh, tmp_path):
+    encoding = {name: {"chunks": (1, 2), "shards": (4, 2)} for name in ("sst", "salt")}
+    dataset(OLD).chunk(time=4, **SKERRY).to_zarr(target := tmp_path / "out", encoding=encoding)
+    ours(OLD + 10, 5).to_zarr(target, append_dim="time", safe_chunks=False)
+    (expected := LONGER.copy())[3:8] = np.nan
+    ours(expected[3:8]).to_zarr(target, region={"time": slice(3, 8)}, safe_chunks=False)
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(expected))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root, to make another person's link")
+def test_a_planted_link_brings_nothing_into_consolidated_metadata(mesh, tmp_path):
+    zarr.create_group(tmp_path / "private", attributes={"password": "swordfish"})
+    (archive(tmp_path / "out") / "link").symlink_to(tmp_path / "private")
+    os.lchown(tmp_path / "out/link", 54321, 54321)
+    sk.to_zarr(sk.ones(3), tmp_path / "out/new")
+    consolidated = (tmp_path / "out/zarr.json").read_text()
+    assert '"new"' in consolidated and "swordfish" not in consolidated
+
+
+def test_a_read_only_store_is_left_as_it_is(mesh, tmp_path):
+    before = sorted(archive(tmp_path / "out").rglob("*"))
+    with pytest.raises(ValueError, match="read-only"):
+        sk.to_zarr(sk.ones(3), zarr.storage.LocalStore(tmp_path / "out", read_only=True), "new")
+    assert sorted((tmp_path / "out").rglob("*")) == before

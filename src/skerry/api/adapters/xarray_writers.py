@@ -19,7 +19,7 @@ from xarray.backends.zarr import _choose_default_mode
 from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_looking
-from skerry.api.adapters.wrapping import Function, array_in, wraps
+from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
 from skerry.driver import interrupts
 from skerry.driver.data import sinks
@@ -172,7 +172,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
             return original(**call)
     if call.get("multifile"):
         return (postponed := _Postponed(original, call)), postponed
-    with _draft_of(path, call["mode"]) as draft, _past_locks():
+    with _draft_of(path, call["mode"], [data]) as draft, _past_locks():
         return original(**call | {name: draft})
 
 
@@ -181,9 +181,13 @@ def _check_template(arrays: list[Any], path: str) -> None:
         refuse_a_template_over_a_source(arrays, location_of_file(destination))
 
 
-def _draft_of(path: Any, mode: str) -> contextlib.AbstractContextManager[Any]:
+def _draft_of(path: Any, mode: str, datasets: Any) -> contextlib.AbstractContextManager[Any]:
     """Only "w" replaces a file. Any other mode must see the old one, to add to it or to refuse."""
-    return file_drafts.draft_of_file(_normalize_path(path), copy=mode not in ("w", "ws"))
+    nodes = (node for data in datasets for node in _nodes_of(data))
+    has_dasks = any(
+        is_dasks(x._data) for node in nodes for x in getattr(node, "variables", {}).values()
+    )
+    return file_drafts.draft_of_file(_normalize_path(path), mode not in ("w", "ws"), has_dasks)
 
 
 class _Postponed:
@@ -200,7 +204,8 @@ class _Postponed:
     def sync(self, compute: bool = True) -> None:
         batch = [file for ref in vars(self._threads).pop("waiting", []) if (file := ref())]
         paths = [file._call["path_or_file"] for file in batch]
-        with _drafts_of(paths, self._call["mode"]) as drafts:
+        datasets = [file._call["dataset"] for file in batch]
+        with _drafts_of(paths, self._call["mode"], datasets) as drafts:
             for file, draft in zip(batch, drafts, strict=True):
                 file._original(**file._call | {"path_or_file": draft, "multifile": False})
 
@@ -209,12 +214,12 @@ class _Postponed:
 
 
 @contextlib.contextmanager
-def _drafts_of(paths: Any, mode: str) -> Iterator[list[Any]]:
+def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
     """No file is replaced until all are whole. One that is named twice has one draft."""
     names = [os.path.realpath(_normalize_path(x)) if file_drafts.is_local(x) else x for x in paths]
     with contextlib.ExitStack() as stack, _past_locks():
         drafts = {
-            name: stack.enter_context(_draft_of(path, mode))
+            name: stack.enter_context(_draft_of(path, mode, datasets))
             for name, path in dict(zip(names, paths, strict=True)).items()
         }
         yield [drafts[name] for name in names]
@@ -235,5 +240,5 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
         for path in local:
             file_drafts.note_template(path)
         return delayed
-    with _drafts_of(paths, call["mode"]) as drafts:
+    with _drafts_of(paths, call["mode"], datasets) as drafts:
         return original(**call | {"paths": drafts})

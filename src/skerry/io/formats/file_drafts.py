@@ -35,9 +35,12 @@ drafts: dict[str, Draft] = {}  # those that are being written, by the paths that
 
 
 @contextlib.contextmanager
-def draft_of_file(path: Any, copy: bool) -> Iterator[Any]:
+def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[Any]:
     """A path for the block to write, which starts as a `copy` of the old file if that is wanted.
-    What is not an ordinary file that may be replaced is given back, to be written or refused."""
+    What is not an ordinary file that may be replaced is given back, to be written or refused.
+
+    Only this process can use the path, unless it `is_shared`, as it must be with Dask's workers.
+    """
     if not is_local(path) or path in drafts:
         yield path
         return
@@ -54,9 +57,10 @@ def draft_of_file(path: Any, copy: bool) -> Iterator[Any]:
         if copy and before:
             old = stack.enter_context(_kept_from_writers(parent, name, path))
             shutil.copyfile(f"/proc/self/fd/{old}", given)
-        draft = drafts[given] = Draft(os.path.join(above, hidden, own))
-        stack.callback(drafts.pop, given)
-        yield given
+        draft = Draft(os.path.join(above, hidden, own))
+        drafts[handed := draft.shared_path if is_shared else given] = draft
+        stack.callback(drafts.pop, handed)
+        yield handed
         if draft.has_strays:
             os.replace(shutil.copyfile(given, folders.path_of(folder, hidden)), given)
         new = stack.enter_context(closing(os.open(given, os.O_RDONLY | os.O_NOFOLLOW)))

@@ -164,7 +164,9 @@ def _take_claim(folder: int, name: str) -> int:
                 claim, is_new = os.open(name, flags | os.O_CREAT | os.O_EXCL, dir_fd=folder), True
             except FileExistsError:
                 try:
-                    claim, is_new = os.open(name, flags, dir_fd=folder), False
+                    may_write = os.access(name, os.W_OK, dir_fd=folder)  # NFS locks only then
+                    how = flags if may_write else flags & ~os.O_RDWR
+                    claim, is_new = os.open(name, how, dir_fd=folder), False
                 except FileNotFoundError:
                     continue
             stack.enter_context(closing(claim))

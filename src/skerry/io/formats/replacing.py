@@ -21,7 +21,7 @@ from skerry.errors import StoreError
 from skerry.io.formats import folders, groups, metadata_last, trees
 from skerry.io.formats.folders import CLAIM, NEW, OLD, closing
 from skerry.io.formats.metadata_last import Guard, metadata_in_order
-from skerry.io.formats.trees import DRAFT, UNTOUCHED, Disk, Tree, is_ours, join
+from skerry.io.formats.trees import DRAFT, LEASES, UNTOUCHED, Disk, Tree, is_ours, join
 from skerry.io.formats.zarrs import METADATA
 
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
@@ -64,10 +64,11 @@ class Replacement:
 
     def _copy_in(self, finish: Callable[[], None]) -> None:
         tree, folder, draft = self.tree, self.place.path, self.draft.path
-        new = set(tree.keys(draft)) - {UNTOUCHED}
-        old = [key for key in tree.keys(folder) if not any(map(is_ours, key.split("/")[:1]))]
-        old = [key for key in old if CLAIM not in key.split("/")]
-        others = [name for name in tree.names(folder) if is_ours(name) and name != CLAIM]
+        if UNTOUCHED not in (new := set(tree.keys(draft))) or not groups.has_metadata(new):
+            raise StoreError(f"{self.draft} could not be listed in full, so nothing was written")
+        new.remove(UNTOUCHED)
+        old = [key for key in tree.keys(folder) if not (is_ours(key) or f"/{LEASES}/" in key)]
+        others = [name for name in tree.names(folder) if is_ours(name) and name != LEASES]
         self.litter = []
         try:
             # Metadata goes first and comes last, or missing chunks would read as blanks.
@@ -80,13 +81,15 @@ class Replacement:
                 tree.publish(draft, folder, [key])
             finish()
             _refresh(self.parents)
-            tree.delete(folder, [*others, *(join(name, UNTOUCHED) for name in others)])
         except Exception as error:
             raise StoreError(
                 f"{self.place} could not be replaced: {error!r}. "
                 f"The new one is whole at {self.draft}"
             ) from None
         self.litter = others
+        for key in *(join(name, UNTOUCHED) for name in others), *others:  # some are only files
+            with contextlib.suppress(OSError):
+                tree.delete(folder, [key])
 
     def _move_in(self, top: int, finish: Callable[[], None]) -> None:
         assert isinstance(self.tree, Disk)
@@ -138,6 +141,7 @@ class Replacement:
 def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
     """The block makes a whole array or group in the draft, and then swaps it in."""
     tree = trees.tree_of(place.store)
+    place.store._check_writable()
     with contextlib.ExitStack() as stack:
         held = None
         if isinstance(tree, Disk):

@@ -29,6 +29,7 @@ from skerry.io.formats.zarrs import answered
 from skerry.units import GiB, MiB
 
 DRAFT = f"{OURS}draft-"
+LEASES = f"{CLAIM}s"  # a folder, in an object store
 UNTOUCHED = f"{OURS}untouched"  # a file that goes with its draft, if another writer removes that
 _AT_ONCE = 32
 _AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itself have taken 20
@@ -78,6 +79,7 @@ class Tree(ABC):
 
     def begin_draft(self, folder: str, may_be_kept: bool) -> str:
         """Make a folder of a new name within `folder`, and give its key."""
+        self.store._check_writable()
         draft = join(folder, self._draft_name(may_be_kept) + secrets.token_hex(4))
         try:
             self._make(draft)
@@ -399,7 +401,7 @@ class Objects(Tree):
     def claimed(self, folder: str) -> Iterator[None]:
         """There are no locks, so a claim is a lease. Each writer leaves a file of its own, and
         goes on only if it then sees no other that is still being renewed."""
-        claims, own = join(folder, CLAIM), secrets.token_hex(8)
+        claims, own = join(folder, LEASES), secrets.token_hex(8)
         key, renewals = join(claims, own), threading.Lock()
 
         def renew() -> None:
@@ -454,8 +456,8 @@ class Objects(Tree):
 def claimed(tree: Tree, nodes: Sequence[str], outer: Sequence[Any] = ()) -> Iterator[None]:
     """Keep other writers out of these nodes, and out of the groups that hold them.
 
-    `outer` are groups above the store's root, nearest first. Claims are taken from the top down, so
-    two writers never wait for each other, and wherever we may write.
+    `outer` are groups above the store's root. Claims are taken wherever we may write, and in the
+    order of their locations, so that two writers never wait for each other.
     """
     with contextlib.ExitStack() as stack:
 
@@ -468,11 +470,13 @@ def claimed(tree: Tree, nodes: Sequence[str], outer: Sequence[Any] = ()) -> Iter
                 return False
             return True
 
-        taken = [take(tree_of(group.store), group.path) for group in reversed(outer)]
         common = posixpath.commonpath(nodes)
-        # Two folders of the chain are one, if a link leads back up.
-        chain = {zarrs.location(_place(tree, folder)): folder for folder in chain_to(common)}
-        taken += [take(tree, folder) for folder in chain.values()]
+        places = [*outer, *(_place(tree, folder) for folder in chain_to(common))]
+        by_location = {zarrs.location(place): place for place in places}  # links may join two
+        taken = [
+            take(tree if place.store is tree.store else tree_of(place.store), place.path)
+            for _, place in sorted(by_location.items())
+        ]
         if not any(taken) and not all(take(tree, node) for node in sorted(set(nodes))):
             raise StoreError(f"{tree.name_of(common)} cannot be written: permission was denied")
         yield
