@@ -104,23 +104,9 @@ def spill_files(mesh):
 # Checkpoints
 
 
-@known_bug
 @case("lost", seconds=90)
 def clearing_checkpoints_spares_a_released_mesh():
-    """Someone clears old checkpoints, as the page tells them to, and an idle notebook's arrays go.
-
-    docs/recovery.md: a released mesh "restores the arrays and carries on, with the same bits", and
-    of a dead job's checkpoints: "`skerry store ls` shows them, and `skerry store rm` removes them".
-    `ls` prints a live mesh's checkpoint exactly as it prints a dead one's, under a random name, and
-    `rm` takes it without a word. The mesh has no workers and has cut its lineage, so the array has
-    gone for good. On Ray a mesh releases itself after 15 idle minutes if another is queueing.
-
-    Cause, from reading: `shelve` in src/skerry/driver/data/saving.py takes no pin on a checkpoint,
-    and `is_safe` in src/skerry/driver/recovery/policy.py counts it as one that nobody can take.
-
-    Fix: pin a checkpoint as a load is pinned, and keep that pin for as long as its driver may be
-    alive. Have `ls` say which are in use.
-    """
+    """`skerry store rm` of a released mesh's checkpoints does not take its arrays."""
     with sk.Mesh(2, machines=2, store="store") as mesh:
         total = float((x := costly()).sum())
         mesh.release()
@@ -130,22 +116,9 @@ def clearing_checkpoints_spares_a_released_mesh():
         assert can_read(x, total), "`skerry store rm` took the only copy of a live array"
 
 
-@known_bug
 @case("lost", seconds=90)
 def release_keeps_an_array_whose_checkpoint_is_damaged():
-    """The workers hold a sound array. `release()` ends them, and trusts a checkpoint that is bad.
-
-    docs/recovery.md: "If the arrays cannot all be kept ... the mesh keeps its workers". An array
-    that has been checkpointed once is never written or looked at again, however long ago that
-    was. If a chunk has since been damaged, or purged from a scratch folder, the next release throws
-    away the one good copy. A pin does not help with this.
-
-    Cause, confirmed by the control, which has no damage: `CheckpointPolicy.secure` in
-    src/skerry/driver/recovery/policy.py asks `is_safe`, which looks only at the driver's own notes.
-
-    Fix: before a release, verify the checkpoints and pinned versions that it did not just write,
-    and checkpoint again whatever fails.
-    """
+    """`release()` does not trust an old checkpoint that has been damaged since it was written."""
     for is_damaged in False, True:
         with sk.Mesh(2, store=f"store-{is_damaged}") as mesh:
             total = float((x := costly()).sum())
@@ -279,21 +252,9 @@ def zarr_overwrite_goes_where_the_system_says():
     assert zarr.open_array("sst.zarr")[0] == 1, "an array in another folder was replaced"
 
 
-@known_bug
 @case("lost")
 def saving_a_dataset_keeps_its_coordinates_or_is_refused():
-    """`sk.save(ds, name)` returns, and the dates, latitudes, dimensions and units are nowhere.
-
-    The brief: "A saved array can be restored exactly". docs/data.md sends people from `to_zarr` to
-    `sk.save` "for data that must outlive a power cut", and no page says that a Dataset is taken in
-    part. Coordinates that were computed on the mesh go too. A mask or a unit, which would be lost
-    in the same way, is refused.
-
-    Cause, confirmed by a trial fix: `save` in src/skerry/api/storage.py tests for a `Mapping`,
-    which a Dataset is, of its data variables alone. `value_of` then makes a NumPy array of each.
-
-    Fix: raise `TypeError` for a Dataset, and say what to write instead; or save its coordinates.
-    """
+    """`sk.save(ds, name)` does not drop a dataset's coordinates in silence."""
     with sk.Mesh(2, store="store"):
         depth = ("x", sk.arange(4.0) * 10)
         ds = xr.Dataset({"sst": ("x", sk.ones(4))}, {"x": [5.0, 6, 7, 8], "depth": depth})

@@ -136,7 +136,8 @@ def to_zarr(
     elif overwrite:
         replacing.check_is_one_array(place)
         if sinks.is_read_from(value, [zarrs.location(place)]):
-            sinks.confirm(value)  # so that `x` outlasts the array that it comes from
+            persist(x)  # so that it outlasts the array that it comes from
+            sinks.confirm(value)
         with replacing.draft_for(place) as draft:
             sinks.write(job._replace(target=ZarrTarget(zarrs.placed_at(model, draft))))
             zarrs.write_metadata(model, draft)
@@ -173,7 +174,8 @@ def check_write(x: Array) -> None:
 
 @operation
 def persist(x: Array) -> Array:
-    sinks.confirm(x._get())
+    sinks.confirm(value := x._get())
+    sources.keep(value)
     return x
 
 

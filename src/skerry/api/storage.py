@@ -14,13 +14,19 @@ from skerry.driver.mesh import Mesh
 from skerry.layout import Layout
 
 
-@operation
 def save(x: Array | Mapping[str, Array], name: str) -> None:
     """Save an array, or a dict of arrays as one unit, in place of whatever had this name.
 
     When it returns, the data is synced to disk, on two machines if the store is their own disks.
     If it does not return, `load` gives the old version or the new one, whole.
     """
+    for item in (x, *x.values()) if isinstance(x, Mapping) else (x,):
+        _refuse_labels(item)  # here, since an operation is given only a DataArray's data
+    _save(x, name)
+
+
+@operation
+def _save(x: Array | Mapping[str, Array], name: str) -> None:
     if isinstance(x, Mapping) and None in x:
         raise TypeError("the keys of a saved dict must be strings; got None")
     arrays: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
@@ -28,6 +34,18 @@ def save(x: Array | Mapping[str, Array], name: str) -> None:
     if values:
         operations.program_of(list(values.values()))
     saving.save(running(), name, values)
+
+
+def _refuse_labels(x: Any) -> None:
+    """A save keeps only elements, and a dataset would pass for a dict of its data variables."""
+    if not any(kind.__module__.startswith("xarray.") for kind in type(x).__mro__):
+        return
+    if lost := [name for name in ("coords", "attrs", "children") if getattr(x, name, None)]:
+        raise TypeError(
+            f"sk.save keeps only arrays, so the {' and '.join(lost)} of this {type(x).__name__} "
+            f"would be lost. Write it with its to_zarr(), or save the arrays that you want, as "
+            f"sk.save(ds.sst.data, name) or sk.save({{'sst': ds.sst.data, ...}}, name)"
+        )
 
 
 @operation

@@ -5,9 +5,10 @@ other array would leave the elements where they lie. That is a choice of placeme
 at the call, and not by a pass.
 """
 
+import copy
 import pickle
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Self
 
 from skerry.driver.graph import Value
 from skerry.layout import Layout
@@ -28,6 +29,15 @@ class Deferred:
     form: Form = FILE
     files: tuple[Any, ...] = ()  # for each `FILE` in the form
     steps = 0
+    # Its elements, or some that it is computed from, have been persisted. The files still decide
+    # how results lie, so that `persist` changes no bits, but they must not be read for them.
+    is_persisted = False
+
+    def persisted(self, value: Value) -> Self:
+        """The same, for when the elements are to come from `value`, which has no deferred."""
+        own = copy.copy(self)
+        own.is_persisted = True
+        return own
 
     def attached(self, value: Value) -> Value:
         """A handle of its own, so that this may keep `value` without making a cycle."""
@@ -63,7 +73,10 @@ def formula_of(function: Any, operands: Sequence[Any], result: Value) -> Formula
     steps = 1 + sum(x.steps for x in known)
     if len(known) < len(terms) or shapes - {result.shape} or steps > _LONGEST_FORMULA:
         return None
-    return Formula((function, *(x.form for x in known)), sum((x.files for x in known), ()), steps)
+    form, files = (function, *(x.form for x in known)), sum((x.files for x in known), ())
+    formula = Formula(form, files, steps)
+    formula.is_persisted = any(x.is_persisted and x.files for x in known)
+    return formula
 
 
 def detached(value: Value) -> Value:

@@ -890,19 +890,9 @@ def ctrl_c_replaces_workers_and_loses_a_finished_array():
         raise AssertionError("the array could not be read for 30 s")
 
 
-@known_bug
 @case("promise", seconds=60)
 def release_drops_the_only_copy_of_a_persisted_array():
-    """`Mesh.release`: it "Returns False, and keeps the workers, if some array could not then be had
-    again." docs/recovery.md: "If the arrays cannot all be kept ... the mesh keeps its workers."
-
-    An opened array is persisted, and its file is then written over. The workers have the only copy
-    of the old values. `release()` returns True, and they are gone, though the mesh has a store. An
-    idle mesh on Ray does this by itself, and so does one that nears its time limit on Slurm.
-
-    Cause (inferred): `CheckpointPolicy.secure` in driver/recovery/policy.py skips every node that
-    is `rereadable`, without looking at its file. Checkpoint those that the user has asked to keep.
-    """
+    """`release()` keeps a persisted array whose file has been written over."""
     data = np.arange(4e6).reshape(2000, 2000)
     zarr.create_array("sst.zarr", data=data, chunks=(250, 2000))
     with sk.Mesh((2,), store=shared_store()) as mesh:

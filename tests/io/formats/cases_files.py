@@ -819,20 +819,9 @@ def a_hash_in_an_object_stores_path_is_part_of_the_name():
         assert found == 1, f"member 1 holds the values of member {found}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_persisted_array_outlives_its_file_when_memory_is_short():
-    """`persist()` returns, the file is deleted, and a later operation throws the only copy away.
-
-    docs/xarray.md: "`.persist()` reads a file into the workers' memory". docs/from-dask.md: "an
-    array that you hold is kept". README: what does not fit "is spilled to disk, or refused".
-
-    Cause, confirmed by a trial fix: driver/graph.py `Node.rereadable` stays true after `persist`,
-    so driver/residency.py `_fitted` evicts the array where it would spill any other. Fix: `persist`
-    marks the node as no longer rereadable. `sk.to_zarr(overwrite=True)` onto its own source needs
-    the same mark. That also lets `mode="w"` replace the source of a persisted array, and has
-    checkpoints keep it.
-    """
+    """A persisted array is spilled, and not dropped, since its file may have gone."""
     archive("ocean.zarr", 10, sst=(values := noise(2000, 5000)))
     with sk.Mesh((2,), memory_limit="64 MiB"):
         sst = sk.open_zarr("ocean.zarr", "sst").persist()
@@ -842,19 +831,9 @@ def a_persisted_array_outlives_its_file_when_memory_is_short():
         assert np.array_equal(sst.to_numpy(), values), other.shape
 
 
-@known_bug
 @case("wrong", seconds=60)
 def persist_also_reads_a_datasets_dates_and_names():
-    """After `ds.persist()` the store is deleted. Time bounds then read as the epoch, names as "".
-
-    There is no error, and they would be written so to the next file. Dask's `persist` keeps them.
-    docs/xarray.md: "`.persist()` reads a file into the workers' memory". docs/data.md promises a
-    `StoreError` for whatever comes from a chunk that was deleted or rewritten after opening.
-
-    Cause, confirmed by the control: api/adapters/xarray_manager.py `from_array` hands strings and
-    small arrays of dates back as xarray's own lazy arrays. `persist` never sees those, and no stamp
-    guards them. Fix: load them in `persist`, and check their stamps as they are read.
-    """
+    """After `ds.persist()`, time bounds and names no longer need the store either."""
     days = xr.date_range("2020", periods=5).values
     whole = dataset(sst=noise(4, 2)).assign(
         bounds=(("time", "side"), np.stack([days[:-1], days[1:]], 1)),
@@ -869,17 +848,9 @@ def persist_also_reads_a_datasets_dates_and_names():
             assert found.equals(whole), f"{manager}: {found.buoy.values} {found.bounds.values[3]}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def persisted_arrays_are_joined_from_memory():
-    """`concat` of persisted arrays reads their files again, and raises if those have gone.
-
-    docs/xarray.md: "`.persist()` reads a file into the workers' memory". docs/limits.md admits it.
-
-    Cause, confirmed by a trial fix: driver/data/sources.py `joined` uses stored operands only if
-    they have a formula, and each of those was itself computed. Fix: use whatever is in memory, for
-    plain windows and for formulas of them too.
-    """
+    """`concat` of persisted arrays does not read their files again."""
     archive("a.zarr", 10, sst=(values := noise(40, 50)))
     archive("b.zarr", 10, sst=-values)
     with sk.Mesh((2,)):
@@ -889,19 +860,9 @@ def persisted_arrays_are_joined_from_memory():
         assert np.array_equal(sk.concat([a, b]).to_numpy(), np.concatenate([values, -values]))
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_saved_array_is_recovered_from_its_save_and_not_from_its_file():
-    """An archive is opened and saved, and then deleted. A recovery then loses the live array.
-
-    docs/recovery.md: "A replay starts from the last loaded or saved version of each array", and it
-    refuses only if "there is no other way to the array". The mesh says that it is back, and the
-    next read raises `StoreError`. With `+ 0` after the opening, the save is used.
-
-    Cause, confirmed by the control: driver/recovery/replay.py `Replay` leaves out every node that
-    is `rereadable`, and evicts it, even if it has a saved version among its `sources`. Fix: fetch
-    such a node from its save.
-    """
+    """An archive is opened and saved, and then deleted. A recovery still has the live array."""
     values, store = noise(1000, 1000), Path("store").absolute().as_uri()
     for analysis in (lambda x: x + 0), (lambda x: x):
         archive("ocean.zarr", 100, sst=values)
@@ -913,16 +874,9 @@ def a_saved_array_is_recovered_from_its_save_and_not_from_its_file():
             assert np.array_equal(sst.to_numpy(), values)
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_persisted_dataset_may_replace_its_source():
-    """`to_zarr(mode="w")` onto its own source is refused even after `persist()`.
-
-    docs/data.md refuses it only "if the data has yet to be read from the store".
-
-    Cause, confirmed by a trial fix: driver/data/sinks.py `is_read_from` goes on through any node
-    that is `rereadable`. The mark that the eviction above needs would mend this too.
-    """
+    """After `persist()`, `to_zarr(mode="w")` may replace the store that the data came from."""
     archive("ocean.zarr", 10, sst=(values := noise(40, 50)))
     with sk.Mesh((2,)):
         ds = xr.open_zarr("ocean.zarr", **SKERRY).persist()

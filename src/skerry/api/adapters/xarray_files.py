@@ -4,12 +4,17 @@ xarray wraps a backend's array in layers that index and decode it. The usual lay
 our own, so that workers need not import xarray. Any other stack is sent to them as it is.
 """
 
+import contextlib
 import itertools
+import math
 import os
 from functools import partial
 from typing import Any
 
 import numpy as np
+from xarray import DataTree
+from xarray.backends import BackendArray
+from xarray.core import indexing
 
 from skerry.io.formats import packing, plain
 from skerry.io.formats.archives import Watched
@@ -17,6 +22,7 @@ from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, stamp_o
 from skerry.io.formats.netcdf import NetcdfFile
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
+_READ_AT_ONCE = 2**16  # names or dates
 
 
 class Wrapped(File):
@@ -34,14 +40,59 @@ class Wrapped(File):
         try:
             return np.array(self.array[key], self.array.dtype).view(self.dtype)
         finally:
-            if self._source:
-                positions = [np.arange(side.start, side.stop, side.step) for side in key]
-                for layer, below in itertools.pairwise(_layers(self.array)):
-                    positions = _positions_below(layer, below.shape, positions)
-                self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
+            self.verify([np.arange(side.start, side.stop, side.step) for side in key])
+
+    def verify(self, positions: list[np.ndarray]) -> None:
+        if self._source:
+            for layer, below in itertools.pairwise(_layers(self.array)):
+                positions = _positions_below(layer, below.shape, positions)
+            self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
 
     def stamp(self, part: tuple[int, ...]) -> int:
         return stamp_of_path(self._path) if self._path else 0
+
+
+class OnDriver(BackendArray):
+    """A file's names or dates, which stay on the driver, and are checked as any read is."""
+
+    def __init__(self, data: Any) -> None:
+        backend = innermost(data)
+        self._file = Wrapped(data, data.shape, _backend_file(backend), None)
+        self.shape, self.dtype = data.shape, data.dtype
+        self._elements: np.ndarray | None = None
+        # xarray's `persist` calls us only for a dataset that has an array on the mesh.
+        if math.prod(self.shape) <= _READ_AT_ONCE:
+            with contextlib.suppress(Exception):  # whoever reads it will hear of that
+                self._elements = self._read((slice(None),) * len(self.shape))
+
+    def __getitem__(self, key: Any) -> Any:
+        support = indexing.IndexingSupport.OUTER
+        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+
+    def _read(self, key: tuple[Any, ...]) -> np.ndarray:
+        if self._elements is not None:
+            adapter = indexing.NumpyIndexingAdapter(self._elements)
+            return np.array(adapter.oindex[indexing.OuterIndexer(key)], self._elements.dtype)
+        positions = [np.atleast_1d(np.arange(n)[k]) for n, k in zip(self.shape, key, strict=True)]
+        try:
+            return np.asarray(self._file.array[key])
+        finally:
+            self._file.verify(positions)
+
+
+def left_on_driver(data: Any) -> Any:
+    """What xarray is to keep in place of a lazy array that does not go to the mesh."""
+    if type(innermost(data)).__name__ not in ("ZarrArrayWrapper", "NetCDF4ArrayWrapper"):
+        return data.array
+    return indexing.MemoryCachedArray(indexing.LazilyIndexedArray(OnDriver(data)))
+
+
+def persist_on_driver(data: Any) -> None:
+    """Read the names and dates of a dataset, or of a tree of them."""
+    for node in data.subtree if isinstance(data, DataTree) else [data]:
+        for variable in node.variables.values():
+            if isinstance(innermost(variable._data), OnDriver):
+                variable.load()
 
 
 def _positions_below(

@@ -19,7 +19,7 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 from skerry.api import adapters, times, tracebacks
 from skerry.api.adapters import dask_client, writing, xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import is_dasks, sk
-from skerry.api.array import Array
+from skerry.api.array import Array, caller
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
@@ -58,7 +58,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         in_memory = isinstance(xarray_files.innermost(data), (np.ndarray, pd.Index))
         small = not in_memory and math.prod(data.shape) < _MOST_TIMES
         if kind not in "biufcmM" or (kind in "mM" and small):
-            return data.array if lazy else data
+            return xarray_files.left_on_driver(data) if lazy else data
         if lazy and dask_client.opens_for_a_client():
             return dask_client.Selection(dask_client.File(data, chunks, kwargs))
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
@@ -95,6 +95,9 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 
     def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
+        """xarray passes only the chunked variables, but the others must outlast their file too."""
+        if (frame := caller()).f_code.co_name == "_persist_inplace":
+            xarray_files.persist_on_driver(frame.f_locals["self"])
         return tuple(_inside(x, methodcaller("persist")) for x in data)
 
     @property

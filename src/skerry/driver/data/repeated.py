@@ -4,7 +4,7 @@ The result is deferred, so it is never stored just to be subtracted, and it can 
 whatever it meets. Only the table moves, unless a worker may not hold all that it needs of it.
 """
 
-from typing import cast
+from typing import Self, cast
 
 import numpy as np
 
@@ -21,9 +21,16 @@ _LONGEST_INDEX = 2**18  # it travels inside the instruction
 
 
 class Repeated(Deferred):
+    elements: Value | None = None  # once they have been persisted
+
     def __init__(self, table: Value, dim: int, index: np.ndarray, layout: Layout) -> None:
         self.table, self.dim, self.index, self.spec = table, dim, index, Spec(layout, table.dtype)
         self.needs = Spec(layout.with_dim(dim, Dim.whole(table.shape[dim])), table.dtype)
+
+    def persisted(self, value: Value) -> Self:
+        own = super().persisted(value)
+        own.elements = value
+        return own
 
     def if_bounded(self) -> Value | None:
         """Its value, unless each worker would need too much of the table."""
@@ -33,6 +40,8 @@ class Repeated(Deferred):
         fits = 2 * needs.shard_bytes <= max(self.spec.shard_bytes, 8 * program.policy.floor)
         if gathers or not fits:
             return None
+        if self.elements:  # the table may be in a file that has gone
+            return self.attached(operations.align(self.elements, self.spec.layout))
         rows = Layout(program.mesh, [self.spec.layout.dims[self.dim]])
         operands = [
             operations.align(self.table, needs.layout),
@@ -44,7 +53,8 @@ class Repeated(Deferred):
     def placed(self, layout: Layout) -> Value | None:
         if not layout.plain or layout.partial:
             return None
-        if beside := Repeated(self.table, self.dim, self.index, layout).if_bounded():
+        moved = Repeated(self.table, self.dim, self.index, layout)
+        if beside := (moved.persisted(self.elements) if self.elements else moved).if_bounded():
             return beside
         # The repeats then move. If the other operand did, a write would have to move it back.
         return operations.align(cast(Value, self.if_bounded()), layout)

@@ -87,7 +87,7 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
             "this store is one folder, so it has only one copy of each saved array and will not "
             "survive the loss of its disk. Use several machines or S3, or, if the folder is on "
             "a file system that keeps its own copies, pass store='file:///path'",
-            stacklevel=5,
+            stacklevel=6,
         )
 
     def attempt(pinned: bool) -> list[Source]:
@@ -115,11 +115,19 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
     discard = partial(store.remove, name)
     try:
         version = _commit(value.program, name, {None: value})
+        pin = store.pin(name, _check(value.program))  # or `skerry store rm` could take it
     except BaseException:  # it may have been committed all the same
         assert value.program.checkpoints
         value.program.checkpoints.lineage.unused.append(discard)
         raise
-    return Source(partial(_fetch, version, None, value.layout), discard=discard)
+
+    def unpin_and_discard() -> None:
+        release()
+        discard()
+
+    release = pin.release
+    fetch = partial(_fetch, version, None, value.layout)
+    return Source(fetch, discard=unpin_and_discard, pin=pin)
 
 
 def has_room(program: Program, nbytes: int) -> bool:

@@ -10,15 +10,16 @@ import math
 import pickle
 import weakref
 from collections.abc import Iterator, Sequence
-from typing import Any, cast
+from typing import Any, Self, cast
 
 import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.deferred import FILE, Deferred, Form, Kept
+from skerry.driver.deferred import FILE, Deferred, Form, Kept, detached
 from skerry.driver.graph import Value
 from skerry.driver.program import Program
+from skerry.driver.recovery.lineage import reads_files
 from skerry.errors import PlanError
 from skerry.io.formats import blocks
 from skerry.io.formats.archives import Archive, Cut, Joined
@@ -93,6 +94,20 @@ class Source(Deferred):
         if base is None and (holder := opened.holder(window) or self._hold_everything()):
             base = operations.align(_part_of(*holder), box)
         self.base = base or _load(opened, window, box)
+        self._is_arranged = False  # whether `base` is already as `kept` says
+
+    def persisted(self, value: Value) -> Self:
+        own = super().persisted(value)
+        own.base, own._is_arranged = value, True
+        return own
+
+    def _unarranged(self) -> Value:
+        """Its elements, with the file's dimensions."""
+        if not self._is_arranged:
+            return self.base
+        dims = range(len(self.window))
+        back = tuple(self.kept.index(d) if d in self.kept else None for d in dims)
+        return _arranged(self.base, back, self.box)
 
     def value(self) -> Value:
         dims = (Dim.whole(1) if d is None else self.box.dims[d] for d in self.kept)
@@ -100,29 +115,39 @@ class Source(Deferred):
 
     def arranged(self, kept: Kept) -> Value | None:
         own = tuple(None if d is None else self.kept[d] for d in kept)
-        return self._derived(self.window, own)
+        return self._derived(self.window, own, tuple(range(len(p)) for p in self.window))
 
     def selected(self, key: Sequence[Positions]) -> Value | None:
         window = list(self.window)
+        inner: list[Positions] = [range(len(p)) for p in window]
         for d, chosen in zip(self.kept, key, strict=True):
             if d is None and len(chosen) != 1:
                 return None
             if d is not None and chosen != range(len(window[d])):
-                window[d] = chunks.composed(window[d], chosen)
+                window[d], inner[d] = chunks.composed(window[d], chosen), chosen
         if any(isinstance(p, tuple) and p[0] > p[-1] for p in window):
             return None
-        return self._derived(tuple(window), self.kept)
+        return self._derived(tuple(window), self.kept, tuple(inner))
 
-    def _derived(self, window: Window, kept: Kept) -> Value:
+    def _derived(self, window: Window, kept: Kept, key: Window) -> Value:
+        """`key` is what `window` has of this one's."""
+
+        def derived(box: Layout, asked: bool, base: Value | None) -> Value:
+            if self.is_persisted and not base:
+                base = operations.align(_part_of(self._unarranged(), key), box)
+            source = Source(self.opened, window, kept, box, asked, base)
+            source.is_persisted = self.is_persisted
+            return source.value()
+
         box, gone = self.box, set(range(len(window))) - set(kept)
         if not any(box.dims[d].axes for d in gone) and (most := self._most_of(window)):
-            return Source(self.opened, window, kept, most.layout, self.asked, most).value()
+            return derived(most.layout, self.asked, most)
         asked = self.asked and not any(box.dims[d].axes for d in gone)
         if window != self.window or any(box.dims[d].axes for d in gone):
             shape = tuple(map(len, window))
             box = Layout.of(box.mesh, shape, box.placements)
             box = box if asked else _chosen(self.opened, window, box)
-        return Source(self.opened, window, kept, box, asked, self._view(window, box)).value()
+        return derived(box, asked, self._view(window, box))
 
     def _most_of(self, window: Window) -> Value | None:
         """A window that leaves out only a little, as those of `diff` do, stays where it lies. So
@@ -133,7 +158,7 @@ class Source(Deferred):
         key = tuple(map(chunks.within, window, self.window))
         is_slice = all(isinstance(side, range) and side.step == 1 for side in key)
         is_most = _MOST * self.box.size <= math.prod(map(len, window)) < self.box.size
-        return _part_of(self.base, key) if is_slice and is_most else None  # type: ignore[arg-type]
+        return _part_of(self._unarranged(), key) if is_slice and is_most else None  # type: ignore[arg-type]
 
     def _view(self, window: Window, box: Layout) -> Value | None:
         """A window that needs all the same chunks, on the same workers, shares their decoding."""
@@ -144,7 +169,7 @@ class Source(Deferred):
             for side, new, old in sides
         )
         is_shared = stays and self.opened.count(window) == self.opened.count(self.window)
-        return operations.align(_part_of(self.base, key), box) if is_shared else None  # type: ignore[arg-type]
+        return operations.align(_part_of(self._unarranged(), key), box) if is_shared else None  # type: ignore[arg-type]
 
     def _hold_everything(self) -> tuple[Value, Window] | None:
         """Many thin slices of thick chunks would decode each chunk many times."""
@@ -165,6 +190,22 @@ def open_file(program: Program, file: Archive, placements: Sequence[Placement] |
         return _whole(opened)
     layout = Layout.of(program.mesh, file.shape, placements)
     return operations.redistribute(_whole(opened, layout.with_partial(())), layout)
+
+
+def keep(value: Value) -> None:
+    """Make a stored value the user's own data, where it was a copy of its files that could be
+    dropped. It is checkpointed now, as the files may be gone by the time that a worker is lost."""
+    program = value.program
+    if value.deferred:
+        value.deferred = value.deferred.persisted(detached(value))
+    if not reads_files(value.node):
+        return
+    owner = value.node
+    while owner.step.borrows:
+        owner.is_loaded, owner = False, owner.operands[0]
+    owner.is_loaded = False
+    if program.checkpoints:
+        program.checkpoints.persisting(owner)
 
 
 def joined(values: Sequence[Value], axis: int) -> Value | None:
@@ -192,11 +233,14 @@ def joined(values: Sequence[Value], axis: int) -> Value | None:
         return transfers.upload(program, constant, Layout.replicated(program.mesh, ()))
 
     whole = applied(formulas[0].form, map(wholes.get, columns)) if all(wholes.values()) else None
-    if not whole or formulas[0].form is FILE or all(x.node.name is None for x in values):
+    is_persisted = any(x.is_persisted for x in formulas)
+    is_unread = formulas[0].form is FILE or all(x.node.name is None for x in values)
+    if not whole or (is_unread and not is_persisted):
         return whole
     # What has been computed may have outlived its files. It is used, but lies as `whole` would.
     (stored,) = operations.apply(views.concatenation, values, axis)
-    return cast(Deferred, whole.deferred).attached(operations.align(stored, whole.layout))
+    stored, like = operations.align(stored, whole.layout), cast(Deferred, whole.deferred)
+    return (like.persisted(detached(stored)) if is_persisted else like).attached(stored)
 
 
 def _join(parts: Sequence[tuple[Opened, Window, Kept]], axis: int) -> Value | None:

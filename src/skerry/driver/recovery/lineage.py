@@ -26,6 +26,17 @@ class Source:
     pin: Any = None  # keeps that saved array readable all the same
 
 
+def is_safe(node: Node) -> bool:
+    """Whether it has a source that nobody can take away by saving over a name."""
+    return any(source.name is None or source.pin for source in node.sources)
+
+
+def reads_files(node: Node) -> bool:
+    """Whether it could be had again only from the user's files, which nothing pins."""
+    needed = (x for x in ancestors([node], is_safe) if not is_safe(x))
+    return any(x.step.is_file and not x.step.stays_loaded for x in needed)
+
+
 class Lineage:
     """It is the graph itself, which Python frees as it becomes unreachable. This only measures it,
     and remembers the checkpoints that must be removed from the store when they go."""

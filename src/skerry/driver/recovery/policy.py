@@ -4,6 +4,7 @@ import contextlib
 import logging
 import math
 import time
+import traceback
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
@@ -14,9 +15,9 @@ from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery import lineage
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
-from skerry.driver.recovery.lineage import Lineage, Source
+from skerry.driver.recovery.lineage import Lineage, Source, is_safe, reads_files
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.errors import NotSavedError, StoreError
+from skerry.errors import MeshError, NotSavedError, PlanError, StoreError
 from skerry.units import MiB
 from skerry.worker.shards import CHECK
 
@@ -74,6 +75,18 @@ class CheckpointPolicy:
 
         return self.restartable(attempt)
 
+    def persisting(self, node: Node) -> None:
+        """The user may now delete the files that this came from."""
+
+        def attempt() -> None:
+            # The job's own save must still fit beside the checkpoint.
+            large = bool(self._shelve) and (
+                is_small(node.spec) or self._has_room(2 * node.spec.nbytes)
+            )
+            self._checkpoint([node] if node.name is not None else [], large)
+
+        self.restartable(attempt)
+
     def saving(self, name: str, values: list[Value], save: Callable[[bool], list[Source]]) -> None:
         """Do a save, and make it the point from which the job is redone.
 
@@ -114,6 +127,7 @@ class CheckpointPolicy:
 
     def release(self) -> bool:
         """End the workers, if every live value can then be had again."""
+        self.restartable(self._forget_unreadable)
         if ready := self.secure():
             self._supervisor.release()
         return ready
@@ -126,13 +140,36 @@ class CheckpointPolicy:
             errors = self._checkpoint(unsafe)
             self._measure()
             # A value that carries an error has no copy, and is worked out again.
-            faulty = [node for node, error in errors.items() if not isinstance(error, OSError)]
+            faulty = [node for node, error in errors.items() if _can_be_redone(node, error)]
             lost = (x for x in ancestors(faulty, is_safe) if x.is_cut)
             return all(map(is_safe, {*unsafe, *lost} - {*faulty}))
 
         if is_secure := self.restartable(prepare):
             self._supervisor.current.note_secured()
         return is_secure
+
+    def _forget_unreadable(self) -> None:
+        """Read back what the store holds of the live values, while the workers have them too. It
+        may have been damaged or purged since it was written, and must then be written again."""
+        program = self._program
+
+        def can_read(fetch: Callable[[Program], Value]) -> bool:
+            try:
+                with program.aside():
+                    _check(fetch, program)
+            except MeshError:
+                raise
+            except Exception as error:
+                traceback.clear_frames(error.__traceback__)  # or the bad copy would stay live
+                _log.warning("skerry: an array's copy in the store cannot be read back: %s", error)
+                return False
+            return True
+
+        for node in self.lineage.stored():
+            node.sources = tuple(x for x in node.sources if not x.pin or can_read(x.fetch))
+            if node.rereadable and not is_safe(node):
+                loads = (x for x in ancestors([node], lambda _: False) if x.renew)
+                node.is_loaded = all(can_read(partial(_loaded_again, x)) for x in loads)
 
     def _is_due(self) -> bool:
         """Young's interval, which makes the least of the time spent and the work that is lost."""
@@ -246,9 +283,19 @@ class CheckpointPolicy:
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
 
 
-def is_safe(node: Node) -> bool:
-    """Whether it has a source that nobody can take away by saving over a name."""
-    return any(source.name is None or source.pin for source in node.sources)
+def _check(fetch: Callable[[Program], Value], program: Program) -> None:
+    program.ask(CHECK, [fetch(program)])
+
+
+def _loaded_again(load: Node, program: Program) -> Value:
+    assert load.renew
+    return program.emit(load.renew(program))[0]
+
+
+def _can_be_redone(node: Node, error: Exception) -> bool:
+    """Whether a value whose checkpoint met this error may be left to its lineage."""
+    lacked_memory = isinstance(error, PlanError)
+    return not (isinstance(error, OSError) or node.is_cut or (lacked_memory and reads_files(node)))
 
 
 def _size(node: Node) -> int:

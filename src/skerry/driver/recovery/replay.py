@@ -31,7 +31,8 @@ class Replay:
     def __init__(self, main: Program, gone: dict[Source, str]) -> None:
         main.graph.collect()
         self._main, self._gone = main, gone
-        self._wanted = [node for node in main.graph.stored if not node.rereadable]
+        # A copy of a file is read again when it is next needed, unless it has been saved since.
+        self._wanted = [x for x in main.graph.stored if not x.rereadable or self._source(x)]
         self.nodes = ancestors(self._wanted, lambda node: self._source(node) is not None)
         self.given = [node for node in self.nodes if self._source(node)]
         if lost := [node for node in self.nodes if node.is_cut and not self._source(node)]:
@@ -66,7 +67,7 @@ class Replay:
         except Unanswered as error:  # nothing has been lost, so it is worth another attempt
             raise MeshError(f"the mesh cannot be recovered yet, since {error}") from None
 
-        for node in [node for node in main.graph.stored if node.rereadable]:
+        for node in [node for node in main.graph.stored if node not in twins]:
             main.graph.evict(node)
         for node, twin in twins.items():
             node.name = twin.node.name

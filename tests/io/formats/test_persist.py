@@ -1,0 +1,103 @@
+"""After `persist()`, nothing needs the file, and no result lies or rounds differently."""
+
+import contextlib
+import os
+import shutil
+import signal
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+
+DATA = np.random.default_rng(0).random((12, 20, 30))
+BEFORE = {
+    "whole": lambda x: x,
+    "transposed": lambda x: x.T,
+    "map": lambda x: x[3],
+    "reversed": lambda x: x[None, ::-2, 1:],
+    "listed": lambda x: x[[1, 2, 7]],
+    "formula": lambda x: x * 2,
+    "reshaped": lambda x: x.reshape(12, -1),
+}
+AFTER = [
+    lambda x: x[..., 1:],
+    lambda x: x[..., 2:5].T,
+    lambda x: x[..., ::-3][0],
+    lambda x: x[..., [0, 3, 4]],
+    lambda x: x[..., :0],
+    lambda x: x.T[1][None],
+]
+JOINS = [
+    lambda x, y: np.concatenate([x, y]),
+    lambda x, y: np.concatenate([x + 1, y + 1], axis=-1),
+    lambda x, y: np.stack([x[..., 1:], y[..., 1:]])[1, ..., 3],
+]
+
+
+def opened(path, data=DATA, chunks=(3, 10, 30)):
+    zarr.create_array(path, data=data, chunks=chunks)
+    return sk.open_zarr(path)
+
+
+@pytest.mark.parametrize("before", BEFORE.values(), ids=BEFORE)
+def test_slices_and_joins_come_from_memory_and_lie_as_the_files_would(mesh, tmp_path, before):
+    unread, other = (before(opened(tmp_path / name)) for name in "ab")
+    kept = before(opened(tmp_path / "gone")).persist()
+    shutil.rmtree(tmp_path / "gone")
+    for after in (*AFTER, *(lambda x, join=join: join(x, other) for join in JOINS)):
+        found, usual = after(kept), after(unread)
+        assert found._spec == usual._spec
+        assert_array_equal(found.to_numpy(), usual.to_numpy())
+
+
+@pytest.mark.parametrize("rows", [10, 1000], ids=["on the driver", "in the store"])
+def test_it_outlasts_its_file_and_a_worker(tmp_path, rows):
+    data = np.random.default_rng(0).random((rows, 1000))
+    with sk.Mesh(2, store=(tmp_path / "store").as_uri(), on_failure="recover") as mesh:
+        x = opened(tmp_path / "x", data, (5, 1000))
+        x, y = x.persist(), (x[::-1] + 1).persist()
+        shutil.rmtree(tmp_path / "x")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert_array_equal(x[1:].to_numpy(), data[1:])
+        assert_array_equal(y.to_numpy(), data[::-1] + 1)
+
+
+def test_a_mesh_without_a_store_keeps_its_workers_for_it(tmp_path):
+    with sk.Mesh(1) as mesh:
+        x = opened(tmp_path, np.ones((1000, 1000)), (500, 1000)).persist()
+        assert not mesh.release() and x.sum() == x.size
+
+
+def test_a_release_keeps_a_loaded_array_whose_save_is_damaged(tmp_path):
+    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+        sk.save(sk.ones((1000, 1000)), "x")
+        x = sk.load("x").persist()
+        next(tmp_path.glob(".skerry/versions/*/data/c*")).write_bytes(b"junk")
+        assert mesh.release() and x.sum() == x.size
+
+
+@pytest.mark.parametrize("count", [3, 70_000])
+def test_dates_on_the_driver_are_kept_by_persist_and_never_made_up(mesh, tmp_path, count):
+    days = xr.date_range("2020", periods=count, freq="h").values
+    whole = xr.Dataset({"day": ("x", days), "sst": ("x", np.ones(count))})
+    whole.to_zarr(tmp_path / "x", consolidated=False)
+    options = {"consolidated": False, "chunked_array_type": "skerry"}
+    ds, kept = (xr.open_zarr(tmp_path / "x", **options) for _ in range(2))
+    for key in [2, 0], 1, slice(None, None, -2):
+        assert ds.isel(x=key).compute().equals(whole.isel(x=key))
+    kept = kept.persist()
+    shutil.rmtree(tmp_path / "x")
+    assert kept.compute().equals(whole)
+    with contextlib.suppress(sk.StoreError):
+        assert_array_equal(ds.day, days)
+
+
+def test_a_save_refuses_to_drop_labels(mesh):
+    sst = xr.DataArray(sk.ones(2), {"x": [1, 2]}, "x")
+    for labelled in (sst, {"sst": sst}, xr.Variable("x", sst.data, {"units": "K"})):
+        with pytest.raises(TypeError, match="would be lost"):
+            sk.save(labelled, "never")
