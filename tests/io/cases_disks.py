@@ -317,23 +317,9 @@ def adding_a_variable_does_not_undo_another_jobs_attributes():
 # Wrong answers
 
 
-@known_bug
 @case("wrong", seconds=90)
 def spill_that_is_damaged_as_it_is_written_is_noticed():
-    """The start of a spill file is damaged while its end is being computed. No error ever comes.
-
-    docs/memory.md: "Each 64 KiB has a checksum ... A damaged array, and all that is computed from
-    it, raises `StoreError`". The checksums are taken only once the whole operation has ended, by
-    reading the file back. For an array that is larger than the cache, which is what spill is for,
-    that read comes from the disk. So whatever the disk did to the data on the way there is sealed
-    in as the truth. Here a write through /proc stands in for the disk. The same damage just after
-    the operation raises, which is the control.
-
-    Cause, from reading and the control: `Executor._onto_disk` in src/skerry/worker/executor.py
-    calls `Spill.seal` after the step, while `Spill.trim` has been letting go of pages all along.
-
-    Fix: take each run's checksum when its tile has been written, and before its pages are dropped.
-    """
+    """Damage to the start of a spill file, while its end is being computed, is not sealed in."""
 
     def damage(mesh, is_early):
         def files():

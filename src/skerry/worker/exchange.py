@@ -1,6 +1,7 @@
 """Running one exchange: every collective, halo, slice and assignment comes through here."""
 
 import contextlib
+import math
 from collections.abc import Iterator
 from functools import partial
 from typing import Any
@@ -40,6 +41,10 @@ class Exchanger:
         self._folded_into = {parent for parent, _ in self._foldings}
         embedded = step.sources[0].embedded(layout)
         self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
+        # Then each element of the result is written once, and never changed.
+        self._is_tiled = not (
+            step.onto or self._is_identity or any(piece.term for piece in self._incoming)
+        ) and sum(math.prod(x.target.shape) for x in self._incoming) == math.prod(self._shape)
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
@@ -122,6 +127,7 @@ class Exchanger:
                 into = piece.target.of(out)[(*before, taken)]
                 if piece.peer == self._rank:
                     assign(into, part.of(slab))
+                    self._finish(into)
                 else:
                     receives.append((piece.peer, memory.empty(into.shape, into.dtype)))
                     arrivals.append(into)
@@ -136,7 +142,12 @@ class Exchanger:
                 self._worker.transfer(sends, receives)
                 for into, (_peer, data) in zip(arrivals, receives, strict=True):
                     into[...] = data
+                    self._finish(into)
         return [out]
+
+    def _finish(self, written: np.ndarray) -> None:
+        if self._is_tiled:
+            spill.finish(written)
 
     def _rows_given(self, d: int) -> range:
         """A panel's slabs span what any rank gives to it. To read the rest of them would go back
@@ -182,6 +193,7 @@ class Exchanger:
         for into, part in copies:
             if part is not into:
                 assign(into, part)
+            self._finish(into)
         for parent, child in self._foldings:
             for into, term in zip(terms[parent], terms[child], strict=True):
                 _fold(str(self._step.sources[0].layout.monoid), into, term)

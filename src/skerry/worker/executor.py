@@ -19,6 +19,7 @@ from skerry.plan.stages import Stage
 from skerry.plan.steps import Reading, Step
 from skerry.worker import footprints, memory
 from skerry.worker.context import Slot, Worker
+from skerry.worker.copying import assign
 from skerry.worker.handlers import prepare
 from skerry.worker.lazy import Lazy, Local, Unfailing
 from skerry.worker.spill import pages_of, spill
@@ -54,6 +55,8 @@ class Executor:
         self._values: dict[int, Any] = {}
         self._faults: dict[int, Fault] = {}
         self._void: list[int] = []
+        # For each lazy value, the spilled parts that are read when it is.
+        self._beneath: dict[int, list[list[np.ndarray]]] = {}
 
     def run(self, batch: Batch) -> None:
         worker, values, board = self._worker, self._values, self._worker.board
@@ -98,8 +101,7 @@ class Executor:
         key, operands, names, arguments, _, donated, drops = instruction
         step, handler, _ = self._steps[key]
         shards = [values[name] for name in operands]
-        if spill.mapped:
-            self._look_for_damage(step, operands, arguments, donated)
+        read = self._look_for_damage(step, operands, arguments, donated) if spill.mapped else ()
         carried = [faults.get(name) for name in operands] if faults else []
         self._drop(drops)
         for place in donated:
@@ -122,6 +124,8 @@ class Executor:
             worker.has_abandoned = True
             results, spoilt = self._blanks(step), ()
         board[_ALONE] = 0
+        if read and not worker.has_abandoned:
+            spoilt = self._look_again(step, read, dict(zip(names, results, strict=True))) or spoilt
         values.update(zip(names, results, strict=True))
         if worker.has_abandoned:
             self._void += names
@@ -194,8 +198,11 @@ class Executor:
 
     def _look_for_damage(
         self, step: Step, operands: list[int], arguments: Any, donated: tuple[int, ...]
-    ) -> None:
-        """All of a donated operand is checked, since all of it may become part of the result."""
+    ) -> list[list[np.ndarray]]:
+        """All of a donated operand is checked, since all of it may become part of the result.
+
+        Returns the parts, of each other array, that must still be sound once the step has ended.
+        """
         worker, views = self._worker, defaultdict[int, list[np.ndarray]](list)
         for place, name in enumerate(operands):
             if name not in self._faults and pages_of(shard := self._values[name]):
@@ -204,6 +211,25 @@ class Executor:
         for name, parts in views.items():
             if error := spill.damage(parts):
                 self._faults[name] = Fault(worker.sequence, worker.board[_SITE], error)
+        read = [parts for name, parts in views.items() if parts and name not in self._faults]
+        read += [parts for name in operands for parts in self._beneath.get(name, ())]
+        given_up = {id(pages_of(self._values[operands[place]])) for place in donated}
+        return [parts for parts in read if id(pages_of(parts[0])) not in given_up]
+
+    def _look_again(
+        self, step: Step, read: list[list[np.ndarray]], results: dict[int, Any]
+    ) -> list[Fault | None]:
+        """A long step reads from the disk anew, well after its operands were first checked."""
+        worker = self._worker
+        if type(step) is Stage and step.lazy:
+            self._beneath |= dict.fromkeys(results, read)
+            return []
+        if not (error := next(filter(None, map(spill.damage, read)), None)):
+            return []
+        fault = Fault(worker.sequence, worker.board[_SITE], error)
+        if step.replies:
+            worker.reply = fault
+        return [fault] * len(results)
 
     def _onto_disk(
         self, run: Any, step: Step, handler: Any, shards: list[Any], *rest: Any
@@ -219,7 +245,8 @@ class Executor:
         return results, spoilt
 
     def _move_to_disk(self, name: int) -> None:
-        old = self._values[name]
+        if pages_of(old := self._values[name]):
+            return  # It stayed there through a cancellation, and its checksums still hold.
         with spill.results_of([old.nbytes], True):
             new = _sealed(old)
             if spill.error:  # going over the limit is better than losing a finished array
@@ -251,6 +278,7 @@ class Executor:
         for name in names:
             self._values.pop(name, None)
             self._faults.pop(name, None)
+            self._beneath.pop(name, None)
 
     def _blanks(self, step: Step) -> list[Any]:
         """Stand-ins, so that this rank keeps its place in later collectives."""
@@ -286,7 +314,12 @@ def _kept(result: Local) -> Any:
 
 def _sealed(result: np.ndarray) -> np.ndarray:
     """A finished result, on disk. A step that made it by other means has it copied there."""
-    result = result if pages_of(result) or not result.size else _kept(memory.copy(result))
+    if result.size and not pages_of(result):
+        out = memory.empty(result.shape, result.dtype)
+        for part in spill.parts(out):
+            assign(out[part], result[part])
+            spill.finish(out[part])
+        result = _kept(out)
     spill.seal(result)
     spill.nbytes += result.nbytes
     return result

@@ -33,6 +33,7 @@ _LOOK = 0.001  # seconds between the pager's looks
 _CACHED = 32  # a file this many times smaller than the free memory will stay in the cache
 _COLD = 64  # faults that went to the disk, after which a file is taken not to be in the cache
 _SPARSE = 8  # times its pages that a view must span, for reading ahead to be mostly waste
+_SHORT = 256  # bytes in a stretch, below which counting stretches takes longer than writing them
 _MAP_NORESERVE = 0x4000
 _Pages = TypeVar("_Pages", bound=mmap.mmap)
 
@@ -40,6 +41,7 @@ _Pages = TypeVar("_Pages", bound=mmap.mmap)
 class _File(mmap.mmap):
     address: int
     checksums: np.ndarray
+    finished: np.ndarray | None = None  # how many bytes of each run the running step is done with
     faults = math.inf  # that had gone to the disk by the time that it was written
 
 
@@ -138,10 +140,31 @@ class Spill:
         self._wanted.set()
         return pages
 
+    def finish(self, written: np.ndarray) -> None:
+        """The running step will not write these elements again, and says so only once. Runs that
+        are now whole get their checksums, before the disk has had any chance to damage them."""
+        if not (self.mapped and written.size and isinstance(file := pages_of(written), _File)):
+            return
+        reach, repeats = _stretches(written, 0)
+        if repeats and reach < _SHORT:
+            return
+        if file.finished is None:
+            file.finished = np.zeros(len(file.checksums), np.int32)
+        starts = _starts(file, written, repeats).reshape(-1, 1)
+        runs = starts // _RUN + np.arange(reach // _RUN + 2)
+        shares = np.minimum(starts + reach, (runs + 1) * _RUN) - np.maximum(starts, runs * _RUN)
+        runs, shares = runs[shares > 0], shares[shares > 0]
+        np.add.at(file.finished, runs, shares.astype(np.int32))
+        whole = np.unique(runs[file.finished[runs] == _RUN])
+        file.checksums[whole] = self._checksums(file, whole)
+
     def seal(self, written: np.ndarray) -> None:
-        """Take the checksums of the runs that hold these elements, if they are on disk."""
+        """Take the checksums of the runs that hold these elements, if they are on disk, but for
+        those that have been taken by `finish`."""
         if isinstance(file := pages_of(written), _File):
             runs = _runs_of(file, [written])
+            if file.finished is not None:
+                runs, file.finished = runs[file.finished[runs] != _RUN], None
             file.madvise(mmap.MADV_NORMAL)  # or what has left the cache comes back page by page
             file.checksums[runs] = self._checksums(file, runs)
             file.faults = _major_faults()

@@ -268,3 +268,21 @@ def test_a_wide_halo_of_an_array_that_is_not_stored_is_computed_a_round_at_a_tim
         data = sk.random.default_rng(0).random(shape, dtype="f4").to_numpy()
     want = np.roll(data[:, ::order], 150, 0)[:, :, ::order] * 2
     np.testing.assert_array_equal(got, want.max(1))
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_damage_while_a_step_reads_never_becomes_a_value(tmp_path, is_streamed):
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        x = sk.cumsum(sk.ones((2**11, 2**10)), axis=1).persist()
+        (path,) = map(str, spill_files(mesh, tmp_path))
+
+        def damage_the_end(block):
+            if block.size > 1:
+                with open(path, "r+b") as file:
+                    file.seek(-8, os.SEEK_END)
+                    file.write(bytes(8))
+            return block
+
+        y = sk.apply_gufunc(damage_the_end, "()->()", x, output_dtypes=float)
+        with pytest.raises(sk.StoreError, match="fails its checksum"):
+            sk.to_zarr(y[...] + 1, tmp_path / "y") if is_streamed else float(y.sum())

@@ -107,6 +107,19 @@ class Lowered:
             if self.calls or self.storage.buffers:
                 self.tile = self._operand(slot, self._cells(slot))
 
+    def written_once(self) -> dict[int, Spans]:
+        """By their places, the results of which each tile writes a box that no other touches."""
+        if self.totals or self._finishing or self._stage.lazy:
+            return {}
+        slots = [sink.slot for sink in self._stage.sinks[: len(self._stage.results)]]
+        return {
+            place: self._cells(slot)
+            for place, slot in enumerate(slots)
+            if slot not in self._delayed
+            and slots.count(slot) == 1
+            and _is_cut_by_every_loop(self._boxes, self._cells(slot))
+        }
+
     def hazards(self) -> set[int]:
         """The results that are written while the input beneath them has yet to be read."""
         slots = set()

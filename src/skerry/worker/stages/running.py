@@ -22,8 +22,9 @@ from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, Patchwork
 from skerry.worker.rechecking import checked
-from skerry.worker.spill import spill
+from skerry.worker.spill import pages_of, spill
 from skerry.worker.stages import forms
+from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.calls import KernelCall
 from skerry.worker.stages.forms import Form
 from skerry.worker.stages.nests import CompiledNest, Interpreted, Nest
@@ -83,6 +84,9 @@ class StageRunner:
             totals.start(blocks)
         parts = form.shares(nest)
         runs = [_Run(self, form, nest, blocks, arguments) for _ in parts]
+        for place, cells in lowered.written_once().items() if spill.mapped else ():
+            for run in runs if pages_of(outs[place]) else ():
+                run.spilled.append((outs[place], cells))
         if lowered.calls:
             self._share(runs, parts)
         for held, place, dtype in lowered.last_copies:
@@ -207,6 +211,7 @@ class _Run:
             if type(call) is KernelCall
         }
         self.errors: dict[int, Exception] = {}
+        self.spilled: list[tuple[np.ndarray, Spans]] = []  # results, and each tile's box of them
 
     def take(self, tiles: range, between: Callable[[], None]) -> None:
         """If every call is compiled, many tiles run with no Python between them."""
@@ -216,7 +221,19 @@ class _Run:
             between()
             frames = self._nest.frames_from(start)[: min(most, tiles.stop - start)]
             self.run(frames)
+            for number in range(start, start + len(frames)) if self.spilled else ():
+                self._finish(number)
             start += len(frames)
+
+    def _finish(self, tile: int) -> None:
+        index = np.unravel_index(tile, self._form.grid)
+
+        def own(column: np.ndarray) -> int:
+            return int(column[tuple(k % n for k, n in zip(index, column.shape, strict=True))])
+
+        for out, cells in self.spilled:
+            box = tuple(slice(own(x.first), own(x.first) + own(x.length)) for x in cells)
+            spill.finish(inside(out, box))
 
     def run(self, frames: np.ndarray) -> None:
         spill.trim()
