@@ -374,23 +374,9 @@ sys.stdin.read()
 """
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_chunk_that_is_away_for_a_moment_is_not_the_fill_value():
-    """An array in S3 is replaced while it is read, and an unchanged chunk reads as zeros.
-
-    docs/data.md: if a chunk "has been rewritten, added or deleted since ... whatever was computed
-    from it raises `StoreError`". A replacement deletes each chunk and copies the new one in, and a
-    chunk with the same bytes has the same ETag. A worker that gets nothing, and then asks for the
-    ETag after the copy, takes all to be well. The window is short, so the imitation of S3 deletes
-    the chunk as it is first asked for, and puts it back once the worker has missed it twice.
-
-    Cause, from reading and the server's log: `PlainZarr.read_into` in
-    src/skerry/io/formats/plain.py finds no chunk, drops the stamp that says so, and leaves it to
-    zarr, which gives the fill value. `verify` in archives.py beside it then asks for a new stamp.
-
-    Fix: a chunk that was there at opening, and is not found by a read, is an error at once.
-    """
+    """A chunk in S3 that a read does not find is an error, though it is put back at once."""
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen([sys.executable, "-c", _S3_WITH_A_SWAP], **pipes) as server:
         if not (port := server.stdout.readline().strip()):

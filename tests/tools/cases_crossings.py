@@ -238,21 +238,9 @@ class RawBackend(xr.backends.BackendEntrypoint):
         return xr.Dataset({"sst": (("y", "x"), indexing.LazilyIndexedArray(Raw(filename_or_obj)))})
 
 
-@known_bug
 @case("wrong", seconds=60)
 def each_folder_gives_its_own_file_whatever_the_backend():
-    """A loop that changes into each run's folder, and opens a file there by its bare name, gets the
-    first run's data for every run.
-
-    README promise 1. It takes a backend other than xarray's own: rioxarray 0.23 does just this with
-    GeoTIFF files. A store object with a relative path can do it too. With NumPy, or Dask's threads,
-    each run has its own mean.
-
-    Cause, confirmed by a trial fix: api/adapters/xarray_files.py `Wrapped` sends the backend's
-    array as it is, and a worker resolves its path in the folder where the mesh started, or where
-    the last function was applied. Fix: note the driver's folder at opening, and read from there, as
-    ops/shipping.py does for functions.
-    """
+    """A loop that changes into each run's folder, and opens a bare name, gets that run's data."""
     top, means = Path.cwd(), []
     for run in range(3):
         (top / f"run-{run}").mkdir()

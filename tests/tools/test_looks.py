@@ -2,13 +2,15 @@
 
 import collections
 import contextlib
-import multiprocessing
 import os
 import subprocess
 import sys
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from multiprocessing import get_context
+from multiprocessing.pool import ThreadPool
 
+import dask
 import numpy as np
 import pytest
 import xarray as xr
@@ -104,7 +106,7 @@ def write_on_a_mesh_of_its_own(path):
 
 @pytest.mark.parametrize("kind", ["threads", "processes"])
 def test_a_pool_looks_only_for_the_tasks_of_a_look(mesh, tmp_path, kind):
-    spawning = multiprocessing.get_context("spawn")
+    spawning = get_context("spawn")
     with ThreadPoolExecutor(1) if kind == "threads" else ProcessPoolExecutor(1, spawning) as pool:
 
         def job(name):
@@ -114,6 +116,33 @@ def test_a_pool_looks_only_for_the_tasks_of_a_look(mesh, tmp_path, kind):
         job("real")
         sk.explain(job, "later", show=False)
     assert os.listdir(tmp_path) == ["real"]
+
+
+@pytest.mark.parametrize("kind", ["threads", "spawn"])
+def test_so_does_a_pool_of_multiprocessings_that_was_made_in_a_look(mesh, tmp_path, kind):
+    pools = []
+
+    def job(name):
+        if not pools:
+            pools.append((ThreadPool if kind == "threads" else get_context(kind).Pool)(1))
+        pools[0].map(write_on_a_mesh_of_its_own, [tmp_path / name])
+
+    sk.explain(job, "planned", show=False)
+    with pools[0]:
+        job("real")
+    assert os.listdir(tmp_path) == ["real"]
+
+
+def test_a_real_mesh_that_was_opened_in_a_dry_runs_block_works_after_it(tmp_path):
+    with sk.Mesh(2, dry_run=True):
+        mesh = sk.Mesh(1, store=tmp_path.as_uri())
+        dask.delayed(int)().compute(scheduler="threads")
+    with mesh:
+        x = sk.arange(2**20).persist()
+        assert mesh.release()
+        sk.save(x, "x")
+        dataset(sk.asarray(DATA)).to_zarr(tmp_path / "later", compute=False).compute()
+    np.testing.assert_array_equal(xr.open_zarr(tmp_path / "later", chunks=None).sst, DATA)
 
 
 def test_a_process_that_an_explained_function_starts_writes_nothing(mesh, folder):

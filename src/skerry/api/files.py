@@ -16,7 +16,7 @@ from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, plain, replacing, zarrs
 from skerry.io.formats.archives import Watched
-from skerry.io.formats.base import File, span
+from skerry.io.formats.base import File, opening, span
 from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
@@ -153,6 +153,8 @@ def from_file(found: File | dict[str, File], placements: Placements, device: Any
     if isinstance(found, dict):
         numeric = {name: file for name, file in found.items() if file.dtype.kind in "biufc"}
         return {name: from_file(file, placements) for name, file in numeric.items()}
+    with opening(found.name):
+        found.check()  # before anything uses its shape
     layout_for(found.shape, operations.checked_dtype(found.dtype), placements)  # for its errors
     return Array(sources.open_file(running(), Watched(found), placements))
 

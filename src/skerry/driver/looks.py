@@ -1,7 +1,7 @@
 """A *look* is a dry run's block, or a call of `explain`. It must change nothing that is real.
 
 A look belongs to the thread that began it, and follows the work that this hands on: to a new
-thread, to a pool of `concurrent.futures` or joblib, or to a new process. Everything that publishes
+thread, to a pool of Python's or joblib's, or to a new process. Everything that publishes
 asks `check_write` first. So a write within a look is only planned, or else refused, and one that
 returns outside a look has really happened.
 """
@@ -29,11 +29,13 @@ if TYPE_CHECKING:
 Kind = Literal["block", "function", "script"]
 _KINDS: tuple[Kind, ...] = "block", "function", "script"
 _VARIABLE = "SKERRY_LOOKING"  # tells a child process which kind of look started it
+# Each pool's module and class, and its methods that are given a task.
 _POOLS = (
-    ("concurrent.futures.thread", "ThreadPoolExecutor"),
-    ("concurrent.futures.process", "ProcessPoolExecutor"),
-    ("joblib.externals.loky.process_executor", "ProcessPoolExecutor"),
-    ("loky.process_executor", "ProcessPoolExecutor"),
+    ("concurrent.futures.thread", "ThreadPoolExecutor", "submit"),
+    ("concurrent.futures.process", "ProcessPoolExecutor", "submit"),
+    ("multiprocessing.pool", "Pool", "apply_async _map_async imap imap_unordered"),
+    ("joblib.externals.loky.process_executor", "ProcessPoolExecutor", "submit"),
+    ("loky.process_executor", "ProcessPoolExecutor", "submit"),
 )
 
 
@@ -130,13 +132,18 @@ def check_write(program: "Program") -> None:
                 "these arrays are on a dry run, so nothing would be written. To plan the write, "
                 "do it inside the dry run's `with` block. To make it, use a real mesh's arrays"
             )
-    elif not look.is_open:
+        return
+    check_is_open(look)
+    if program.session is not None:
+        raise _refusal(look, "write")
+
+
+def check_is_open(look: Look) -> None:
+    if not look.is_open:
         raise PlanError(
             "nothing was written, since this thread or process was started during a dry run or "
             "sk.explain. To write, start a new one outside it"
         )
-    elif program.session is not None:
-        raise _refusal(look, "write")
 
 
 def check_change(value: "Value") -> None:
@@ -169,16 +176,18 @@ def _within(look: Look | None) -> Iterator[None]:
 
 
 def _begin(look: Look) -> None:
-    """Python has no hook for new threads and tasks, so two methods are wrapped for the time."""
+    """Python has no hook for new threads and tasks, so a few methods are wrapped for the time."""
     with _lock:
         _open.append(look)
         _tell_children()
         _wrap(threading.Thread, "start", _start)
-        for module, name in _POOLS:
-            if module.startswith("concurrent."):
+        for module, name, methods in _POOLS:
+            if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
             if pool := getattr(sys.modules.get(module), name, None):
-                _wrap(pool, "submit", _submit if "Thread" in name else _submit_to_process)
+                for method in methods.split():
+                    _wrap(pool, method, _submit)
+        _wrap(sys.modules["multiprocessing.pool"].Pool, "__init__", _starting_workers)
 
 
 def _finish(look: Look) -> None:
@@ -205,39 +214,47 @@ def _wrap(owner: type, name: str, wrapper: Callable[..., Any]) -> None:
 
 
 def _tell_children(nothing: bool = False) -> None:
-    kinds = [x.kind for x in (*_open, _of_process) if x and not nothing]
-    if kinds:
-        os.environ[_VARIABLE] = max(kinds, key=_KINDS.index)
-    else:
-        os.environ.pop(_VARIABLE, None)
+    with _lock:
+        if kinds := [x.kind for x in (*_open, _of_process) if x and not nothing]:
+            os.environ[_VARIABLE] = max(kinds, key=_KINDS.index)
+        else:
+            os.environ.pop(_VARIABLE, None)
 
 
 def _start(original: Callable[..., None], thread: threading.Thread) -> None:
-    if look := here():
+    """The library's own threads serve real meshes, and so belong to no look."""
+    starter = sys._getframe(2).f_globals.get("__name__", "")
+    if (look := here()) and not starter.startswith("skerry."):
         _of_threads[thread] = look
     original(thread)
 
 
-def _submit(original: Callable[..., Any], pool: Any, fn: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """The look goes with the task. The pool's threads do not get it, as they serve others too."""
-    with _within(None) if (look := here()) else contextlib.nullcontext():
-        return original(pool, functools.partial(_run, look, fn) if look else fn, *args, **kwargs)
+def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """The look goes with the task."""
+    if look := here():
+        carried = look if _is_of_threads(pool) else look.kind
+        if args:
+            args = functools.partial(_run, carried, args[0]), *args[1:]
+        else:  # `multiprocessing` also takes it by name
+            kwargs["func"] = functools.partial(_run, carried, kwargs["func"])
+    return _starting_workers(original, pool, *args, **kwargs)
 
 
-def _submit_to_process(
-    original: Callable[..., Any], pool: Any, fn: Any, /, *args: Any, **kwargs: Any
-) -> Any:
+def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """A pool's threads and processes do not get the look, as they may go on to serve real work."""
     look = here()
-    if look and look.is_open:
-        fn = functools.partial(_run, look.kind, fn)
-    if look and (look.kind == "script" or not look.is_open):
-        return original(pool, fn, *args, **kwargs)
-    with _lock, _within(None):
+    with _within(None):
+        if _is_of_threads(pool) or (look and (look.kind == "script" or not look.is_open)):
+            return original(pool, *args, **kwargs)
         try:
-            _tell_children(nothing=True)  # a pool starts its processes as it is given tasks
-            return original(pool, fn, *args, **kwargs)
+            _tell_children(nothing=True)
+            return original(pool, *args, **kwargs)
         finally:
             _tell_children()
+
+
+def _is_of_threads(pool: Any) -> bool:
+    return any(kind.__name__.startswith("ThreadPool") for kind in type(pool).__mro__)
 
 
 def _run(look: Look | Kind, task: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -246,9 +263,12 @@ def _run(look: Look | Kind, task: Callable[..., Any], /, *args: Any, **kwargs: A
         return task(*args, **kwargs)
 
 
-def _new_lock() -> None:
+def _after_fork() -> None:
+    """A child keeps only the look of the thread that forked it."""
     global _lock
     _lock = threading.RLock()
+    _open[:] = [look for look in _open if look is here()]
+    _tell_children()
 
 
-os.register_at_fork(after_in_child=_new_lock)
+os.register_at_fork(after_in_child=_after_fork)

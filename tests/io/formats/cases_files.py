@@ -753,21 +753,9 @@ def an_append_that_fails_as_it_commits_leaves_the_old_length():
 # Reading
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_file_replaced_after_opening_is_not_decoded_with_the_old_scale():
-    """A file is opened, replaced by a newer one, and then chunked. Its 10s or 20s read as 200.
-
-    docs/data.md: if a file has been rewritten since it was opened, "whatever was computed from it
-    raises `StoreError`". Dask reads the old file through the open handle, and gives 10. Opening
-    without chunks, selecting, and then chunking is what xarray advises for large archives. Skerry's
-    own `to_netcdf` replaces files in just this way.
-
-    Cause, confirmed by the control: api/adapters/xarray_files.py `_backend_file` takes the packing
-    from xarray's old handle, while `Watched` takes its stamp from the path, only now. Fix: when an
-    array joins the mesh, check that the file at the path is the one that xarray described. For Zarr
-    that means comparing the stored metadata, attributes included, with those in hand.
-    """
+    """A file is opened, replaced, and then chunked. It reads as it was, or raises."""
     for name, value, scale in ("ocean.nc", 10.0, 0.1), ("newer.nc", 20.0, 0.01):
         packing = {"dtype": "int16", "scale_factor": scale, "_FillValue": -1}
         dataset(sst=np.full((4, 5), value)).to_netcdf(name, encoding={"sst": packing})
@@ -884,19 +872,9 @@ def a_persisted_dataset_may_replace_its_source():
     assert np.array_equal(stored("ocean.zarr").tos, values)
 
 
-@known_bug
 @case("crash", seconds=60)
 def a_damaged_netcdf_index_does_not_end_the_mesh():
-    """Four zeroed bytes in a NetCDF 4 file's index of chunks kill the worker, and so every array.
-
-    docs/data.md: a chunk that cannot be decoded raises `StoreError`, and "The mesh and other arrays
-    are unharmed". The page admits this exception. The variable has checksums, whose filter takes
-    four bytes from a size that is now 0. Of 1,995 random harms to such an index, 119 crashed.
-
-    Cause, confirmed by the crash: io/formats/netcdf.py `NetcdfFile.read` calls HDF5 in the worker
-    itself. Fix: read in a child process, through shared memory; or have the sandbox walk the index
-    at opening, and refuse sizes and addresses that cannot be true.
-    """
+    """Four zeroed bytes in a NetCDF 4 file's index of chunks cost that array, and no other."""
     encoding = {"sst": {"chunksizes": (4, 200), "fletcher32": True}}
     dataset(sst=noise(12, 600)).to_netcdf("ocean.nc", encoding=encoding)
     content = bytearray(Path("ocean.nc").read_bytes())
@@ -910,16 +888,9 @@ def a_damaged_netcdf_index_does_not_end_the_mesh():
         assert int(other.sum()) == 45
 
 
-@known_bug
 @case("promise", seconds=60)
 def an_enormous_length_in_a_header_is_a_store_error():
-    """A Zarr shape beyond any float raises `OverflowError`.
-
-    docs/data.md: "Metadata that makes no sense raises `StoreError` at opening".
-
-    Cause, confirmed by a trial fix: io/formats/base.py `File.check` would refuse the shape, but
-    api/files.py `from_file` lays it out first. Fix: check the file before anything uses its shape.
-    """
+    """A Zarr shape beyond any float raises `StoreError` at opening."""
     zarr.create_array("a.zarr", data=noise(4, 5), chunks=(2, 5))
     header = Path("a.zarr/zarr.json")
     header.write_text(json.dumps(json.loads(header.read_text()) | {"shape": [10**400, 5]}))

@@ -38,6 +38,7 @@ def unless_looking(wrapper: Function) -> Function:
         # A dry run's block is no reason to drop NumPy's data, such as a table of the sizes tried.
         if not (look := looks.here() if arrays else looks.explanation()):
             return wrapper(original, *args, **kwargs)
+        looks.check_is_open(look)
         if "datasets" in call:  # `save_mfdataset` passes each one on to `to_netcdf`
             return original(**call)
         write = _to_zarr if "store" in call else _to_netcdf

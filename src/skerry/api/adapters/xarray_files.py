@@ -8,6 +8,8 @@ import contextlib
 import itertools
 import math
 import os
+import sys
+import traceback
 from functools import partial
 from typing import Any
 
@@ -16,12 +18,15 @@ from xarray import DataTree
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from skerry.io.formats import packing, plain
+from skerry.errors import StoreError
+from skerry.io.formats import netcdf, packing, plain, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, stamp_of_path
 from skerry.io.formats.netcdf import NetcdfFile
+from skerry.io.formats.zarrs import ZarrFile
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
+_HOLD_DESCRIPTORS = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
 
 
@@ -35,8 +40,11 @@ class Wrapped(File):
         self.name = source.name if source else str(path or type(array).__name__)
         self.locations = source.locations if source else ()
         self._source = source and Watched(source)
+        self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
 
     def read(self, key: Key) -> np.ndarray:
+        if self._source and isinstance(source := self._source.file, ZarrFile):
+            innermost(self.array)._array = source.guarded  # in this worker's own copy
         try:
             return np.array(self.array[key], self.array.dtype).view(self.dtype)
         finally:
@@ -151,6 +159,8 @@ def _layers(data: Any) -> list[Any]:
 
 def _backend_file(backend: Any) -> File | None:
     kind = type(backend).__name__
+    if not _is_being_opened():
+        _check_is_current(backend)
     if kind == "ZarrArrayWrapper":
         return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
@@ -160,6 +170,39 @@ def _backend_file(backend: Any) -> File | None:
             place = f"{stored.group().path}/{stored.name}".lstrip("/")
             return NetcdfFile(path, place, stored.shape, backend.dtype, stored.chunking())
     return None
+
+
+def _is_being_opened() -> bool:
+    """Whether xarray's `open_dataset` is chunking what it has only just described."""
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_code.co_name == "_chunk_ds" for frame, _ in frames)
+
+
+def _check_is_current(backend: Any) -> None:
+    """Workers open the file by its name, but decode it as xarray found it when it was opened."""
+    if type(backend).__name__ == "ZarrArrayWrapper":
+        zarrs.check_is_current(backend.get_array())
+    elif type(backend).__name__ in _HOLD_DESCRIPTORS and (path := _path(backend)):
+        manager = backend.datastore._manager
+        is_in_memory = any(map(manager._kwargs.get, ("diskless", "memory", "driver")))
+        if manager._key in manager._cache and not is_in_memory and _is_replaced(backend, path):
+            raise StoreError(f"{path} has been replaced since it was opened; open it again")
+
+
+def _is_replaced(backend: Any, path: str) -> bool:
+    """The libraries do not tell which descriptor a handle has, so all are looked at."""
+    real, status, has_new, has_old = os.path.realpath(path), os.stat(path), False, False
+    for descriptor in os.scandir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if (name := os.readlink(descriptor)) == f"{real} (deleted)":
+                has_old = True
+            elif name.startswith("/"):
+                has_new |= name == real or os.path.samestat(os.stat(descriptor), status)
+    if not (has_new and has_old and type(backend).__name__ == "NetCDF4ArrayWrapper"):
+        return not has_new
+    with backend.datastore.lock:  # both are open, and this handle may be either
+        in_hand = netcdf.describe(backend.get_array(needs_lock=False))
+    return repr(in_hand) != repr(netcdf.described_now(path, in_hand[0]))
 
 
 def _path(backend: Any) -> str | None:

@@ -1,5 +1,6 @@
 """What workers read from: a file as it was when it was opened, a window of one, or many joined."""
 
+import contextlib
 import copy
 import functools
 import itertools
@@ -13,6 +14,7 @@ import cloudpickle
 import numpy as np
 
 from skerry.errors import DamagedFileError, StoreError
+from skerry.io.formats import folders
 from skerry.io.formats.base import EMPTY, File, Key, opening, oriented, span
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
@@ -57,9 +59,10 @@ class Watched(Archive):
         self.locations, self._part_shape = file.locations, file.part_shape
         self._stamps, self._pickled = file.survey(), cloudpickle.dumps(file)
         self._parts = list(map(np.arange, self._stamps.shape))  # to which the stamps belong
+        self._folder = folders.current() if file.is_relative else None
 
     @functools.cached_property
-    def _file(self) -> File:
+    def file(self) -> File:
         """A worker unpickles only those of many joined files that it comes to."""
         file: File = pickle.loads(self._pickled)
         return file
@@ -71,7 +74,11 @@ class Watched(Archive):
         return narrow
 
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
-        file, window = self._file, tuple(range(side.start, side.stop, side.step) for side in key)
+        with folders.visiting(self._folder) if self._folder else contextlib.nullcontext():
+            return self._read(key, out)
+
+    def _read(self, key: Key, out: np.ndarray | None) -> np.ndarray:
+        file, window = self.file, tuple(range(side.start, side.stop, side.step) for side in key)
         try:
             block = out if out is not None and file.read_into(key, out) else file.read(key)
             for decoder in file.decoders:
@@ -88,7 +95,7 @@ class Watched(Archive):
         return block
 
     def verify(self, window: Window) -> None:
-        file, touched = self._file, map(chunks.touched, window, self._part_shape)
+        file, touched = self.file, map(chunks.touched, window, self._part_shape)
         for part in itertools.product(*(numbers.tolist() for numbers in touched)):
             expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]
             if (stamp := file.stamp(part)) != expected:
@@ -98,10 +105,11 @@ class Watched(Archive):
                 raise DamagedFileError(f"{file.name} cannot be read: its file {part} is cut short")
 
     def read_ahead(self, key: Key) -> None:
-        self._file.read_ahead(key)
+        if not self._folder:  # or the fetch would outlast the visit to that folder
+            self.file.read_ahead(key)
 
     def close(self) -> None:
-        if file := vars(self).pop("_file", None):
+        if file := vars(self).pop("file", None):
             file.close()
 
 

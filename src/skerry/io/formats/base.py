@@ -34,6 +34,7 @@ class File(ABC):
     grain: tuple[int, ...]  # the shape of the least that can be decoded
     decoders: Sequence[Decoder] = ()
     locations: tuple[str, ...] = ()  # of the Zarr arrays that it reads; see `zarrs.location`
+    is_relative = False  # it may name a file by a path that depends on the working folder
 
     @property
     def part_shape(self) -> tuple[int, ...]:

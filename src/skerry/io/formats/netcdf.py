@@ -1,5 +1,7 @@
 """NetCDF 3 and 4, through the netCDF4 package."""
 
+import contextlib
+import itertools
 import math
 import os
 import sys
@@ -19,6 +21,11 @@ from skerry.io.formats.base import (
 )
 from skerry.io.formats.packing import ATTRIBUTES, unpacking
 from skerry.layout.tiles import extent as extent_of
+from skerry.units import MiB
+
+_MOST_IN_SANDBOX = 240 * MiB  # of one read, whose answer must fit in one message
+_numbers = itertools.count(1)
+_handles: dict[int, Any] = {}  # in the sandbox
 
 
 class NetcdfFile(File):
@@ -32,12 +39,20 @@ class NetcdfFile(File):
         self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
         self._chunk_bytes = math.prod(self.grain) * dtype.itemsize
         self._dataset: Any = None
+        self._has_index = isinstance(chunks, (list, tuple))
+        self._number: int | None = None  # of its handle in the sandbox
 
     def check(self) -> None:
         super().check()
         classic.check_length(self.path)
 
     def read(self, key: Key) -> np.ndarray:
+        """A damaged index of chunks can crash the library, so those are read in the sandbox."""
+        nbytes = math.prod(map(_length, key)) * max(8, self.dtype.itemsize)
+        if self._has_index and max(nbytes, self._chunk_bytes) <= _MOST_IN_SANDBOX:
+            self._number = self._number or next(_numbers)
+            where = self._number, self.path, self.variable, self._chunk_bytes
+            return np.require(sandbox.call(_read, *where, key), requirements="W")
         if self._dataset is None:
             # Every chunk is asked for once. But with no cache at all, the library does not notice
             # that its index gives a chunk the wrong size, and reads other bytes.
@@ -53,9 +68,27 @@ class NetcdfFile(File):
         return stamp_of_path(self.path)
 
     def close(self) -> None:
+        if self._number:
+            sandbox.tell(_close, self._number)
+            self._number = None
         if self._dataset is not None:
             self._dataset.close()
             self._dataset = None
+
+
+def _length(side: slice) -> int:
+    return len(range(side.start, side.stop, side.step or 1))
+
+
+def _read(number: int, path: str, variable: str, cache: int, key: Key) -> np.ndarray:
+    if number not in _handles:
+        _handles[number] = _open(path, cache)
+    return np.asarray(_handles[number][variable][key])
+
+
+def _close(number: int) -> None:
+    if (dataset := _handles.pop(number, None)) is not None:
+        dataset.close()
 
 
 class Extent(NamedTuple):
@@ -103,14 +136,22 @@ def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[st
         return file_of(*described)
 
 
+def describe(stored: Any) -> tuple[Any, ...]:
+    place = f"{stored.group().path}/{stored.name}".lstrip("/")
+    packing = {name: x for name, x in stored.__dict__.items() if name in (*ATTRIBUTES, "units")}
+    return place, stored.shape, np.dtype(stored.dtype), stored.chunking(), packing
+
+
+def described_now(path: str, variable: str) -> Any:
+    """What `describe` gives for the file that has this name now, or None if it cannot."""
+    with contextlib.suppress(Exception):
+        return sandbox.call(_describe, path, variable)
+    return None
+
+
 def _describe(path: str, variable: str | None) -> Any:
     """A variable's place, shape, dtype, chunks and packing, or a dict of those for a group."""
     import netCDF4
-
-    def describe(stored: Any) -> tuple[Any, ...]:
-        place = f"{stored.group().path}/{stored.name}".lstrip("/")
-        packing = {name: x for name, x in stored.__dict__.items() if name in ATTRIBUTES}
-        return place, stored.shape, np.dtype(stored.dtype), stored.chunking(), packing
 
     with _open(path) as dataset:
         try:

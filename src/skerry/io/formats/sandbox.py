@@ -1,11 +1,12 @@
 """A process that looks into files first, since a damaged one can crash or spin a C library.
 
-It starts on first use, and ends with the analyst's process. A crafted file might take it over, so
-its answers are plain data, and are never unpickled.
+It starts on first use, and ends with the driver or worker that started it. A crafted file might
+take it over, so its answers are plain data, and are never unpickled.
 """
 
 import atexit
 import contextlib
+import fcntl
 import os
 import pickle
 import resource
@@ -13,6 +14,7 @@ import signal
 import subprocess
 import sys
 import threading
+from collections import deque
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -28,6 +30,7 @@ _MEMORY = 2 * GiB
 _LENGTH, _LONGEST_ANSWER = 8, 256 * MiB  # each answer follows its length
 _lock = threading.Lock()
 _sandboxes: dict[int, subprocess.Popen[bytes]] = {}  # by its parent's pid, in case that forks
+_postponed = deque[tuple[Callable[..., None], tuple[Any, ...]]]()
 
 
 def call(function: Callable[..., _T], *arguments: Any) -> _T:
@@ -35,6 +38,27 @@ def call(function: Callable[..., _T], *arguments: Any) -> _T:
 
     Raises `RuntimeError` if that ends the process.
     """
+    try:
+        return _call(function, arguments)
+    finally:
+        _catch_up()
+
+
+def tell(function: Callable[..., None], *arguments: Any) -> None:
+    """The same, for clearing up. A finaliser may call it, even in the middle of a `call`."""
+    _postponed.append((function, arguments))
+    _catch_up()
+
+
+def _catch_up() -> None:
+    while _postponed and not _lock.locked():
+        with contextlib.suppress(Exception):
+            request = _postponed.popleft()
+            if os.getpid() in _sandboxes:  # a new one would have nothing to clear up
+                _call(*request)
+
+
+def _call(function: Callable[..., _T], arguments: tuple[Any, ...]) -> _T:
     with _lock:
         sandbox = _running()
         assert sandbox.stdin and sandbox.stdout
@@ -65,6 +89,9 @@ def _running() -> subprocess.Popen[bytes]:
         env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         process_group=0,
     )
+    assert sandbox.stdout
+    with contextlib.suppress(OSError):  # whole chunks come through it
+        fcntl.fcntl(sandbox.stdout, fcntl.F_SETPIPE_SZ, MiB)
     return sandbox
 
 
@@ -90,5 +117,5 @@ def main() -> None:
             answer = values.encode((function(*arguments), None))
         except Exception as error:
             answer = values.encode((None, error))
-        answers.write(len(answer).to_bytes(_LENGTH) + answer)
+        answers.writelines([len(answer).to_bytes(_LENGTH), answer])
         answers.flush()

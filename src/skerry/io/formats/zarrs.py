@@ -2,7 +2,9 @@
 
 import asyncio
 import base64
+import contextlib
 import functools
+import json
 import math
 import os
 import re
@@ -15,11 +17,13 @@ from typing import Any
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
-from skerry.io.formats.packing import unpacking
+from skerry.io.formats.packing import ATTRIBUTES, unpacking
 
 Options = Mapping[str, Any] | None
 METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
+_DECODING = *ATTRIBUTES, "units", "calendar"
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
 
@@ -31,27 +35,33 @@ class ZarrFile(File):
         self.name = str(array.store_path).removeprefix("file://")
         self.shape, self.dtype, self.grain = array.shape, array.dtype, array.chunks
         self.locations = (location(array.store_path),)
+        self.is_relative = _is_relative(self.array.store)
+        self._missed: set[str] = set()  # the keys that reads have not found, until they are checked
 
     @property
     def part_shape(self) -> tuple[int, ...]:
         return tuple(self.array.shards or self.array.chunks)
 
     def read(self, key: Key) -> np.ndarray:
-        return np.asarray(self._guarded[key])
+        return np.asarray(self.guarded[key])
 
     @functools.cached_property
-    def _guarded(self) -> Any:
+    def guarded(self) -> Any:
         """Made by each worker, since it would not survive pickling."""
         import zarr
 
-        from skerry.io.formats.guards import guarded
+        from skerry.io.formats.guards import NotingMisses, guarded
 
         array = self.array
         metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
-        return zarr.Array(zarr.AsyncArray(metadata, array.store_path, array.config))
+        place = zarr.storage.StorePath(NotingMisses(array.store, self._missed), array.path)
+        return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
 
     def stamp(self, part: tuple[int, ...]) -> int:
         place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
+        if place.path in self._missed:  # it was read as the fill value, even if it is back by now
+            self._missed.discard(place.path)
+            return 0
         try:
             return Stamps(place.store).of(place.path)
         except FileNotFoundError:
@@ -139,8 +149,43 @@ def open_zarr(
                 raise NoSuchVariable(f"{where} has no {variable!r}; it has {has}")
             node = node[variable]
         if isinstance(node, zarr.Array):
+            if node is where:
+                check_is_current(node)
             return describe(node)
         return {name: describe(array) for name, array in sorted(node.arrays())}
+
+
+def check_is_current(array: Any) -> None:
+    """Raise if an array that was opened some time ago has since been replaced by one whose chunks
+    mean something else. Growing, as by an append, does no harm."""
+    import zarr
+    from zarr.buffer import default_buffer_prototype
+
+    def meaning(x: Any) -> str:
+        files = x.metadata.to_buffer_dict(default_buffer_prototype())
+        fields = json.loads((files.get("zarr.json") or files[".zarray"]).to_bytes())
+        fields |= {"shape": None, "attributes": [x.attrs.get(name) for name in _DECODING]}
+        return json.dumps(fields, sort_keys=True, default=repr)
+
+    def is_alike(stored: Any) -> bool:
+        has_shrunk = any(now < then for now, then in zip(stored.shape, array.shape, strict=True))
+        return meaning(stored) == meaning(array) and not has_shrunk
+
+    def is_listed_in(group: str) -> bool:
+        """Consolidated metadata may lag behind the array's own, and is what xarray goes by."""
+        with contextlib.suppress(KeyError, ValueError, FileNotFoundError):
+            listing = zarr.open_group(array.store, path=group, mode="r", zarr_format=version)
+            return is_alike(listing[array.path[len(group) :].lstrip("/")])
+        return False
+
+    if not is_shared(array.store):
+        return
+    version = array.metadata.zarr_format
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        if is_alike(zarr.Array(sync(zarr.AsyncArray.open(array.store_path, zarr_format=version)))):
+            return
+    if not (array.path and any(map(is_listed_in, {"", array.path.rpartition("/")[0]}))):
+        raise StoreError(f"{array.store_path} has been replaced since it was opened; open it again")
 
 
 def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
@@ -242,6 +287,16 @@ def _attributes(array: Any) -> dict[str, Any]:
         packed = len(fill) == 12 and fill.endswith("=")
         found["_FillValue"] = struct.unpack("<d", base64.b64decode(fill)) if packed else float(fill)
     return found
+
+
+def _is_relative(store: Any) -> bool:
+    inner, kind = _unwrapped(store), _kind(store)
+    if kind == "FsspecStore":
+        protocols = set(np.ravel(inner.fs.protocol))
+        return "reference" in protocols or ("file" in protocols and not os.path.isabs(inner.path))
+    if kind in ("LocalStore", "ZipStore"):
+        return not os.path.isabs(inner.root if kind == "LocalStore" else inner.path)
+    return not kind  # a store of another package's may do anything
 
 
 def _is_loop(path: str) -> bool:

@@ -1,0 +1,67 @@
+"""A read gives what was opened, or raises, whatever has happened to the file or the folder."""
+
+import os
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+
+SKERRY = {"chunked_array_type": "skerry"}
+
+
+def packed(value, scale):
+    ds = xr.Dataset({"sst": (("t", "x"), np.full((4, 5), value))})
+    ds.sst.encoding = {"dtype": "int16", "scale_factor": scale, "_FillValue": -1}
+    return ds
+
+
+@pytest.mark.parametrize("is_opened_again", [False, True])
+def test_a_replaced_netcdf_file_is_noticed_as_it_is_chunked(mesh, tmp_path, is_opened_again):
+    path = tmp_path / "ocean.nc"
+    packed(10.0, 0.5).to_netcdf(path)
+    packed(20.0, 0.25).to_netcdf(tmp_path / "newer.nc")
+    with xr.open_dataset(path) as old:
+        assert old.chunk(**SKERRY).sst.mean() == 10
+        os.replace(tmp_path / "newer.nc", path)
+        with xr.open_dataset(path) as new:
+            assert new.chunk(**SKERRY).sst.mean() == 20
+            if not is_opened_again:
+                new.close()
+            with pytest.raises(sk.StoreError, match="replaced since it was opened"):
+                old.chunk(**SKERRY)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.filterwarnings("ignore:Consolidated")
+def test_so_is_a_zarr_store_which_may_grow_all_the_same(mesh, tmp_path, version):
+    packed(10.0, 0.5).to_zarr(tmp_path, zarr_format=version)
+    old, array = xr.open_zarr(tmp_path, chunks=None), zarr.open_array(tmp_path / "sst")
+    packed(10.0, 0.5).to_zarr(tmp_path, append_dim="t")
+    assert old.chunk(**SKERRY).sst.mean() == sk.open_zarr(array).mean() == 10
+    packed(20.0, 0.25).to_zarr(tmp_path, mode="w", zarr_format=version)
+    for use in (lambda: old.chunk(**SKERRY), lambda: sk.open_zarr(array)):
+        with pytest.raises(sk.StoreError, match="replaced since it was opened"):
+            use()
+
+
+def test_a_store_with_a_relative_path_is_read_where_it_was_opened(mesh, tmp_path, monkeypatch):
+    arrays = []
+    for run in range(2):
+        zarr.create_array(tmp_path / f"{run}/x", data=np.full(8, run + 1), chunks=(4,))
+        monkeypatch.chdir(tmp_path / str(run))
+        store = zarr.storage.WrapperStore(zarr.storage.LocalStore("x", read_only=True))
+        arrays.append(sk.open_zarr(store))
+    assert_array_equal(10 * arrays[0] + arrays[1], 12)
+
+
+def test_a_file_that_was_read_in_chunks_is_not_left_locked(mesh, tmp_path):
+    ds, path = packed(10.0, 0.5), tmp_path / "ocean.nc"
+    ds.sst.encoding["chunksizes"] = 2, 5
+    ds.to_netcdf(path)
+    assert sk.open_netcdf(path, "sst").mean() == 10
+    mesh.wait()
+    ds.to_netcdf(path, mode="a")
