@@ -395,24 +395,9 @@ def a_chunk_that_is_away_for_a_moment_is_not_the_fill_value():
                 assert not wrong, f"{wrong} elements are the fill value"
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_job_that_is_run_again_has_the_bits_of_one_that_never_stopped():
-    """The recipe for a requeued job gives results that depend on when Slurm's warning came.
-
-    docs/slurm.md says that the bits are those of a run that never stopped "if the state has the
-    placements that `load` gives it; if yours does not, pass them to `load`". The README: the same
-    bits "whatever the timing". This state is a moving window, `concat([x[40:], new])`. It has the
-    very placements that `load` gives, and they are passed too, but its cuts are uneven and those of
-    a load are even. Cuts decide the order of a sum. The differences are of rounding alone.
-
-    Cause, confirmed by the control, which cuts the state evenly after each step: a save does not
-    record an array's cuts, so `load` in src/skerry/driver/data/saving.py cannot give them back.
-    src/skerry/driver/recovery/checkpoints.py keeps them, for just this reason.
-
-    Fix: record the layout in the manifest, and have `load` restore it on a mesh of the same shape,
-    unless other placements are asked for.
-    """
+    """A state with uneven cuts is loaded with those cuts, so the job's later sums round alike."""
 
     def run(stop, is_even):
         x = sk.load("inputs")

@@ -254,19 +254,9 @@ def each_folder_gives_its_own_file_whatever_the_backend():
     assert means == [0, 1, 2], f"the runs' means are {means}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_copied_store_does_not_show_its_old_version_for_ever():
-    """In a store that was copied with `scp -r` or `shutil.copytree`, `<store>/<name>` keeps the
-    version of that day, whatever is saved later. Nothing says so.
-
-    docs/saving.md: "`<store>/<name>` links to the current version", for xarray to open. Such a copy
-    turns each link into a folder. `sk.load` is right.
-
-    Cause, inferred: io/store/places.py `Shared.publish` hides the `OSError` that `Folder.link`
-    meets at a folder. Fix: put the link back where the folder is a copy of one of this name's
-    versions, or else refuse the save.
-    """
+    """In a store whose links a copy has made folders, `<store>/<name>` follows the next save."""
     with sk.Mesh(2, store=store("scratch")):
         sk.save({"t": sk.zeros(8)}, "state")
     shutil.copytree("scratch", "project")

@@ -20,6 +20,7 @@ from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import StoreError
 from skerry.io.store import chunks
 from skerry.io.store.catalog import Label, Version
+from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import Slab, grid_for, reading_layout, slabs, trade
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.pins import Pin
@@ -154,10 +155,7 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
     """The version is found and pinned now. The workers read it in the background, and again
     whenever they have had to drop it."""
     if specs := _imagined.get(program, {}).get(name):
-        return {
-            label: _restore(program, label, _imagine(x), choose(label, x.shape, x.dtype))
-            for label, x in specs.items()
-        }
+        return _restore_all(program, {label: _imagine(x) for label, x in specs.items()}, choose)
     store, machines, check = store_of(program), _machines(program), _check(program)
 
     def find() -> tuple[Pin | None, dict[Label, chunks.Source]]:
@@ -171,12 +169,16 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
         return pin, {x: pin.source(x, _machines(program), check) for x in pin.version.arrays}
 
     pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()
-    return {
-        label: _restore(
-            program, label, x, choose(label, x.saved.shape, np.dtype(x.saved.dtype)), pin
-        )
-        for label, x in sources.items()
-    }
+    return _restore_all(program, sources, choose, pin)
+
+
+def _restore_all(
+    program: Program, sources: Mapping[Label, chunks.Source], choose: Choose, pin: Pin | None = None
+) -> dict[Label, Value]:
+    def layout(label: Label, saved: Saved) -> Layout:
+        return cuts.restored(saved, choose(label, saved.shape, np.dtype(saved.dtype)))
+
+    return {k: _restore(program, k, x, layout(k, x.saved), pin) for k, x in sources.items()}
 
 
 def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:
@@ -204,7 +206,7 @@ def _imagine(spec: Spec) -> chunks.Source:
     """The chunks that a save would have made, on no disk."""
     _, chunk, block = grid_for(spec)
     saved = Saved("", spec.shape, spec.dtype.name, spec.dtype.itemsize, chunk, block, ())
-    return chunks.Source(saved, chunks.Disks((), {}))
+    return chunks.Source(saved._replace(cuts=cuts.of(spec.layout)), chunks.Disks((), {}))
 
 
 def _emit(program: Program, step: Load, source: chunks.Source) -> list[Value]:

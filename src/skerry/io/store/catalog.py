@@ -221,7 +221,7 @@ class Catalog:
                 if isinstance(error, StoreError) and self._is_replaced(target, stamp):
                     return
                 raise
-            arrays = list(version.arrays.items())
+            arrays = [(label, saved.recorded()) for label, saved in version.arrays.items()]
             self._commit(doing, target, {"version": stamp, "arrays": arrays, "readers": readers})
 
     def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:

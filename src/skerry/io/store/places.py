@@ -1,6 +1,8 @@
 """What `store=` means: one shared folder or bucket, or a disk on each machine."""
 
 import contextlib
+import json
+import logging
 import os
 import secrets
 import socket
@@ -43,6 +45,8 @@ Machines = Mapping[int, int | str]  # of each rank
 _CROWD, _SMALL, _MOST_CARRIED = 64, 1 * MiB, 16 * MiB
 _REMOVED_LATER = 64 * MiB  # a larger save does not wait while the version that it replaces goes
 _PATIENCE = 2.0  # seconds for killed servers to go
+_LONGEST_HEADER = 2**16  # bytes of a version's own metadata
+_log = logging.getLogger("skerry")
 
 
 class Store:
@@ -223,7 +227,21 @@ class Shared(InFolder):
         if not (self._is_bucket or (is_nested and STAND_IN.fullmatch(first))):
             with contextlib.suppress(OSError):
                 root, versions = partial(os.path.realpath, self._root), f"{INSIDE}/versions"
+                unless_hung(lambda: _set_copy_aside(Folder(root()), name))
                 unless_hung(lambda: Folder(root()).link(name, folder, among=versions))
+
+
+def _set_copy_aside(root: Folder, name: str) -> None:
+    """`scp -r` turns a name's link into a folder, which would show that day's version for ever."""
+    with contextlib.suppress(OSError, ValueError, LookupError, TypeError):  # no link is followed
+        header = root.read(f"{name}/zarr.json", memoryview(bytearray(_LONGEST_HEADER)))
+        if json.loads(bytes(header))["attributes"]["skerry_name"] == name:
+            _log.warning(
+                "skerry: in this store, %r was a copy of a saved version, where a link belongs. It "
+                "is now called %r, and may be deleted",
+                name,
+                root.set_aside(name),
+            )
 
 
 class StandIns(InFolder):

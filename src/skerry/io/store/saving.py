@@ -15,6 +15,7 @@ from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
 from skerry.io.store.chunks import Disks, Target, Written
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import FULL
+from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import grid_for
 from skerry.io.store.format.manifest import Index, Saved, file_name
 from skerry.io.store.protocol.terms import NoQuorum
@@ -187,6 +188,7 @@ class Homes:
                 homes.append(disk := self._least_loaded(homes, size))
                 self.load[disk] += size
                 self._sent[disk] += size
+        saved = saved._replace(cuts=cuts.of(spec.layout))
         return saved._replace(homes=tuple(tuple(blocks[k][0]) for k in range(len(blocks))))
 
     def _fits(self, disk: str, size: int) -> bool:

@@ -168,6 +168,13 @@ class Folder:
         with contextlib.suppress(FileNotFoundError), self._entry(key) as (folder, name):
             beneath.remove(folder, name)
 
+    def set_aside(self, key: str) -> str:
+        """Give an entry another name in its folder, and return that."""
+        with self._entry(key) as (folder, name):
+            new = f"{name[:200]} (copy {secrets.token_hex(4)})"
+            os.rename(name, new, src_dir_fd=folder, dst_dir_fd=folder)
+        return new
+
     def link(self, key: str, target: str | None, among: str) -> None:
         """Make, move or remove a link to an entry of the folder `among`, and nothing else."""
         if target:

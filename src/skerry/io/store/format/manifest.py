@@ -13,6 +13,7 @@ Index = tuple[int, ...]  # of a chunk, in the grid
 _Size = Annotated[int, Meta(ge=0, le=2**62)]
 _Shape = Annotated[tuple[_Size, ...], Meta(max_length=64)]
 _Sides = Annotated[tuple[Annotated[int, Meta(ge=1, le=2**62)], ...], Meta(max_length=64)]
+_Factor = tuple[tuple[_Size, ...], tuple[_Size, ...]]  # its mesh axes, and its cuts
 
 CHECKSUM = 4  # bytes after each chunk
 _MARKS = 2**19  # digits for one array, beyond which each chunk's mark is shortened
@@ -30,6 +31,12 @@ class Saved(NamedTuple):
     homes: tuple[tuple[str, ...], ...]  # where each block was meant to go, in C order
     # The start of each chunk's checksum, in C order. A sound chunk in the wrong place fails it.
     marks: str = ""
+    # The mesh's shape and each dimension's factors, if the array was not cut evenly.
+    cuts: tuple[_Sides, tuple[tuple[_Factor, ...], ...]] | None = None
+
+    def recorded(self) -> tuple[Any, ...]:
+        """Without `cuts` if there are none, so that releases which lack them can read it."""
+        return tuple(self if self.cuts else self[:-1])
 
     def marked(self, checksums: Mapping[Index, str]) -> "Saved":
         digits = max(2, _MARKS // max(1, len(checksums)))

@@ -1,0 +1,33 @@
+"""A load gives an array the cuts that it was saved with."""
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.io.store.format import cuts
+from skerry.io.store.format.manifest import Saved
+from skerry.layout import Layout
+
+DATA = np.arange(2400.0).reshape(20, 12, 10)
+
+
+@pytest.mark.parametrize("change", [lambda x: x[3:, :-5], lambda x: x.reshape(240, 10)])
+def test_cuts_come_back_with_their_placements_and_on_their_mesh(tmp_path, change):
+    with sk.Mesh((2, 2), store=tmp_path.as_uri()):
+        x = change(sk.asarray(DATA, placements=(sk.Shard(0), sk.Shard(1))))
+        sk.save(x, "x")
+        loaded = sk.load("x", placements=x.placements)
+        assert loaded._spec == x._spec != x.redistribute(x.placements)._spec
+        np.testing.assert_array_equal(loaded, change(DATA))
+    with sk.Mesh(1, store=tmp_path.as_uri()):
+        np.testing.assert_array_equal(sk.load("x"), change(DATA))
+
+
+@pytest.mark.parametrize(
+    "factor",
+    [((0,), (0, 9, 8)), ((0,), (1, 2, 8)), ((1,), (0, 2, 8)), ((0,), (0, 8)), ((0,), (0, 2, 9))],
+)
+def test_cuts_that_make_no_sense_are_passed_over(factor):
+    even = Layout.of((2,), (8,), (sk.Shard(0),))
+    saved = Saved("", (8,), "float64", 8, (8,), (1,), (), "", ((2,), ((factor,),)))
+    assert cuts.restored(saved, even) is even
