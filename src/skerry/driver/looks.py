@@ -15,7 +15,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
-from typing import TYPE_CHECKING, Any, Literal, cast
+from typing import TYPE_CHECKING, Any, Literal
 
 from skerry.driver.graph import next_serial
 from skerry.errors import PlanError
@@ -69,7 +69,7 @@ def _from_parent() -> Look | None:
     cannot be known to be within it, and its writes are refused, which is never silent."""
     if (kind := os.environ.get(_VARIABLE)) not in _KINDS:
         return None
-    look = Look(cast(Kind, kind))
+    look = Look(kind)
     look.end()
     return look
 

@@ -104,9 +104,8 @@ class Executor:
         read = self._look_for_damage(step, operands, arguments, donated) if spill.mapped else ()
         carried = [faults.get(name) for name in operands] if faults else []
         self._drop(drops)
-        for place in donated:
-            if type(shards[place]) is np.ndarray:
-                shards[place].flags.writeable = True
+        if donated:
+            _unlock(shards, donated)
         run: Any = self._stage if type(handler) is StageRunner else self._whole
         if (spill.mapped or batch.spilled) and footprints.may_stride(worker, step, shards):
             run = spill.strided()(run)
@@ -124,15 +123,15 @@ class Executor:
             worker.has_abandoned = True
             results, spoilt = self._blanks(step), ()
         board[_ALONE] = 0
-        if read and not worker.has_abandoned:
-            spoilt = self._look_again(step, read, dict(zip(names, results, strict=True))) or spoilt
+        if read:
+            spoilt = self._look_again(step, read, names, spoilt)
         values.update(zip(names, results, strict=True))
         if worker.has_abandoned:
             self._void += names
         if any(spoilt):
             faults.update((name, fault) for name, fault in zip(names, spoilt) if fault)
-        for name in names if batch.digests and not worker.has_abandoned else ():
-            if name in batch.digests:
+        if batch.digests and not worker.has_abandoned:
+            for name in filter(batch.digests.__contains__, names):
                 self._check(name, batch.digests[name])
 
     def inventory(self) -> Inventory:
@@ -217,19 +216,23 @@ class Executor:
         return [parts for parts in read if id(pages_of(parts[0])) not in given_up]
 
     def _look_again(
-        self, step: Step, read: list[list[np.ndarray]], results: dict[int, Any]
-    ) -> list[Fault | None]:
+        self,
+        step: Step,
+        read: list[list[np.ndarray]],
+        names: list[int],
+        spoilt: Sequence[Fault | None],
+    ) -> Sequence[Fault | None]:
         """A long step reads from the disk anew, well after its operands were first checked."""
         worker = self._worker
         if type(step) is Stage and step.lazy:
-            self._beneath |= dict.fromkeys(results, read)
-            return []
-        if not (error := next(filter(None, map(spill.damage, read)), None)):
-            return []
+            self._beneath |= dict.fromkeys(names, read)
+            return spoilt
+        if worker.has_abandoned or not (error := next(filter(None, map(spill.damage, read)), None)):
+            return spoilt
         fault = Fault(worker.sequence, worker.board[_SITE], error)
         if step.replies:
             worker.reply = fault
-        return [fault] * len(results)
+        return [fault] * len(names)
 
     def _onto_disk(
         self, run: Any, step: Step, handler: Any, shards: list[Any], *rest: Any
@@ -284,6 +287,12 @@ class Executor:
         """Stand-ins, so that this rank keeps its place in later collectives."""
         rank = self._worker.rank
         return [_zeros(x.layout.local_shape(rank), x.dtype) for x in step.results]
+
+
+def _unlock(shards: list[Any], donated: Sequence[int]) -> None:
+    for place in donated:
+        if type(shards[place]) is np.ndarray:
+            shards[place].flags.writeable = True
 
 
 def _zeros(shape: tuple[int, ...], dtype: np.dtype) -> Any:

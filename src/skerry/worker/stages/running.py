@@ -84,9 +84,9 @@ class StageRunner:
             totals.start(blocks)
         parts = form.shares(nest)
         runs = [_Run(self, form, nest, blocks, arguments) for _ in parts]
-        for place, cells in lowered.written_once().items() if spill.mapped else ():
-            for run in runs if pages_of(outs[place]) else ():
-                run.spilled.append((outs[place], cells))
+        for k, cells in lowered.written_once().items() if spill.mapped else ():
+            for run in runs if pages_of(outs[k]) else ():
+                run.spilled.append((outs[k], cells))
         if lowered.calls:
             self._share(runs, parts)
         for held, place, dtype in lowered.last_copies:
