@@ -193,19 +193,25 @@ def open_file(program: Program, file: Archive, placements: Sequence[Placement] |
 
 
 def keep(value: Value) -> None:
-    """Make a stored value the user's own data, where it was a copy of its files that could be
-    dropped. It is checkpointed now, as the files may be gone by the time that a worker is lost."""
-    program = value.program
+    """Compute a value, and make it the user's own data, where it was a copy of its files that could
+    be dropped. It is checkpointed now, as the files may be gone by the time a worker is lost."""
+    program, is_from_files, owners = value.program, reads_files(value.node), [value.node]
+    while owners[-1].step.borrows:
+        owners.append(owners[-1].operands[0])
+    copies = [node for node in owners if node.is_loaded and is_from_files]
+    try:
+        for node in copies:  # beforehand, or a recovery on the way would leave it unread
+            node.is_loaded = False
+        program.compute([value])
+        transfers.raise_errors_of([value])
+    except BaseException:
+        for node in copies:
+            node.is_loaded = True
+        raise
     if value.deferred:
         value.deferred = value.deferred.persisted(detached(value))
-    if not reads_files(value.node):
-        return
-    owner = value.node
-    while owner.step.borrows:
-        owner.is_loaded, owner = False, owner.operands[0]
-    owner.is_loaded = False
-    if program.checkpoints:
-        program.checkpoints.persisting(owner)
+    if is_from_files and program.checkpoints:
+        program.checkpoints.persisting(owners[-1])
 
 
 def joined(values: Sequence[Value], axis: int) -> Value | None:

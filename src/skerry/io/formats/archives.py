@@ -14,7 +14,7 @@ import cloudpickle
 import numpy as np
 
 from skerry.errors import DamagedFileError, StoreError
-from skerry.io.formats import folders
+from skerry.io.formats import working_folder
 from skerry.io.formats.base import EMPTY, File, Key, opening, oriented, span
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
@@ -59,7 +59,7 @@ class Watched(Archive):
         self.locations, self._part_shape = file.locations, file.part_shape
         self._stamps, self._pickled = file.survey(), cloudpickle.dumps(file)
         self._parts = list(map(np.arange, self._stamps.shape))  # to which the stamps belong
-        self._folder = folders.current() if file.is_relative else None
+        self._folder = working_folder.current() if file.is_relative else None
 
     @functools.cached_property
     def file(self) -> File:
@@ -74,7 +74,7 @@ class Watched(Archive):
         return narrow
 
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
-        with folders.visiting(self._folder) if self._folder else contextlib.nullcontext():
+        with working_folder.visiting(self._folder) if self._folder else contextlib.nullcontext():
             return self._read(key, out)
 
     def _read(self, key: Key, out: np.ndarray | None) -> np.ndarray:
