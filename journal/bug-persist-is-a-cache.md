@@ -19,6 +19,7 @@ from the file. Names and dates stayed lazy in xarray, unchecked.
 from the file, so no bits change, and their elements from memory. Names and dates are checked
 against their stamps; up to 65,536 are read at opening, and more by `persist`. A replay prefers a
 save to a file.
+A persisted view keeps its own elements through writes to it or to its views.
 
 Arrays that were derived before the `persist`, and the parent of a persisted view, still read the
 file. Without a store, so does the recovery of an array of over 4 MiB, which refuses if the file has

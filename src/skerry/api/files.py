@@ -181,7 +181,8 @@ def check_write(x: Array) -> None:
 
 @operation
 def persist(x: Array) -> Array:
-    sources.keep(x._get())
+    if sources.keep(x._get()) and x._family:
+        x._family.persisted.add(id(x))
     return x
 
 

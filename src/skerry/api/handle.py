@@ -13,6 +13,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from skerry.driver import looks, operations
+from skerry.driver.deferred import detached
 from skerry.driver.graph import Value
 from skerry.layout import Spec
 from skerry.ops.windows import Windowed, window_view
@@ -48,6 +49,18 @@ class Family:
         self.members: dict[int, weakref.ref[Handle]] = {}
         self.fresh: set[int] = set()  # members whose own value is up to date
         self.doubtful = False  # some member has had a doubtful view
+        # Views that have been persisted. Their elements must not come from the root's file again.
+        self.persisted: set[int] = set()
+
+    def persisted_along(self, chain: tuple[View, ...]) -> dict[int, "Handle"]:
+        """Those that are up to date and on the way down a chain, by their depths."""
+        members = (self.members[key]() for key in self.persisted & self.fresh & self.members.keys())
+        keys = [view.key for view in chain] if self.persisted else []
+        return {
+            len(x._chain): x
+            for x in members
+            if x is not None and x._chain and [v.key for v in x._chain] == keys[: len(x._chain)]
+        }
 
     def join(self, member: "Handle") -> None:
         leave = partial(_leave, weakref.ref(self), id(member))
@@ -63,6 +76,7 @@ class Family:
         """A last survivor needs no root, which frees the root's memory and its own chain."""
         if key in self.members and self.members[key]() is None:
             del self.members[key]
+            self.persisted.discard(key)
         survivor = next(iter(self.members.values()))() if len(self.members) == 1 else None
         if survivor is not None and survivor._value is not None and survivor._family is self:
             if survivor._windows:
@@ -135,8 +149,10 @@ class Handle:
 
     def _through(self, chain: tuple[View, ...]) -> Value:
         assert self._family
-        value = self._family.root
-        for view in chain:
+        value, depth = self._family.root, 0
+        if self._family.persisted and (kept := self._family.persisted_along(chain)):
+            value = kept[depth := max(kept)]._get()
+        for view in chain[depth:]:
             value = view.take(value)
         return value
 
@@ -194,10 +210,13 @@ class Handle:
         layout = wholes[0].layout
         if family and family.doubtful and any(x._is_doubtful for x in self._relatives()):
             raise ValueError(_DOUBTFUL)
-        for view in chain[:-1]:
-            wholes.append(view.take(wholes[-1]))
+        kept = family.persisted_along(chain) if family and family.persisted else {}
+        for depth, view in enumerate(chain[:-1], 1):
+            wholes.append(kept[depth]._get() if depth in kept else view.take(wholes[-1]))
+        written = {}  # what the views at each depth now hold
         for view in reversed(chain):
             assert view.put
+            written[len(wholes)] = new
             new = view.put(wholes.pop(), new)
         if chain and not layout.partial:
             new = operations.align(new, layout)
@@ -212,6 +231,20 @@ class Handle:
             if family:
                 family.fresh.add(id(self))
             self._value, self._spec = new, new.spec
+        for depth in sorted(kept):
+            kept[depth]._hold(written[depth])
+
+    def _hold(self, elements: Value) -> None:
+        """Give an out-of-date view its elements, lying as they would if they came from the root."""
+        assert self._family
+        usual = self._through(self._chain)
+        if (elements.shape, elements.dtype) == (
+            usual.shape,
+            usual.dtype,
+        ) and not usual.layout.partial:
+            value = operations.align(operations.resolve(elements), usual.layout)
+            self._family.fresh.add(id(self))
+            self._value, self._spec = detached(value), value.spec
 
     def _check_writable(self) -> None:
         if self._read_only or self._locked:

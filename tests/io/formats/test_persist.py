@@ -54,6 +54,32 @@ def test_slices_and_joins_come_from_memory_and_lie_as_the_files_would(mesh, tmp_
         assert_array_equal(found.to_numpy(), usual.to_numpy())
 
 
+def test_a_persisted_view_may_be_written_to_while_its_unread_parent_lives(mesh, tmp_path):
+    whole = opened(tmp_path / "x")
+    ours, theirs = whole[1:8, ::2].persist(), DATA[1:8, ::2].copy()
+    shutil.rmtree(tmp_path / "x")
+    for x in ours, theirs:
+        row = x[2]
+        x += 1
+        x[0] = 5
+        x[1, 3:] *= 2
+        row[...] = row[::-1] - x[3]
+    assert_array_equal(ours.to_numpy(), theirs)
+
+
+def test_and_its_parent_sees_that(mesh, tmp_path):
+    ours, theirs = opened(tmp_path / "x"), DATA.copy()
+    found = []
+    for whole in ours, theirs:
+        x = whole[1:8, ::2]
+        x = x.persist() if whole is ours else x
+        x[1] += 1
+        whole[2:4] *= 3
+        x[...] = x[::-1]
+        found.append(np.concatenate([whole.ravel(), x.ravel()]))
+    assert_array_equal(*found)
+
+
 @pytest.mark.parametrize("rows", [10, 1000], ids=["on the driver", "in the store"])
 def test_it_outlasts_its_file_and_a_worker(tmp_path, rows):
     data = np.random.default_rng(0).random((rows, 1000))

@@ -1,8 +1,10 @@
 """A read gives what was opened, or raises, whatever has happened to the file or the folder."""
 
+import contextlib
 import os
 
 import numpy as np
+import psutil
 import pytest
 import xarray as xr
 import zarr
@@ -65,3 +67,18 @@ def test_a_file_that_was_read_in_chunks_is_not_left_locked(mesh, tmp_path):
     assert sk.open_netcdf(path, "sst").mean() == 10
     mesh.wait()
     ds.to_netcdf(path, mode="a")
+
+
+def test_a_stopped_reader_of_netcdf_is_noticed_as_a_stuck_worker_is(tmp_path):
+    ds, path = packed(10.0, 0.5), tmp_path / "ocean.nc"
+    ds.to_netcdf(path, encoding={"sst": {"chunksizes": (2, 5)}})
+    with sk.Mesh(1, deadline=5) as mesh:
+        assert sk.open_netcdf(path, "sst").mean() == 10
+        (reader,) = psutil.Process(mesh.workers[0].pid).children()
+        reader.suspend()
+        try:
+            with pytest.raises(sk.MeshError, match="neither computed nor done I/O"):
+                float(sk.open_netcdf(path, "sst").mean())
+        finally:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                reader.kill()

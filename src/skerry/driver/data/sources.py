@@ -192,9 +192,12 @@ def open_file(program: Program, file: Archive, placements: Sequence[Placement] |
     return operations.redistribute(_whole(opened, layout.with_partial(())), layout)
 
 
-def keep(value: Value) -> None:
+def keep(value: Value) -> bool:
     """Compute a value, and make it the user's own data, where it was a copy of its files that could
-    be dropped. It is checkpointed now, as the files may be gone by the time a worker is lost."""
+    be dropped. It is checkpointed now, as the files may be gone by the time a worker is lost.
+
+    Returns whether it came from any.
+    """
     program, is_from_files, owners = value.program, reads_files(value.node), [value.node]
     while owners[-1].step.borrows:
         owners.append(owners[-1].operands[0])
@@ -212,6 +215,7 @@ def keep(value: Value) -> None:
         value.deferred = value.deferred.persisted(detached(value))
     if is_from_files and program.checkpoints:
         program.checkpoints.persisting(owners[-1])
+    return is_from_files
 
 
 def joined(values: Sequence[Value], axis: int) -> Value | None:
