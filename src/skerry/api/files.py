@@ -18,7 +18,7 @@ from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, plain, zarrs
 from skerry.io.formats.archives import Watched
-from skerry.io.formats.base import ANYWHERE, File, span
+from skerry.io.formats.base import ANYWHERE, File, opening, span
 from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
@@ -139,7 +139,8 @@ def to_zarr(
         raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
     replacing.check_is_one_array(place)
     if sinks.is_read_from(value, [zarrs.location(place)]):
-        sinks.confirm(value)  # so that `x` outlasts the array that it comes from
+        persist(x)  # so that it outlasts the array that it comes from
+        sinks.confirm(value)
     check = replacing.check_is_one_array if overwrite else replacing.check_is_still_vacant
     attempt = metadata_last.MetadataLast(store)
     with replacing.draft_for(place, parents) as new, attempt.abandoned_on_error():
@@ -158,6 +159,8 @@ def from_file(found: File | dict[str, File], placements: Placements, device: Any
     if isinstance(found, dict):
         numeric = {name: file for name, file in found.items() if file.dtype.kind in "biufc"}
         return {name: from_file(file, placements) for name, file in numeric.items()}
+    with opening(found.name):
+        File.check(found)  # only its shape, before anything uses that
     layout_for(found.shape, operations.checked_dtype(found.dtype), placements)  # for its errors
     watched = unless_silent(found.name, partial(Watched, found), running().look)
     return Array(sources.open_file(running(), watched, placements))
@@ -180,7 +183,8 @@ def check_write(x: Array) -> None:
 
 @operation
 def persist(x: Array) -> Array:
-    sinks.confirm(x._get())
+    if sources.keep(x._get()) and x._family:
+        x._family.persisted.add(id(x))
     return x
 
 
