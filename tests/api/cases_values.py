@@ -80,24 +80,9 @@ def two_calls_keep_their_own_class_settings():
     assert change == 1, f"doubling the gain changed the mean by {change}, and not by 1"
 
 
-@known_bug
 @case("wrong")
 def map_blocks_keeps_the_coordinates_that_its_function_returns():
-    """A function converts `area` to square metres, and the result has the old square kilometres.
-
-    docs/xarray.md: "`xr.map_blocks` calls its function on the workers, once for each chunk". On
-    NumPy's arrays and on Dask's, the result has the coordinates that the function gave it. On ours,
-    any change to a coordinate without an index is dropped, with or without `template=`. So a
-    coordinate such as the date of each maximum comes back as the template's blanks, and a new
-    scalar one has the value that it got in the trial on empty arrays.
-
-    Cause (confirmed by a trial fix): `_map_blocks` in src/skerry/api/adapters/xarray_blocks.py
-    takes coordinates from the template, and `_from_trial` puts the arguments' own in their place.
-    `_OneBlock` compares only the indexes with what the function returned.
-
-    Fix: take every numeric coordinate without an index from the blocks, as xarray does for Dask.
-    Compare the others, as the indexes are.
-    """
+    """A function converts `area` to square metres, and the result has those."""
     values = np.random.default_rng(0).normal(15, 3, (40, 30, 50))
     area = ("y", "x"), np.full((30, 50), 625.0)
     sst = xr.DataArray(values, {"area": area}, ("time", "y", "x"))
@@ -111,23 +96,9 @@ def map_blocks_keeps_the_coordinates_that_its_function_returns():
         assert (found == 625e6).all(), f"the area is {found[0, 0]}, and not {625e6}"
 
 
-@known_bug
 @case("wrong")
 def map_blocks_imported_by_name_still_works_by_chunks():
-    """After `from xarray import map_blocks`, each year's anomaly is from the mean of all years.
-
-    docs/xarray.md: "`xr.map_blocks` calls its function on the workers, once for each chunk", and
-    docs/packages.md says that xarray needs no `enable()`. The name that the script imported is
-    xarray's own function, which sees no Dask array and silently calls the function once, on the
-    whole. So does `xr.map_blocks(f, xr.open_zarr(...))` if those are the script's first arrays, as
-    the name is looked up before the arguments are made.
-
-    Cause (confirmed by the control, which is the method): `Switch._install` in
-    src/skerry/api/adapters/patching.py binds the wrapper late, and only in xarray's own modules.
-
-    Fix: take over from inside the function, so that it does not matter how it was reached. It
-    calls `is_dask_collection` first.
-    """
+    """After `from xarray import map_blocks`, the function is still called on each chunk."""
     from xarray import map_blocks
 
     years = np.repeat([10.0, 20.0], 365)[:, None] * np.ones(100)
@@ -295,19 +266,9 @@ def one_element_read_twice_has_one_value():
             assert first == second, f"the same element was {first}, and then {second}"
 
 
-@known_bug
 @case("wrong")
 def vectorized_function_of_elements_gets_pythons_numbers():
-    """`h * h / 2` of an `int16` depth of 4,000 is 4,608, where xarray gives 8,000,000.
-
-    README: integers "match NumPy bit for bit". Dask gives the same wrong number, so only a script
-    that was written for arrays in memory meets it.
-
-    Cause (inferred): with no core dimensions, `np.vectorize` passes Python's numbers, which do not
-    wrap. `Looped._loop` in src/skerry/ops/captured.py passes NumPy's scalars.
-
-    Fix: pass `item()` if no operand has a core dimension.
-    """
+    """`h * h / 2` of an `int16` depth does not wrap, as it does not in `np.vectorize`."""
     depth = xr.DataArray(np.full((40, 50), 4000, np.int16), dims=("y", "x"))
 
     def moment(x):
@@ -334,23 +295,9 @@ def exact_curves(u, values, degree):
     return np.vander(u, degree + 1) @ np.polyfit(u, values, degree)
 
 
-@known_bug
 @case("wrong")
 def xarray_polyfit_over_dates_is_as_accurate_as_xarrays():
-    """A cubic through ten days of hourly pressures is off by 8 Pa. xarray's is off by 0.003.
-
-    README: "the rest has a stated tolerance". docs/accuracy.md: factorisations are "as accurate as
-    LAPACK's". No warning is given, as the design has full rank. The error is about a hundred times
-    xarray's and Dask's for degree 2, and thousands of times above that, with or without `skipna`. A
-    quintic through a year of daily temperatures in kelvin is off by 0.1 to 0.4 K.
-
-    Cause (confirmed by a trial fix): `_fit` in src/skerry/api/adapters/xarray_adjustments.py forms
-    `pinv(design)` and multiplies the data by it. That is not backward stable: the curve's error is
-    `eps` times the condition number times the data's mean, and dates since 1970 make the condition
-    number huge.
-
-    Fix: keep the factors apart. Multiply the data by U*, and only then by V / s, as `lstsq` does.
-    """
+    """A cubic through ten days of hourly pressures is as close to the exact one as xarray's."""
     u, values = smooth_series(240, 400)
     time = xr.date_range("2020-03-01", periods=240, freq="h")
     slp = xr.DataArray(values, {"time": time}, ("time", "cell"))
@@ -364,19 +311,9 @@ def xarray_polyfit_over_dates_is_as_accurate_as_xarrays():
     assert ours < 20 * theirs, f"off by {ours:.3g} Pa, where xarray is off by {theirs:.3g}"
 
 
-@known_bug
 @case("wrong")
 def numpy_polyfit_of_many_columns_is_as_accurate_as_numpys():
-    """The same loss in `np.polyfit`, which has its own copy of the mistake.
-
-    README: "the rest has a stated tolerance". A quartic over the years 1990 to 2020 is 1 Pa from
-    the exact curve, and NumPy's is 0.00003 Pa from it.
-
-    Cause (confirmed by a trial fix): `polyfit` in src/skerry/api/functions/polynomials.py makes
-    `fit = pinv(terms / scale)` and multiplies `y` by it.
-
-    Fix: as above, apply U* first.
-    """
+    """A quartic over the years 1990 to 2020 is as close to the exact one as NumPy's."""
     u, values = smooth_series(360, 400)
     years = 2005 + 15 * u
 
@@ -389,22 +326,9 @@ def numpy_polyfit_of_many_columns_is_as_accurate_as_numpys():
     assert ours < 20 * theirs, f"off by {ours:.3g} Pa, where NumPy is off by {theirs:.3g}"
 
 
-@known_bug
 @case("wrong")
 def tall_float32_matrix_keeps_its_rank():
-    """A regression on an intercept and twelve monthly dummies gives coefficients of 40,000.
-
-    README: a value is NumPy's within a stated tolerance. The journal's "Left" has this for the
-    default cut-off, and says to give `rtol`. It happens with a cut-off too, as here, and the docs
-    do not mention it. `matrix_rank(tol=1e-8)` gives 13 for 12, and `cond` and `svdvals` are wrong
-    likewise. A matrix that is small enough to be factorised whole is right.
-
-    Cause (confirmed by a trial fix): NumPy factorises `float32` in double precision, and rounds the
-    results. The tree in src/skerry/ops/tall.py keeps its triangles in the operand's dtype, so a
-    singular value of 1e-13 comes out as 7e-7. Only `lstsq` widens first.
-
-    Fix: work the tree in double precision for `qr`, `svd`, `svdvals` and `pinv`, and round last.
-    """
+    """A regression on an intercept and twelve monthly dummies has NumPy's coefficients."""
     month = np.arange(20_000) % 12
     design = np.c_[np.ones(len(month)), np.eye(12)[month]].astype(np.float32)
     sst = np.random.default_rng(0).normal(15 + np.sin(month)).astype(np.float32)
@@ -414,18 +338,9 @@ def tall_float32_matrix_keeps_its_rank():
     assert np.allclose(found, expected, atol=0.01), f"{found[:3]}, and not {expected[:3]}"
 
 
-@known_bug
 @case("wrong")
 def float32_lstsq_has_numpys_residuals():
-    """The sum of squared residuals is twice NumPy's, though the solution is the same.
-
-    docs/accuracy.md: factorisations are "as accurate as LAPACK's".
-
-    Cause (confirmed by a trial fix): `lstsq` in src/skerry/api/linalg/solving.py rounds the
-    solution to `float32`, and then works out `columns - a @ x` in `float32`, where it cancels.
-
-    Fix: take the residuals in double precision, before rounding.
-    """
+    """The residuals are those of the solution in double precision."""
     years = np.linspace(2015, 2020, 200)
     u, noise = (years - 2017.5) / 2.5, np.random.default_rng(0).normal(0, 0.05, 200)
     design, sst = np.vander(years, 3).astype("f4"), (15 + 5 * u + 3 * u**2 + noise).astype("f4")
@@ -435,21 +350,9 @@ def float32_lstsq_has_numpys_residuals():
     assert np.allclose(found, expected, rtol=0.01), f"{found}, and not {expected}"
 
 
-@known_bug
 @case("wrong")
 def cholesky_tells_whether_a_matrix_is_positive_definite():
-    """The usual test says that minus the identity is positive definite. It is documented.
-
-    docs/limits.md lists it as a trap. It is a wrong answer with a label: the result is never read,
-    so no error ever comes, and the script takes the wrong branch. A `try` around `inv` that falls
-    back on `pinv` fails too, though with an error later on.
-
-    Cause (inferred): `each` in src/skerry/api/linalg/matrices.py does not wait, and a fault is
-    raised only by a read.
-
-    Fix: wait for the faults of `cholesky`, `inv` and `solve`, as a write through an index does, at
-    least for a single matrix. Every worker has that whole, so it costs one round trip.
-    """
+    """The call itself raises, though its result is never read."""
 
     def is_definite(matrix):
         try:
@@ -465,20 +368,9 @@ def cholesky_tells_whether_a_matrix_is_positive_definite():
 # Views, products and sums
 
 
-@known_bug
 @case("wrong")
 def write_to_an_unstacked_array_spares_its_source():
-    """`anomaly -= mean` also changes the array that `anomaly` was unstacked from.
-
-    docs/accuracy.md: "All other views behave as NumPy's do". On NumPy's arrays `unstack` gives a
-    copy, and on Dask's no write is shared either. Only ours is overwritten.
-
-    Cause (confirmed by a trial fix): for our arrays xarray takes `Dataset._unstack_full_reindex`,
-    which is a `reshape` if no label is missing. That suits arrays without views, but ours have
-    NumPy's. src/skerry/api/adapters/xarray_adjustments.py has no wrapper for it.
-
-    Fix: wrap that method, and copy our arrays in its result. A copy of a dense value is free.
-    """
+    """`anomaly -= mean` does not change the array that `anomaly` was unstacked from."""
     values = np.random.default_rng(0).normal(15, 3, (40, 30, 50))
     sst = xr.DataArray(values, {"y": np.arange(30), "x": np.arange(50)}, ("time", "y", "x"))
 
@@ -492,21 +384,9 @@ def write_to_an_unstacked_array_spares_its_source():
     assert np.isclose(found, expected), f"the source's mean became {found}, from {expected}"
 
 
-@known_bug
 @case("wrong")
 def product_of_ordinary_numbers_stays_zero_after_a_zero():
-    """A column that starts with a zero has the product NaN, where NumPy's is 0. It is documented.
-
-    docs/limits.md shows it with 1e200, as if only extreme data met it. Here every factor is from 1
-    to 3. NumPy never overflows, the exact answer is 0, and `cumprod(axis=0)[-1]` gives 0 too. So
-    this is a wrong answer with a label, and no rounding error.
-
-    Cause (inferred): `_Pairwise` in src/skerry/ops/reductions.py, and the fold of partials,
-    multiply branches that hold no zero up to infinity, and then meet zero times infinity.
-
-    Fix: reduce "has a zero" and "has an infinity or a NaN" beside the product, and give zero where
-    only the first is true. That is the exact answer. Or carry each branch's exponent apart.
-    """
+    """A column that starts with a zero has the product 0, though the rest would overflow."""
     factors = np.random.default_rng(0).uniform(1, 3, (400, 300)).astype(np.float32)
     factors[0] = 0
     with sk.Mesh((2, 2)):
@@ -514,21 +394,9 @@ def product_of_ordinary_numbers_stays_zero_after_a_zero():
     assert np.array_equal(found, factors.prod(axis=0)), f"{found[:3]}, and not zeros"
 
 
-@known_bug
 @case("wrong")
 def batched_sparse_weights_skip_the_land():
-    """With one set of weights for each depth, every regridded value is NaN.
-
-    docs/packages.md: a sparse matrix "can be an operand of `@`, `dot`, `tensordot`, `einsum` and
-    `xarray.dot`". The weights give land no entry, so the `sparse` package's product has no NaN, and
-    nor has ours for each depth alone.
-
-    Cause (inferred): `_einsum` in src/skerry/api/sparse.py makes the matrix dense if it shares a
-    dimension with the result. Its missing entries become zeros, and zero times NaN is NaN. Above
-    2**23 elements the same call is refused.
-
-    Fix: treat the batch as a block-diagonal matrix, or refuse at every size.
-    """
+    """With one set of weights for each depth, a missing entry still skips a NaN."""
     import sparse
 
     rng = np.random.default_rng(0)
@@ -543,23 +411,9 @@ def batched_sparse_weights_skip_the_land():
         assert np.allclose(found, expected), f"{np.isnan(found).mean():.0%} of it is NaN"
 
 
-@known_bug
 @case("wrong")
 def bits_do_not_depend_on_the_garbage_collector():
-    """One program gives two sums, according to when Python's collector happens to run.
-
-    README: "The same program on the same mesh shape gives the same bits, whatever the timing".
-
-    The base of a view is garbage in a cycle, as it is once it has been in a DataArray with a cached
-    accessor. The case chooses the moment of collection. Otherwise the count of allocations would,
-    and reads on the way and other threads change that.
-
-    Cause (confirmed by a trial fix): `Handle._write` in src/skerry/api/handle.py moves a new value
-    to the root's layout if the view has living relatives, and leaves it where it is if
-    `Family.leave` has dissolved the family. Layouts fix the order of adding.
-
-    Fix: give a written array the same layout in both cases.
-    """
+    """One program gives one sum, whenever the collector takes the base of a view."""
     values = np.random.default_rng(0).normal(size=(600, 600))
 
     def totals(collect):
@@ -578,20 +432,9 @@ def bits_do_not_depend_on_the_garbage_collector():
     assert not differing, f"{differing} of 600 sums differ"
 
 
-@known_bug
 @case("wrong")
 def adding_diagonals_is_exact():
-    """Three diagonals add up to 0 where NumPy gives 1, though the program takes no sum.
-
-    README: "data movement and real `+ - * /` ... match NumPy bit for bit". docs/accuracy.md excuses
-    only the adding of "two sums".
-
-    Cause (confirmed by a trial fix): the rule `diagonal` in src/skerry/ops/products.py gives a
-    `Partial("sum")` whose other terms are -0.0. `PASSES` in src/skerry/plan/partials.py lets `add`
-    through it, so elements that lie on the same worker are added first.
-
-    Fix: reduce a diagonal at once, unless it goes straight into a trace.
-    """
+    """Three diagonals are added element by element, in the program's order."""
     a, b, c = (np.eye(600) * value for value in (1e17, -1e17, 1.0))
 
     def total(a, b, c):
@@ -602,21 +445,9 @@ def adding_diagonals_is_exact():
     assert np.array_equal(found, total(a, b, c)), f"{found[:3]}, and not {total(a, b, c)[:3]}"
 
 
-@known_bug
 @case("wrong")
 def constant_float32_group_has_no_spread_among_many_groups():
-    """A constant's `std` is 24 `eps` of its mean, if there are 100,000 groups and one is large.
-
-    docs/accuracy.md: "The error in `std` is at most a few `eps` of the mean ... A constant has
-    none". That held for every other use of the one-pass variance that was tried.
-
-    Cause (confirmed by a trial fix): `_statistic` in src/skerry/api/grouping.py tells
-    `scatter_from_sums` that a run has at most `BLOCK` terms. `_Totals` in
-    src/skerry/ops/grouping.py takes runs of eight times the number of groups, so the sum of squares
-    drifts further than the allowance.
-
-    Fix: pass the real length of a run. To keep the bound, add long groups' squares pairwise.
-    """
+    """A constant's `std` is zero, even if there are 100,000 groups and one is large."""
     import flox
 
     rng, length, count = np.random.default_rng(0), 8_000_000, 100_000
@@ -632,39 +463,18 @@ def constant_float32_group_has_no_spread_among_many_groups():
 # Small differences
 
 
-@known_bug
 @case("wrong")
 def round_of_a_scalar_is_numpys():
-    """`round(hot.mean(), 1)` is 0.1 where NumPy's is 0.2, and in `float64` too.
-
-    README: "Shapes and dtypes are NumPy's". The journal's "Left" has only that the result for
-    `float32` is a Python float. The digit differs as well, and from our own `np.round`.
-
-    Cause (confirmed by a trial fix): `Array.__round__` in src/skerry/api/array.py rounds `item()`,
-    by Python's rule.
-
-    Fix: round `to_numpy()[()]`.
-    """
+    """`round(hot.mean(), 1)` goes by NumPy's rule, and not by Python's."""
     hot = np.arange(100) < 15
     with sk.Mesh((2, 2)):
         found = round(sk.asarray(hot).mean(), 1)
     assert found == round(hot.mean(), 1), f"{found}, and not {round(hot.mean(), 1)}"
 
 
-@known_bug
 @case("wrong")
 def infinities_give_nan_where_numpys_do():
-    """`einsum` and `polyfit` give infinities where NumPy gives NaN. This one is documented.
-
-    It is in docs/accuracy.md's list of differences, and is outside every tolerance. Neither result
-    is finite, so it misleads only code that looks for gaps with `isnan`.
-
-    Cause (inferred): `_summed` in src/skerry/api/functions/products.py sums an index before it
-    multiplies. `polyfit` multiplies by a pseudo-inverse.
-
-    Fix: for floats, sum early only if `optimize` is given, as NumPy does. Give NaN for a column of
-    `polyfit` that has any coefficient which is not finite.
-    """
+    """`einsum` and `polyfit` of infinities give NaN where NumPy's do."""
     a, b, y = np.array([1, -0.5]), np.array([np.inf, 1]), np.r_[0, 1, np.inf, 3:10]
     with sk.Mesh((2, 2)):
         product = float(np.einsum("i,j->", sk.asarray(a), sk.asarray(b)))
@@ -673,55 +483,27 @@ def infinities_give_nan_where_numpys_do():
     assert np.isnan([product, *line]).all(), f"einsum gave {product}, and polyfit {line}"
 
 
-@known_bug
 @case("wrong")
 def complex_nan_keeps_its_other_part():
-    """A complex `median` or `unique` gives `nan+0j` for NumPy's `nan+2j`. It is documented.
-
-    README: "data movement" matches NumPy bit for bit. It is harmless unless `.imag` is then read.
-
-    Cause (inferred): `Quantiles.spoiled` in src/skerry/ops/quantiles.py and `unique` in
-    src/skerry/api/functions/sorting.py make a new NaN.
-
-    Fix: take the NaN that sorts last for a median, and the one that sorts first for `unique`.
-    """
+    """A complex `median` or `unique` gives one of the NaNs that the array has."""
     z = np.array([1 + 1j, complex(np.nan, 2), 3j])
     with sk.Mesh((2, 2)):
         found = [complex(np.median(sk.asarray(z))), complex(np.unique(sk.asarray(z))[-1])]
     assert [x.imag for x in found] == [np.median(z).imag, np.unique(z)[-1].imag], found
 
 
-@known_bug
 @case("wrong")
 def beta_of_tiny_parameters_is_a_number():
-    """`beta` and `dirichlet` give NaN for parameters under 1e-308, where NumPy gives 0 or 1.
-
-    docs/numpy-functions.md: the generator has "all of NumPy's methods". It is in the journal's
-    "Left", and no real data has such parameters.
-
-    Cause (inferred): `log_gamma` in src/skerry/ops/sampling.py overflows to minus infinity for
-    both, and one is taken from the other.
-
-    Fix: scale the logarithms by the smallest parameter before they are compared.
-    """
+    """`beta` and `dirichlet` give numbers for parameters under 1e-308 too."""
     with sk.Mesh((2, 2)), refused_or():
         rng = sk.random.default_rng(0)
         draws = [rng.beta(1e-310, 1e-310, 50), rng.dirichlet([1e-310, 1e-310], 50)]
         assert not any(np.isnan(x).any() for x in draws), "the draws are NaN"
 
 
-@known_bug
 @case("promise")
 def dirichlet_is_the_same_on_every_mesh():
-    """A third of the draws differ in their last bits between one worker and four.
-
-    docs/numpy-functions.md: "A seed gives the same arrays on every mesh and placement".
-
-    Cause (inferred): `Generator.dirichlet` in src/skerry/api/random/generator.py divides by a sum
-    along a dimension that may be split. `multivariate_normal` has a product of the same kind.
-
-    Fix: draw with the last dimension whole, and move the result afterwards.
-    """
+    """A seed gives the same bits on one worker as on four."""
     draws = []
     for shape in ((1,), (2, 2)):
         with sk.Mesh(shape):
@@ -729,19 +511,9 @@ def dirichlet_is_the_same_on_every_mesh():
     assert np.array_equal(*draws), f"{np.count_nonzero(draws[0] != draws[1])} of 90,000 differ"
 
 
-@known_bug
 @case("promise")
 def interp_of_float32_has_xarrays_dtype():
-    """`interp` of `float32` gives `float32`, where xarray gives `float64`.
-
-    README: "Shapes and dtypes are NumPy's, `eig` aside". The journal's "Left" puts it down to
-    xarray, but Dask's result is `float64` too once it is computed. No page of the docs has it.
-
-    Cause (inferred): xarray states the operand's dtype for the result, and
-    src/skerry/api/adapters/xarray_ufuncs.py rounds to it.
-
-    Fix: give xarray's own interpolation the dtype that SciPy returns.
-    """
+    """`interp` gives the dtype that SciPy returns, as it does for an array in memory."""
     values = np.random.default_rng(0).normal(15, 3, (400, 500)).astype(np.float32)
     sst = xr.DataArray(values, {"x": np.arange(500.0)}, ("time", "x"))
     with sk.Mesh((2, 2)):

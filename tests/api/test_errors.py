@@ -119,7 +119,7 @@ def test_a_singular_matrix_is_reported_by_all_that_follows_from_it(mesh):
 )
 def test_an_error_is_reported_though_a_formula_is_stored_after_the_read(mesh, read):
     a, b = (sk.asarray(np.ones(12 * TILE)) for _ in "ab")
-    bad = sk.linalg.inv(sk.zeros((2, 2)))
+    bad = sk.linalg.inv(sk.zeros((1, 2, 2)))[0]
     with mesh._program.lock:  # or a pause here would send the formula by itself
         product = a * b
         del a, b  # so it is stored as the next batch leaves

@@ -89,7 +89,7 @@ def test_the_function_cannot_change_a_value(mesh):
 
 
 def test_an_error_in_an_operand_leaves_the_mesh_usable(mesh):
-    bad = sk.linalg.inv(sk.zeros((2, 2)))
+    bad = sk.linalg.inv(sk.zeros((1, 2, 2)))[0]
     with pytest.raises(np.linalg.LinAlgError):
         sk.local_map(lambda _, s: np.linalg.inv(s), bad, placements=COPIED)
     with pytest.raises(ValueError, match="needs 2 placements"):

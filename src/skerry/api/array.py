@@ -195,7 +195,8 @@ class Array(Handle, Methods):
         return bool((self == value).any())
 
     def __round__(self, ndigits: int | None = None) -> Any:
-        return round(self.item(), ndigits)
+        number: Any = self.item()  # NumPy's floats round by another rule than Python's
+        return round(number if self.dtype == bool else self.dtype.type(number), ndigits)
 
     def __trunc__(self) -> int:
         return int(self)
@@ -315,6 +316,17 @@ def with_chunks(value: Value, operands: Sequence[Any], inputs: Any, output: Any)
     if not labels.in_use:
         return Array(value)
     return labels.set_labels(Array(value), labels.labelled(value.shape, operands, inputs, output))
+
+
+def batch_result(value: Value, operands: Sequence[Any], cores: Sequence[int], own: int) -> Array:
+    """A result of a function of each operand's last `cores` dimensions. Its batch inherits the
+    operands' chunks. If they have any, its last `own` dimensions are one chunk each, as in Dask."""
+    if not (labels.in_use and any(any(labels.labels_of(x)) for x in operands)):
+        return Array(value)
+    batches = [range(core - np.ndim(x), 0) for x, core in zip(operands, cores, strict=True)]
+    count = len(value.shape) - own
+    batch = labels.labelled(value.shape[:count], operands, batches, range(-count, 0))
+    return labels.set_labels(Array(value), [*batch, *((n,) for n in value.shape[count:])])
 
 
 def read_number(x: Any) -> Any:

@@ -8,6 +8,7 @@ operands that were given none are cut wherever it suits the mesh.
 import functools
 import itertools
 import math
+import re
 from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
@@ -25,6 +26,7 @@ from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
 from skerry.api.wrappers import passing_on
 from skerry.driver import operations
+from skerry.ops.arguments import WithCopies
 from skerry.ops.blockwise import Results
 from skerry.ops.captured import Captured, Casting, Guarded, WithConstants
 from skerry.ops.per_block import Positioned, Result, Trimmed
@@ -62,8 +64,10 @@ def apply_gufunc(
     dimensions, are not given, they are found by trying `func` on made-up data, and a real result
     that does not fit them is an error.
     """
+    is_safe = sees_one_place(functools.partial(func, **kwargs), signature)
+    bind: Any = functools.partial if vectorize else WithCopies
     return applying.apply_gufunc(
-        functools.partial(func, **kwargs) if kwargs else func,
+        bind(func, **kwargs) if kwargs else func,
         signature,
         *args,
         axes=axes,
@@ -72,15 +76,26 @@ def apply_gufunc(
         output_dtypes=output_dtypes,
         output_sizes=output_sizes,
         vectorize=vectorize,
-        runner=None if vectorize else place_by_place if is_ufunc(func) else _as_asked,
+        runner=None if vectorize else place_by_place if is_safe else _as_asked,
     )
 
 
-def is_ufunc(func: Any) -> bool:
-    """Whether NumPy's own loops call it, one place at a time. Numba's ufuncs hold such a one."""
-    func = func.func if isinstance(func, functools.partial) else func
+def sees_one_place(func: Any, signature: str) -> bool:
+    """Whether NumPy's own loops call it on one place of the batch at a time, so that no cut of the
+    batch can matter. A generalised ufunc must take just the core dimensions of `signature`."""
+    while isinstance(func, functools.partial):
+        if func.args or func.keywords.keys() - {"dtype", "casting", "order"}:
+            return False  # such as `axis`, which may name a dimension of the batch
+        func = func.func
     is_numbas = type(func).__module__.startswith("numba.np.ufunc.")
-    return is_numbas or isinstance(func, np.ufunc)
+    if not (is_numbas or isinstance(func, np.ufunc)):
+        return False
+    own = getattr(func, "signature", None)
+    return own is None or _core_counts(own) == _core_counts(signature)
+
+
+def _core_counts(signature: str) -> list[int]:
+    return [len(re.findall(r"\w+", core)) for core in re.findall(r"\([^)]*\)", signature)]
 
 
 # For a function that gives each place of its batch the same bits, whatever else it is given.
@@ -164,7 +179,7 @@ def map_overlap(
     for axis, (widths, edge) in enumerate(zip(depths, boundaries, strict=True)):
         options: Any = {"mode": edge} if isinstance(edge, str) else {"constant_values": edge or 0}
         operands = [pad(x, {axis: widths}, **options) if any(widths) else x for x in operands]
-    captured = Captured.of(functools.partial(func, **kwargs))
+    captured = Captured.of(WithCopies(func, **kwargs))
     casting: Casting = "stated"
     if dtype is None:
         small = tuple(min(n, 4) + sum(widths) for n, widths in zip(shape, depths, strict=True))
@@ -210,4 +225,4 @@ def _each(setting: Any, ndim: int, default: Any) -> list[Any]:
     return list(setting) if isinstance(setting, (list, tuple)) else [setting] * ndim
 
 
-publish(globals(), but=["by_chunks", "has_chunks", "is_ufunc"])
+publish(globals(), but=["by_chunks", "has_chunks", "sees_one_place"])

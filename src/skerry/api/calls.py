@@ -11,7 +11,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 import numpy as np
 
 from skerry.api import chunks as labels
-from skerry.api import memory_order, wrappers
+from skerry.api import lazy, memory_order, wrappers
 from skerry.api.handle import Handle
 from skerry.driver import hooks, interrupts, sites
 from skerry.driver.data import transfers
@@ -77,6 +77,8 @@ def operation(
                     _settle(result, elementwise, given)
                     if chunks and labels.in_use:
                         labels.inherit(chunks, args, kwargs, result)
+                    if lazy.in_use:
+                        lazy.inherit(given, result)
                     return result
                 finally:
                     _running.program, program.in_operation = None, False

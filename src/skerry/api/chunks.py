@@ -131,23 +131,23 @@ _Side = tuple[Lengths | None, int]  # an operand's label and length, for one dim
 
 def inherit(rule: Rule, args: Any, kwargs: dict[str, Any], result: Any) -> None:
     """Label the new results of an operation from its operands."""
-    operands = [*_arrays(args), *_arrays(kwargs.values())]
+    operands = [*arrays_among(args), *arrays_among(kwargs.values())]
     if not any(getattr(x, "_labels", None) for x in operands):
         return
-    for x in _arrays([result]):
+    for x in arrays_among([result]):
         is_new = x.shape and not any(x is operand for operand in operands)
         if is_new and (labels := rule(x.shape, *args, **kwargs)) is not None:
             set_labels(x, labels)
 
 
-def _arrays(items: Iterable[Any]) -> Iterator[Any]:
+def arrays_among(items: Iterable[Any]) -> Iterator[Any]:
     for item in items:
         if isinstance(item, Handle):
             yield item
         elif isinstance(item, dict):
-            yield from _arrays(item.values())
+            yield from arrays_among(item.values())
         elif isinstance(item, (list, tuple)) and item and type(item[0]) not in (int, float):
-            yield from _arrays(item)
+            yield from arrays_among(item)
 
 
 def _sides(x: Any) -> list[_Side]:
@@ -177,7 +177,7 @@ def _broadcast(operands: Sequence[Sequence[_Side]], shape: Shape) -> list[Length
 
 def broadcast(shape: Shape, /, *args: Any, **kwargs: Any) -> Found:
     """All the arrays among the arguments are broadcast together."""
-    operands = [*_arrays(args), *_arrays(kwargs.values())]
+    operands = [*arrays_among(args), *arrays_among(kwargs.values())]
     labels = getattr(operands[0], "_labels", None) if operands else None
     if labels and all(x.shape == shape and labels_of(x) == labels for x in operands):
         return labels  # the usual case, as quickly as it can be told

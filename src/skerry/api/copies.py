@@ -23,7 +23,8 @@ _ADVICE = (
 def protect(copy: np.ndarray, original: Handle) -> None:
     copy.flags.writeable = False
     _advise_on_errors()
-    if original._family is None:  # or else a view of it may live on
+    relatives = *original._relatives(), *(source() for source in original._sources)
+    if all(x is None or x is original for x in relatives):  # or else a view of it may live on
         if original._copies is None:
             original._copies = _Copies()
         original._copies[id(copy)] = copy

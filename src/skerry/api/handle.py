@@ -3,6 +3,9 @@
 A write makes a new value. Arrays that NumPy would make share memory form a *family*: it holds the
 root value, and each member knows the chain of views that leads from the root to itself. A write
 goes back up the writer's chain, and the others go down theirs again when they are next used.
+
+A view keeps its layout when it is written to, even once its relatives have gone. Layouts fix the
+order of adding, which must not depend on when Python's collector took those relatives.
 """
 
 import weakref
@@ -14,7 +17,8 @@ import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.graph import Value
-from skerry.layout import Spec
+from skerry.layout import Layout, Spec
+from skerry.ops.placing import resolution
 from skerry.ops.windows import Windowed, window_view
 from skerry.plan.engine import plan_for
 
@@ -67,10 +71,7 @@ class Family:
         if survivor is not None and survivor._value is not None and survivor._family is self:
             if survivor._windows:
                 return  # their reductions start from the root, for as long as they live
-            if survivor._chain:
-                in_c, in_fortran = map(survivor._is_contiguous, "CF")
-                survivor._permuted, survivor._fortran = not in_c, in_fortran and not in_c
-            survivor._family, survivor._chain = None, ()
+            survivor._become_root()
 
 
 @lru_cache(maxsize=1024)
@@ -86,6 +87,15 @@ def _leave(family: weakref.ref[Family], key: int) -> None:
         alive.leave(key)
 
 
+def _settled(value: Value, spec: Spec | None = None) -> Layout:
+    """The layout of a value, or of `spec` on its mesh, once any pending reduction has been done."""
+    spec = spec or value.spec
+    if not spec.layout.partial:
+        return spec.layout
+    plan = plan_for(resolution, (spec,), value.program.policy)
+    return plan.specs[plan.results[0]].layout
+
+
 class Handle:
     __slots__ = (
         "__weakref__",
@@ -93,11 +103,14 @@ class Handle:
         "_copies",
         "_family",
         "_fortran",
+        "_is_lazy",
         "_is_scalar",
         "_locked",
         "_permuted",
         "_program",
         "_read_only",
+        "_root_layout",
+        "_sources",
         "_spec",
         "_value",
     )
@@ -108,6 +121,11 @@ class Handle:
         self._family: Family | None = None
         self._chain: tuple[View, ...] = ()
         self._copies: MutableMapping[int, np.ndarray] | None = None  # see `copies`
+        self._root_layout: Layout | None = (
+            None  # when this was taken from it, if it is or was a view
+        )
+        self._sources: tuple[weakref.ref[Handle], ...] = ()  # of a view that counts as a copy
+        self._is_lazy = False  # see `lazy`
         self._read_only = False
         self._locked = False  # by the user, through `flags`
         self._permuted: bool | None = None  # see `memory_order`
@@ -127,7 +145,11 @@ class Handle:
             raise ValueError(
                 "this array was given up by redistribute(donate=True); use that call's result"
             )
-        value = self._through(self._chain)
+        value, root_layout = self._through(self._chain), _settled(self._family.root)
+        if self._root_layout is root_layout and not (self._windows or value.layout.partial):
+            value = operations.align(value, _settled(value, self._spec))
+        if self._chain:
+            self._root_layout = root_layout
         self._family.fresh.add(id(self))
         self._value, self._spec = value, value.spec
         self._family.leave(id(self))  # in case its relatives went while it was out of date
@@ -158,6 +180,7 @@ class Handle:
         self._family.doubtful |= chain[-1].doubtful
         member._chain, member._permuted = chain, self._permuted
         member._fortran, member._locked = self._fortran, self._locked
+        member._root_layout = _settled(self._family.root)
         member._read_only = self._read_only or chain[-1].put is None
         return member
 
@@ -190,7 +213,7 @@ class Handle:
         family, chain = self._family, (*self._chain, *([through] if through else []))
         wholes = [family.root if family else self._get()]
         operations.program_of([wholes[0], new])
-        layout = wholes[0].layout
+        root = wholes[0]
         if family and family.doubtful and any(x._is_doubtful for x in self._relatives()):
             raise ValueError(_DOUBTFUL)
         for view in chain[:-1]:
@@ -198,8 +221,8 @@ class Handle:
         for view in reversed(chain):
             assert view.put
             new = view.put(wholes.pop(), new)
-        if chain and not layout.partial:
-            new = operations.align(new, layout)
+        if chain or self._root_layout is not None:
+            new = operations.align(new, _settled(root))
         # Ctrl-C may come between any two lines, so no member keeps a value once the root changes.
         if family:
             for member in [family.members[key]() for key in family.fresh if key in family.members]:
@@ -211,6 +234,30 @@ class Handle:
             if family:
                 family.fresh.add(id(self))
             self._value, self._spec = new, new.spec
+
+    def _become_root(self) -> None:
+        if self._chain:
+            in_c, in_fortran = map(self._is_contiguous, "CF")
+            self._permuted, self._fortran = not in_c, in_fortran and not in_c
+        self._family, self._chain = None, ()
+
+    def _share_no_writes(self) -> None:
+        """Make a new view count as a copy. If that keeps no more alive, it remembers how it came
+        from its root, since reductions of windows and by group are quicker from there."""
+        if not (family := self._family):
+            return
+        others = [x for x in self._relatives() if x is not self]
+        earlier = (source for x in others for source in x._sources if source() is not None)
+        self._sources = (*map(weakref.ref, others), *earlier)
+        is_whole = self._spec.layout.size >= family.root.layout.size and not self._is_doubtful
+        if is_whole or self._windows:
+            Family(family.root).join(self)
+        else:
+            self._get()
+            self._become_root()
+        family.members.pop(id(self))
+        family.fresh.discard(id(self))
+        family.leave(id(self))
 
     def _check_writable(self) -> None:
         if self._read_only or self._locked:

@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import adapters, tracebacks
+from skerry.api import adapters, lazy, tracebacks
 from skerry.api import namespace as sk
 from skerry.api.array import Array, is_called_by
 from skerry.api.calls import operation
@@ -68,7 +68,7 @@ def _operators(function: Callable[..., Any]) -> tuple[_Operator, _Operator, _Ope
         result = apply(self, other)
         if result is NotImplemented or self._is_scalar:
             return result
-        return write_result(self, result)
+        return write_result(self.copy() if lazy.shares_no_writes(self) else self, result)
 
     in_place.__name__ = f"{function.__name__} in place"
     return apply, lambda self, other: apply(other, self), in_place

@@ -7,7 +7,7 @@ which has the contracted dimensions whole.
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
@@ -16,11 +16,11 @@ from skerry.api import wrappers
 from skerry.api.array import Array
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import asarray
-from skerry.api.functions.manipulation import moveaxis
+from skerry.api.functions.manipulation import broadcast_to, moveaxis
 from skerry.api.functions.products import dot, einsum, matmul, parsed, tensordot
 from skerry.api.ufuncs import array_ufunc
 
-_LARGEST_DENSE = 2**23  # elements
+_Term = tuple[str, ...]  # an operand's subscripts
 
 
 def _taker(function: Callable[..., Any], arguments: Sequence[Any]) -> Callable[..., Any] | None:
@@ -40,32 +40,67 @@ def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
         dense = [
             (term, x.astype(dtype, casting=options.get("casting", "safe"))) for term, x in dense
         ]
-    # The largest operand takes each matrix in turn. Anything else is left to the dense einsum.
+    # Each matrix is taken by the operands that it meets. It is never made dense, since a missing
+    # entry skips a NaN, such as land, and a zero would not.
     dense.sort(key=lambda pair: -pair[1].size)
     while matrices:
         (theirs, matrix), *matrices = matrices
-        ours, x = dense[0]
-        later = set(output).union(*(term for term, _ in dense[1:] + matrices))
-        shared = [letter for letter in ours if letter in theirs]
-        repeats = len(set(ours)) < len(ours) or len(set(theirs)) < len(theirs)
-        if repeats or not shared or set(shared) & later:
-            dense.append((theirs, _densified(matrix)))
-        else:
-            axes = [ours.index(k) for k in shared], [theirs.index(k) for k in shared]
-            term = tuple(letter for letter in ours + theirs if letter not in shared)
-            dense[0] = term, _contracted(x, matrix, *axes)
-    number = sorted(set().union(*terms)).index
-    listed = (item for term, x in dense for item in (x, list(map(number, term))))
+        meeting = [k for k, (term, _) in enumerate(dense) if set(term) & set(theirs)] or [0]
+        others = [pair for k, pair in enumerate(dense) if k not in meeting]
+        later = set(output).union(*(term for term, _ in others + matrices))
+        ours, x = dense[meeting[0]]
+        if len(meeting) > 1 or len(set(ours)) < len(ours):
+            letters = dict.fromkeys(letter for k in meeting for letter in dense[k][0])
+            ours = tuple(letter for letter in letters if letter in later or letter in theirs)
+            x = _dense_einsum([dense[k] for k in meeting], ours, **options)
+        dense = [_times_matrix(ours, asarray(x), theirs, matrix, later), *others]
+    return _dense_einsum(dense, output, **options)
+
+
+def _dense_einsum(pairs: Sequence[tuple[_Term, Any]], output: _Term, **options: Any) -> Array:
+    number = sorted({letter for term, _ in pairs for letter in term}).index
+    listed = (item for term, x in pairs for item in (x, list(map(number, term))))
     return einsum(*listed, list(map(number, output)), **options)
 
 
-def _densified(matrix: Any) -> np.ndarray:
-    if math.prod(matrix.shape) > _LARGEST_DENSE:
-        raise TypeError(
-            "a large sparse operand must be contracted with one array, over every dimension that "
-            "the two share"
-        )
-    return np.asarray(matrix.todense())
+def _times_matrix(
+    ours: _Term, x: Array, theirs: _Term, matrix: Any, later: set[str]
+) -> tuple[_Term, Array]:
+    """The product, summed over the matrix's subscripts that are not needed `later`. One that both
+    have and that is needed, such as a depth with weights of its own, makes it block-diagonal."""
+    entries = _entries_of(matrix)
+    places, sizes = dict(zip(theirs, entries.coords)), dict(zip(theirs, entries.shape))
+    if any(sizes[letter] != size for letter, size in zip(theirs, entries.shape)):
+        raise ValueError(f"the lengths for a repeated subscript differ: {entries.shape}")
+    on_diagonals = np.all([places[k] == own for k, own in zip(theirs, entries.coords)], axis=0)
+    lengths = dict(zip(ours, x.shape, strict=True))
+    for letter in lengths.keys() & sizes.keys():
+        if sizes[letter] == 1 != lengths[letter]:
+            del sizes[letter]  # it broadcasts
+        elif lengths[letter] == 1:
+            lengths[letter] = sizes[letter]
+    if tuple(lengths.values()) != x.shape:
+        x = broadcast_to(x, tuple(lengths.values()))
+    shared, kept = [k for k in ours if k in sizes], [k for k in sizes if k in later]
+    coords = [places[letter][on_diagonals] for letter in shared + kept]
+    blocks = _Entries(entries.data[on_diagonals], coords, tuple(sizes[k] for k in shared + kept))
+    product = _contracted(x, blocks, list(map(ours.index, shared)), range(len(shared)))
+    return (*(letter for letter in ours if letter not in shared), *kept), product
+
+
+class _Entries(NamedTuple):
+    """A sparse array, as its values and their coordinates along each dimension."""
+
+    data: np.ndarray
+    coords: Sequence[np.ndarray]
+    shape: tuple[int, ...]
+
+
+def _entries_of(matrix: Any) -> _Entries:
+    if getattr(matrix, "fill_value", 0) != 0:
+        raise ValueError("a sparse operand's fill_value must be zero")
+    listed = matrix.asformat("coo")
+    return _Entries(listed.data, listed.coords, matrix.shape)
 
 
 @dataclass
@@ -81,25 +116,23 @@ class _Product:
         return (self.matrix @ lines.T).T.reshape(batch + self.shape)
 
 
-def _contracted(x: Any, matrix: Any, ours: Sequence[int], theirs: Sequence[int]) -> Array:
+def _contracted(x: Any, matrix: _Entries, ours: Sequence[int], theirs: Sequence[int]) -> Array:
     """As `tensordot(x, matrix, (ours, theirs))`."""
     import scipy.sparse
 
-    if getattr(matrix, "fill_value", 0) != 0:
-        raise ValueError("a sparse operand's fill_value must be zero")
     inner = tuple(matrix.shape[d] for d in theirs)
     if inner != tuple(x.shape[d] for d in ours):
         raise ValueError(f"shapes {x.shape} and {matrix.shape} do not match where they are summed")
-    kept = [d for d in range(matrix.ndim) if d not in theirs]
-    outer, entries = tuple(matrix.shape[d] for d in kept), matrix.asformat("coo")
+    kept = [d for d in range(len(matrix.shape)) if d not in theirs]
+    outer = tuple(matrix.shape[d] for d in kept)
 
     def flat(dims: Sequence[int], shape: tuple[int, ...]) -> Any:
-        places = [entries.coords[d] for d in dims]
-        return np.ravel_multi_index(places, shape) if dims else np.zeros(entries.nnz, int)
+        places = [matrix.coords[d] for d in dims]
+        return np.ravel_multi_index(places, shape) if dims else np.zeros(len(matrix.data), int)
 
-    dtype = np.result_type(x.dtype, matrix.dtype)
+    dtype = np.result_type(x.dtype, matrix.data.dtype)
     rows = scipy.sparse.csr_array(
-        (entries.data.astype(dtype), (flat(kept, outer), flat(theirs, inner))),
+        (matrix.data.astype(dtype), (flat(kept, outer), flat(theirs, inner))),
         (math.prod(outer), math.prod(inner)),
     )
     sizes = {f"n{k}": n for k, n in enumerate(outer)}
@@ -113,9 +146,9 @@ def _tensordot(a: Any, b: Any, /, axes: Any = 2) -> Array:
     left, right = axes if np.iterable(axes) else (range(-axes, 0), range(axes))
     left, right = normalize_axis_tuple(left, a.ndim), normalize_axis_tuple(right, b.ndim)
     if wrappers.is_sparse(type(b)):
-        return _contracted(a, b, left, right)
+        return _contracted(a, _entries_of(b), left, right)
     kept = a.ndim - len(left)
-    return moveaxis(_contracted(b, a, right, left), range(-kept, 0), range(kept))
+    return moveaxis(_contracted(b, _entries_of(a), right, left), range(-kept, 0), range(kept))
 
 
 def _dot(a: Any, b: Any, /) -> Array:

@@ -10,6 +10,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
+from skerry.api import lazy
 from skerry.api.array import TYPE_NAME, Array
 from skerry.api.handle import Handle
 
@@ -23,7 +24,12 @@ def _of_ticks(name: str) -> property:
 
 
 def _in_place(ufunc: np.ufunc) -> Any:
-    return lambda x, other: ufunc(x, other) if x._is_scalar else ufunc(x, other, out=x)
+    def in_place(x: Array, other: Any) -> Any:
+        if x._is_scalar:
+            return ufunc(x, other)
+        return ufunc(x, other, out=x.copy() if lazy.shares_no_writes(x) else x)
+
+    return in_place
 
 
 class TimeArray(Array):

@@ -38,7 +38,9 @@ def _chunks(shape: Any, ufunc: np.ufunc, method: str, inputs: Any, options: Any)
         return chunks.reduced(shape, inputs[0], options.get("axis", 0))
     if method in ("accumulate", "reduceat"):
         return chunks.like_first(shape, inputs[0])
-    return None if ufunc.signature or method == "outer" else chunks.broadcast(shape, *inputs)
+    if method == "outer":
+        return [own for x in inputs for own in chunks.labels_of(x) or [None] * np.ndim(x)]
+    return None if ufunc.signature else chunks.broadcast(shape, *inputs)
 
 
 @operation_with(chunks=_chunks, elementwise=True)

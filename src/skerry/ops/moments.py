@@ -9,6 +9,14 @@ def are_single(*dtypes: np.dtype) -> bool:
     return all(dtype.kind == "f" and dtype.itemsize <= 4 for dtype in dtypes)
 
 
+def halves(squares: Any) -> tuple[Any, Any]:
+    """The leading 24 bits of each square of a single, and the rest, by Veltkamp's splitting. Where
+    the terms are nearly equal, half a billion of either add up exactly, in any order."""
+    magnified = squares * (2.0**29 + 1)
+    high = magnified - (magnified - squares)
+    return high, squares - high
+
+
 def scatter_from_sums(total: Any, squares: Any, count: Any, run: Any = 0) -> Any:
     """The sum of the squared distances from the mean, given double sums of the terms and of their
     squares, as our arrays or NumPy's. The difference cancels, but it loses less than adding the

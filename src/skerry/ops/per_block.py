@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.ops.arguments import own_copy, with_own_constants
 from skerry.ops.captured import Casting, Guarded, WithConstants, as_results, name_of
 
 Names = tuple[Hashable, ...]
@@ -29,13 +30,13 @@ class Positioned:
             self.asked = {"block_id", "block_info"} & {*signature(self.func.function).parameters}
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> tuple[Any]:
-        kwargs = dict(self.kwargs)
+        kwargs = own_copy(self.kwargs)
         if self.layouts and self.asked:
             info = {key: _block_info(grid, position) for key, grid in self.layouts.items()}
             info[None]["dtype"] = self.dtype
             told = {"block_id": info[None]["chunk-location"], "block_info": info}
             kwargs |= {name: told[name] for name in self.asked}
-        return (self.func(*blocks, **kwargs),)
+        return (with_own_constants(self.func)(*blocks, **kwargs),)
 
 
 def _block_info(grid: Grid, position: Mapping[Hashable, int]) -> dict[str, Any]:

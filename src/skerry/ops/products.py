@@ -74,7 +74,8 @@ def diagonal(operands: Operands, policy: Policy) -> Operation:
     (x, dtype), _, _ = operands
     batch, monoid = tuple(range(len(x.shape) - 2)), "any" if dtype.kind == "b" else "sum"
     inputs, result = ((*batch, "i", "j"), ("i",), ("j",)), ShapeDtype(x.shape[:-1], dtype)
-    return Operation("diagonal", inputs, ((*batch, "i"),), (result,), Diagonal(monoid), monoid)
+    outputs, kernel = ((*batch, "i"),), Diagonal(monoid)
+    return Operation("diagonal", inputs, outputs, (result,), kernel, monoid, reduced_at_once=True)
 
 
 @dataclass(frozen=True)

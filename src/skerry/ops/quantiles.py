@@ -73,7 +73,7 @@ class Quantiles:
         below, above, weight = self.neighbours(valid)
         starts = np.arange(count)[:, None] * length
         results = self.between(lines.take(below + starts), lines.take(above + starts), weight)
-        return self.spoiled(results, valid, length).T.reshape(len(self.q), *batch)
+        return self.spoiled(results, valid, lines).T.reshape(len(self.q), *batch)
 
     def neighbours(self, valid: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Among so many `valid` elements: two positions for each `q`, and the second's weight."""
@@ -111,10 +111,12 @@ class Quantiles:
         gap, rest = high - low, (1 - weight).astype(self.dtype)
         return np.where(weight < 0.5, low + gap * weight.astype(self.dtype), high - gap * rest)
 
-    def spoiled(self, results: np.ndarray, valid: np.ndarray, length: int) -> np.ndarray:
-        """NaN wherever a line has too few valid elements."""
-        bad = valid < (1 if self.skip_nan else length)
-        return np.where(bad, np.nan, results) if bad.any() else results
+    def spoiled(self, results: np.ndarray, valid: np.ndarray, lines: np.ndarray) -> np.ndarray:
+        """NaN wherever a sorted line has too few valid elements. As in NumPy, a complex one is the
+        NaN that sorts last, with its other part."""
+        bad = valid < (1 if self.skip_nan else lines.shape[1])
+        nan = lines[:, -1:] if lines.dtype.kind == "c" else np.nan
+        return np.where(bad, nan, results) if bad.any() else results
 
 
 def of_weighted_lines(
@@ -162,7 +164,7 @@ class LongQuantiles:
             counts[-1] += len(tile) - (np.isnan(tile).sum() if np.isnan(tile[-1]) else 0)
         counts = group.all_reduce(counts, np.add)
         if counts[-1] < (1 if wanted.skip_nan else length):
-            return np.full(len(wanted.q), np.nan)
+            return np.full(len(wanted.q), _last(group, line) if line.dtype.kind == "c" else np.nan)
 
         *neighbours, weight = wanted.neighbours(counts[-1:])
         targets = np.concatenate(neighbours)
@@ -181,6 +183,12 @@ class LongQuantiles:
                 kept.sort(kind=sort_kind(kept))
                 elements[~on_mark] = select(group, kept, places)[0]
         return wanted.between(elements[: len(wanted.q)], elements[len(wanted.q) :], weight)
+
+
+def _last(group: Group, line: np.ndarray) -> Any:
+    """The element that sorts last in the whole of a line."""
+    ends = np.array([np.sort(tile)[-1] for tile in _tiles(line)], line.dtype)
+    return np.sort(group.concatenate(np.sort(ends)[-1:]))[-1]
 
 
 def _tiles(line: np.ndarray) -> Iterator[np.ndarray]:

@@ -15,6 +15,7 @@ from skerry.ops.creation import Positions, grid
 # The increment and the two multipliers of SplitMix64 (Steele, Lea and Flood, 2014).
 _GOLDEN, _FIRST, _SECOND = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB
 _WORD = 2**64
+_TINY = 2.0**-1000
 _MOST = 2.0**63 - 1024  # the largest float that is an int64
 
 
@@ -133,15 +134,32 @@ def gamma(bits: np.ndarray, shape: np.ndarray) -> np.ndarray:
     return deviates
 
 
-def log_gamma(bits: np.ndarray, shape: np.ndarray, k: int = 1) -> np.ndarray:
-    return np.log(gamma(_next(bits, k), shape + 1)) - exponential(_next(bits, k + 2)) / shape
+def log_gamma(bits: np.ndarray, shape: np.ndarray, unit: Any, k: int = 1) -> np.ndarray:
+    """The logarithm of a gamma deviate, times the `unit` that keeps it from overflowing."""
+    boosted = np.log(gamma(_next(bits, k), shape + 1))
+    return boosted * unit - exponential(_next(bits, k + 2)) / (shape / unit)
+
+
+def unit_for(largest: Any) -> Any:
+    """For `log_gamma`, given the largest of the shapes whose deviates are to be compared."""
+    return np.where(largest < _TINY, _TINY, 1.0)
 
 
 @_flat
 def beta(bits: np.ndarray, a: np.ndarray, b: np.ndarray) -> np.ndarray:
     """A ratio of gammas, by their logarithms, since those of small shapes underflow."""
-    first, second = log_gamma(bits, a, 1), log_gamma(bits, b, 2)
-    return 1 / (1 + np.exp(second - first))
+    unit = unit_for(np.maximum(a, b))
+    log_odds = (log_gamma(bits, a, unit, 1) - log_gamma(bits, b, unit, 2)) / unit
+    # Below that, the quotient would be zero where there are still subnormal numbers.
+    return np.where(log_odds < -700, np.exp(log_odds), 1 / (1 + np.exp(-log_odds)))
+
+
+def correlated(deviates: np.ndarray, root: np.ndarray) -> np.ndarray:
+    """`deviates @ root`, added in one order. The bits from BLAS would depend on the block."""
+    total = np.zeros(deviates.shape)
+    for k in range(root.shape[-2]):
+        total += deviates[..., k, None] * root[..., k, :]
+    return total
 
 
 @_flat

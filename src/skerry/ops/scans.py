@@ -9,6 +9,7 @@ import numpy as np
 
 from skerry.layout import MONOIDS, Dim, Spec
 from skerry.layout.tiles import tiles
+from skerry.ops import blockwise, magnitudes
 from skerry.ops.filling import Filling
 from skerry.ops.reductions import Reduce, collapsed
 from skerry.plan import Draft, Offer, Operands, Operation, Plan, Policy, resolved, rule
@@ -49,12 +50,21 @@ def _carried(source: Spec, policy: Policy, monoid: str, axis: int, dtype: np.dty
     plan = Draft("carried scan", [source], policy)
     layout = resolved(source, policy).made_plain([axis])
     x, dim = plan.align(0, layout), layout.dims[axis]
-    totals = Spec(layout.with_dim(axis, Dim.cut(dim.axes, range(dim.parts + 1))), dtype)
-    slot = plan.compute(Reduce(monoid, (axis,), neutral=True), [x], totals)
-    slot = plan.apply(line_scan, [slot], monoid, axis, dtype)
+    totals = layout.with_dim(axis, Dim.cut(dim.axes, range(dim.parts + 1)))
+    if magnitudes.can_overflow(monoid, dtype):
+        carried = np.promote_types(dtype, np.float64)
+        parts = Spec(totals, carried), Spec(totals, np.dtype(np.int64))
+        slot = plan.compute(magnitudes.ScaledProduct(axis), [x], *parts)
+        running = blockwise.WithOptions(magnitudes.running_products, (("axis", axis),), 0, False)
+        params = "scan prod", running, (axis,), axis, dim.parts, carried
+        slot = plan.apply(blockwise.lines, [slot, slot + 1], *params)
+    else:
+        carried = dtype
+        slot = plan.compute(Reduce(monoid, (axis,), neutral=True), [x], Spec(totals, dtype))
+        slot = plan.apply(line_scan, [slot], monoid, axis, dtype)
     before = Dim.cut(dim.axes, (0, *range(dim.parts)))
     maps = maps_along(layout, axis, [(range(before.size), range(before.size))])  # all but the last
-    carries = (Spec(layout.with_dim(axis, before), dtype),)
+    carries = (Spec(layout.with_dim(axis, before), carried),)
     carry = plan.add(Exchange((Source(plan.layout(slot), maps),), carries, policy.floor), slot)
     return plan.returning(plan.compute(Scan(monoid, axis), [x, carry], Spec(layout, dtype)))
 

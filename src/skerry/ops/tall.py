@@ -1,6 +1,8 @@
 """The QR of a tall matrix by a tree (TSQR): only triangles of its width ever meet on a worker.
 
-At each level of the tree, every block of rows is factorised on its own.
+At each level of the tree, every block of rows is factorised on its own. As in NumPy, the work is in
+double precision, since single precision would hide a lack of rank. Only the first level's
+reflections, which are as large as the matrix, are rounded to its dtype.
 """
 
 import itertools
@@ -29,7 +31,8 @@ def tall_qr(operands: Operands, policy: Policy, with_q: bool) -> Plan:
     """qr, svd and pinv of a tall matrix: R on every worker, then each level's reflections."""
     plan, x, dtype, vectors = Draft("tall qr", operands, policy), 0, operands[0].dtype, []
     for layout, above in _levels(operands[0].layout):
-        results = (Spec(above, dtype), Spec(layout, dtype))[: 1 + with_q]
+        results = (Spec(above, _double(dtype)), Spec(layout, dtype))[: 1 + with_q]
+        dtype = _double(dtype)
         x = plan.compute(Triangulate(), [plan.align(x, layout)], *results)
         vectors += [x + 1] * with_q
     return plan.returning(_everywhere(plan, x), *vectors)
@@ -75,6 +78,10 @@ def can_project(a: Spec, b: Spec, policy: Policy) -> bool:
     """A `b` that is much wider than `a`, or whose rows are cut up, is better left where it lies."""
     narrow = 0 < b.shape[1] == b.layout.dims[1].longest <= 4 * a.shape[1]
     return narrow and a.shape[0] > a.shape[1] and is_long(a, policy)
+
+
+def _double(dtype: np.dtype) -> np.dtype:
+    return np.promote_types(dtype, np.float64)
 
 
 def _levels(layout: Layout) -> Iterator[tuple[Layout, Layout]]:
@@ -143,9 +150,13 @@ class Triangulate(Kernel):
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x,), outs = shards, [memory.empty(*result) for result in wanted]
         for rows, place in blocks(*x.shape):
-            block = outs[1][rows] if len(outs) > 1 else _room_for(x, rows)
+            in_place = len(outs) > 1 and outs[1].dtype == outs[0].dtype
+            block = outs[1][rows] if in_place else _room_for(x, rows)
             scales = _factorise(x, rows, block, outs[0][place])
             np.fill_diagonal(block[: len(scales)], scales)
+            if len(outs) > 1 and not in_place:
+                outs[1][rows] = block
+            del block  # which the next one would otherwise join
         return outs
 
 
@@ -178,7 +189,7 @@ class Reflect(Kernel):
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         above, out = stored(shards[0]), writable(shards[1])
         for rows, place in blocks(*out.shape):
-            block, given = out[rows], np.ascontiguousarray(above[place])
+            block, given = out[rows], np.ascontiguousarray(above[place], out.dtype)
             count = len(given)
             vectors, scales = block[:, :count], block.diagonal().copy()
             np.fill_diagonal(vectors, 1)
@@ -190,7 +201,7 @@ class Reflect(Kernel):
 
 
 def _room_for(x: Local, rows: slice) -> np.ndarray:
-    return memory.empty((rows.stop - rows.start, x.shape[1]), x.dtype)
+    return memory.empty((rows.stop - rows.start, x.shape[1]), _double(x.dtype))
 
 
 def _among(part: slice, rows: slice) -> slice:
@@ -202,7 +213,7 @@ def _factorise(x: Local, rows: slice, block: np.ndarray, triangle: np.ndarray) -
     for part in _strips(block):
         block[part] = read(x, (_among(part, rows), slice(0, x.shape[1])))
     triangle[...] = 0
-    scales = np.empty(len(triangle), x.dtype)
+    scales = np.empty(len(triangle), block.dtype)
     _householder(block, triangle, scales)
     return scales
 

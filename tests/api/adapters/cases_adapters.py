@@ -89,25 +89,9 @@ def workers_do_not_run_a_modules_set_up_again():
     assert os.path.exists("results/first.zarr"), "the store that had been written has gone"
 
 
-@known_bug
 @case("wrong")
 def write_to_a_selection_from_a_file_spares_the_data_set():
-    """After `winter = ds.sst.sel(...)` and `winter -= 273.15`, `ds.sst` has changed too.
-
-    The brief: any value "equals a single-process reference". The same script leaves `ds` alone
-    however else xarray opens the file, with Dask's chunks or with none, since a selection from a
-    file is an array of its own. Only adding `chunked_array_type="skerry"` changes the answer, and
-    "How it differs from Dask" in docs/xarray.md does not list it. `total = ds.sst.isel(time=0)` and
-    then `total += ...` in a loop spoils the first day in the same way. So does a write to a
-    variable of `ds.copy()`.
-
-    Cause (inferred): `SkerryManager.from_array` in src/skerry/api/adapters/xarray_manager.py gives
-    an ordinary array, whose selections are NumPy's views. That is right only for data that was
-    loaded, or for an array that the user wrapped.
-
-    Fix: mark what the chunk manager opens, so that xarray's selections from it are copies, which
-    are free. `ds.sst[0] = 0` and `ds["sst"] -= 1` must still change `ds`, as they do with Dask.
-    """
+    """After `winter = ds.sst.sel(...)` and `winter -= 273.15`, `ds.sst` is as it was."""
     days = xr.date_range("2000", periods=366)
     sst = xr.DataArray(np.full((366, 30, 50), 288.15), {"time": days}, ("time", "y", "x"))
     sst.to_dataset(name="sst").to_zarr("sst.zarr")
@@ -506,22 +490,9 @@ def subclasses_are_registered_once():
 # What a function is given
 
 
-@known_bug
 @case("wrong")
 def generalised_ufunc_gets_the_chunks_that_were_asked_for():
-    """A running total over 1,000 days starts again on each worker, and ends at 250.
-
-    docs/numpy-functions.md: "If the operands have chunks ... it gets exactly those". True ufuncs
-    are excepted because they "see one place at a time". One from `numba.guvectorize`, or any other
-    with a signature, does not. The script keeps time whole by its chunks and names no core
-    dimension, which is right with NumPy and with Dask, and here too if it goes through a lambda.
-
-    Cause (confirmed by a trial fix): `is_ufunc` in src/skerry/api/black_boxes.py is true for a
-    generalised ufunc. So `_ignores_chunks` in src/skerry/api/adapters/xarray_ufuncs.py, and
-    `sk.apply_gufunc`, cut the array anywhere.
-
-    Fix: count it as a ufunc only if its own signature is the call's, and no `axis` is bound to it.
-    """
+    """A generalised ufunc that works along a dimension of the batch gets that in its chunks."""
     import numba
 
     @numba.guvectorize(["(float64[:], float64[:])"], "(n)->(n)")
@@ -539,23 +510,9 @@ def generalised_ufunc_gets_the_chunks_that_were_asked_for():
         assert found == 1000, f"the total is {found}, and not 1000"
 
 
-@known_bug
 @case("wrong")
 def whole_dimension_stays_whole_after_filling_it():
-    """After `.chunk(time=-1).ffill("time")`, a function gets one day at a time, and no anomaly.
-
-    docs/packages.md: a function "gets exactly the chunks that you asked for". docs/xarray.md:
-    "results inherit them much as Dask's do". This one names the map as its core dimensions, and
-    relies on the chunk for time. That works, until `ffill`, `bfill`, `interp` or `interpolate_na`
-    along time comes between. `.chunks` still reports one chunk. It takes over 64 MiB, so a test on
-    a sample passes.
-
-    Cause (confirmed by a trial fix): `batched` in src/skerry/api/functions/applying.py gives the
-    results' core dimensions no label. `_as_dask_would` in src/skerry/api/adapters/xarray_ufuncs.py
-    then takes the array for one that was never given chunks, and cuts it.
-
-    Fix: if any operand has labels, label the results' core dimensions as one chunk, as Dask does.
-    """
+    """After `.chunk(time=-1).ffill("time")`, a function still gets all of time."""
     days = np.arange(100.0)[:, None, None] + np.zeros((300, 400))
     sst = xr.DataArray(days, dims=("time", "y", "x"))
 
@@ -573,21 +530,9 @@ def whole_dimension_stays_whole_after_filling_it():
             assert found == 49.5, f"the largest anomaly is {found}, and not 49.5"
 
 
-@known_bug
 @case("wrong")
 def map_blocks_gives_copies_of_small_arguments_too():
-    """A function converts its climatology in place, and later blocks get it converted twice.
-
-    docs/numpy-functions.md: "It gets copies". A climatology of 65,536 elements or more is copied
-    for each block, and the answer is right. A smaller one is shared by all of a worker's blocks, as
-    are coordinates and the arrays in `kwargs`. Dask's threads share it too, so only a script that
-    was written for arrays in memory, or that trusts that sentence, meets this.
-
-    Cause (confirmed by a trial fix): `_Parts.block` in src/skerry/api/adapters/xarray_blocks.py
-    hands out `isel` views of the variables that were pickled with the function.
-
-    Fix: copy them for each block. Make other captured arguments copies, or read-only.
-    """
+    """A function may convert its climatology in place, and no other block sees that."""
 
     def anomaly(block, usual):
         usual -= 273.15
@@ -610,21 +555,9 @@ def map_blocks_gives_copies_of_small_arguments_too():
 # Left over from NumPy's own tests
 
 
-@known_bug
 @case("wrong")
 def storing_a_scalar_that_does_not_fit_raises():
-    """`counts[0] = (x > 0).sum()` stores 3,392 for 200,000. NumPy raises. It is documented.
-
-    The brief: "Refusing is allowed; guessing is not". docs/accuracy.md says that storing a scalar
-    "that is out of an integer array's range casts it, where NumPy may raise". A NaN, such as the
-    mean of a month with no data, likewise becomes the least integer where NumPy raises.
-
-    Cause (inferred): `fitted` in src/skerry/api/functions/keys.py asks NumPy about its own scalars,
-    but only casts one of ours.
-
-    Fix: if the value `_is_scalar` and the target is a signed integer, cast it with a kernel that
-    makes NumPy's assignment, so that the error comes at the next read. NumPy wraps unsigned ones.
-    """
+    """`counts[0] = (x > 0).sum()` raises if the count does not fit, as in NumPy."""
 
     def counted(xp):
         counts = xp.zeros(12, np.int16)
@@ -638,19 +571,9 @@ def storing_a_scalar_that_does_not_fit_raises():
     assert found is None, f"a count of 200000 was stored as {found}"
 
 
-@known_bug
 @case("wrong")
 def unique_gives_numpys_index_of_a_complex_nan():
-    """The index of the NaN is 1, where NumPy's is 3. Both are NaNs, so it is nearly harmless.
-
-    README: integers "match NumPy bit for bit". NumPy keeps the complex NaN that sorts first, with
-    its index, so that `z[index]` is the unique values. docs/accuracy.md mentions only the value.
-
-    Cause (inferred): `unique` in src/skerry/api/functions/sorting.py gives all NaNs one place, and
-    notes the first of them in the array. A fix of the value alone would miss the index.
-
-    Fix: for complex numbers, take both from the NaN that sorts first.
-    """
+    """The index is that of the complex NaN which sorts first."""
     z = np.array([2 - 1j, np.nan, 1 + 1j, complex(0, np.nan), complex(1, np.nan)])
     with sk.Mesh((2, 2)):
         found = np.unique(sk.asarray(z), return_index=True)[1].tolist()

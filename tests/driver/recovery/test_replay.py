@@ -35,7 +35,7 @@ def test_recover_brings_back_partials_views_uploads_and_faults():
     data = noise(300, 200)
     with sk.Mesh((2, 2), shard_above=0) as mesh:
         x = sk.asarray(data)
-        gram, view, bad = x.mT @ x, x[3:, ::2], sk.linalg.inv(sk.zeros((2, 2)))
+        gram, view, bad = x.mT @ x, x[3:, ::2], sk.linalg.inv(sk.zeros((1, 2, 2)))[0]
         mapped = sk.local_map(lambda comm, s: comm.all_reduce(s.sum()), x, placements=COPIED)
         x[5] = 7
         expected = [y.to_numpy() for y in (x, gram, view, mapped)]

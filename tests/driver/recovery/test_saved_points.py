@@ -198,7 +198,7 @@ def test_a_full_lineage_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
     def job(mesh):
         x = sk.reshape(sk.sin(sk.arange(21.0 * 10, device=mesh)), (21, 10))[2:]
         gram, flat = x.mT @ x, sk.reshape(x.redistribute((sk.Shard(0), sk.Shard(1))), (-1,))
-        bad = sk.linalg.inv(sk.zeros((2, 2), device=mesh))
+        bad = sk.linalg.inv(sk.zeros((1, 2, 2), device=mesh))[0]
         for _ in range(1200):
             x = sk.cos(x)
         return [x, gram, flat, sk.broadcast_to(flat, (3, 190))], bad

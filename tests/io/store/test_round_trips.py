@@ -88,7 +88,7 @@ def test_an_error_in_the_data_is_raised_and_not_saved(pair):
     with pair[0].as_default():
         sk.save(sk.ones((3, 3)), "inverse")
         with pytest.raises(np.linalg.LinAlgError):
-            sk.save({"good": sk.ones(3), "bad": sk.linalg.inv(sk.ones((3, 3)))}, "inverse")
+            sk.save({"good": sk.ones(3), "bad": sk.linalg.inv(sk.ones((1, 3, 3)))}, "inverse")
         assert same_bits(sk.load("inverse"), np.ones((3, 3)))
 
 

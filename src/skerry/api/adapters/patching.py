@@ -18,7 +18,7 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import Path
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 Function = Callable[..., Any]
@@ -130,7 +130,11 @@ class Switch:
             if type(inner := getattr(owner, step)) is ModuleType:
                 self._replace(owner, step, _overlay(inner))
             owner = getattr(owner, step)
-        fits = _fits(patch.wrapper, original)
+        fits, found = _fits(patch.wrapper, original), original
+        # A script may have imported a public function by name, before anything was patched.
+        is_public = not owners and getattr(sys.modules[package], name, None) is found
+        if is_redirected := is_public and package not in FOUNDATIONS and _can_redirect(found):
+            original = _duplicate(found)
 
         @functools.wraps(original)
         def wrapped(*args: Any, **kwargs: Any) -> Any:
@@ -145,16 +149,42 @@ class Switch:
 
         wrapped.__module__, wrapped.__qualname__ = module, path  # where `pickle` will look for it
         self._replace(owner, name, wrapped)
+        if is_redirected:
+            self._redirect(found, wrapped)
         if not owners and package not in FOUNDATIONS and original.__module__.startswith(package):
             # The package's own modules have imported the function by name.
             for key, other in list(sys.modules.items()):
-                if key.startswith(package) and getattr(other, "__dict__", {}).get(name) is original:
+                if key.startswith(package) and getattr(other, "__dict__", {}).get(name) is found:
                     self._replace(other, name, wrapped)
         return original
+
+    def _redirect(self, function: Function, wrapped: Function) -> None:
+        """Make `function` itself call `wrapped`, however it was reached."""
+        defaults = {**(function.__kwdefaults__ or {}), "_skerry_wrapped": wrapped}
+        self._replace(function, "__dict__", {**vars(function), "__wrapped__": wrapped})
+        self._replace(function, "__kwdefaults__", defaults)
+        self._replace(function, "__code__", _redirection.__code__)
 
     def _replace(self, owner: Any, name: str, new: Any) -> None:
         self._replaced.append((owner, name, getattr(owner, name)))
         setattr(owner, name, new)
+
+
+def _redirection(*args: Any, _skerry_wrapped: Function, **kwargs: Any) -> Any:
+    return _skerry_wrapped(*args, **kwargs)
+
+
+def _can_redirect(function: Function) -> bool:
+    """Code can take the place only of code that has as many free variables."""
+    return isinstance(function, FunctionType) and not function.__closure__
+
+
+def _duplicate(function: Function) -> Function:
+    twin = FunctionType(function.__code__, function.__globals__, None, function.__defaults__)
+    twin.__kwdefaults__ = function.__kwdefaults__
+    for name in (*functools.WRAPPER_ASSIGNMENTS, "__dict__"):
+        setattr(twin, name, getattr(function, name))
+    return twin
 
 
 def _overlay(module: ModuleType) -> ModuleType:

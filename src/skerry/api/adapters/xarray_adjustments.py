@@ -18,10 +18,12 @@ from skerry.api import times, trends
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.black_boxes import place_by_place
+from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.files import chunks_to_write
 from skerry.api.functions.reducing import is_split
-from skerry.api.wrappers import is_sparse, is_wrapper
+from skerry.api.linalg.solving import nan_unless_finite
+from skerry.api.wrappers import is_sparse, is_wrapper, passing_on
 
 _OVER_WINDOWS = "mean", "sum", "min", "max", "std", "var"
 _FEW_SHIFTS = 32  # steps, up to which a gap is filled where it lies
@@ -69,6 +71,16 @@ def _keep_chunks(original: Function, self: Any, *args: Any, **kwargs: Any) -> An
     if isinstance(moved._data, Array) and any(labels := labels_of(self._data)):
         moved = moved.copy(deep=False, data=moved._data.rechunk(labels))
     return moved
+
+
+@wraps("xarray:Dataset._unstack_full_reindex")
+def _unstack(original: Function, self: Any, dim: Any, *args: Any, **kwargs: Any) -> Any:
+    """It only reshapes if no label is missing, which gives a view. NumPy's arrays are copied."""
+    unstacked = original(self, dim, *args, **kwargs)
+    for name, variable in self.variables.items():
+        if dim in variable.dims and mesh_of(variable):
+            unstacked.variables[name]._data = copy.copy(unstacked.variables[name]._data)
+    return unstacked
 
 
 @wraps("xarray.computation.apply_ufunc:apply_variable_ufunc")
@@ -151,12 +163,20 @@ def _assign(original: Function, indexable: Any, indexer: Any, value: Any) -> Non
         return original(indexable, indexer, value)
     chosen = [d for d, side in enumerate(key) if not isinstance(side, slice)]
     if isinstance(indexer, indexing.VectorizedIndexer):
-        x, key = _arrays_first(x, key)
-    elif isinstance(indexer, indexing.OuterIndexer) and len(chosen) > 1:
+        return _assign_points(x, key, value)
+    if isinstance(indexer, indexing.OuterIndexer) and len(chosen) > 1:
         span = slice(chosen[0], chosen[-1] + 1)  # slices outside it need not become indices
         crossed = indexing._outer_to_numpy_indexer(type(indexer)(key[span]), x.shape[span])
         key = (*key[: span.start], *crossed, *key[span.stop :])
     x[key] = value
+
+
+@passing_on
+@operation
+def _assign_points(x: Array, key: tuple[Any, ...], value: Any) -> None:
+    """As one operation, within which even a lazy array has views to write through."""
+    view, key = _arrays_first(x, key)
+    view[key] = value
 
 
 def _arrays_first(x: Array, key: tuple[Any, ...]) -> tuple[Array, tuple[Any, ...]]:
@@ -199,7 +219,7 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
         return latest if n is None else np.where(steps - last <= n, latest, lines)
 
     filled: Array = times.apply_gufunc(fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype)
-    return filled
+    return set_labels(filled, labels_of(x))
 
 
 def _filled_by_shifts(x: Array, n: int, axis: int) -> Array:
@@ -348,17 +368,21 @@ def _skip_gaps(
 def _fit(
     original: Function, design: Any, x: Any, /, *, rcond: Any = None, skipna: Any = False
 ) -> Any:
-    """`polyfit` would gather the array. With no gaps to skip, the fit is one product."""
+    """`polyfit` would gather the array. With no gaps to skip, the fit is two products."""
     if not isinstance(x, Array):
         return original(design, x, rcond=rcond, skipna=skipna)
     nputils: Any = xarray.core.nputils
     length, order = design.shape
     rcond = length * np.finfo(float).eps if rcond is None else rcond
-    inverse, rank = np.linalg.pinv(design, rcond), np.linalg.matrix_rank(design, rtol=rcond)
+    # The factors are kept apart, for the reason that `linalg.solving.least_squares` gives.
+    u, singular, vh = np.linalg.svd(design, full_matrices=False)
+    rank = np.count_nonzero(kept := singular > rcond * singular[0])
+    projection, back = u.conj().T, vh.conj().T / np.where(kept, singular, np.inf)
     nputils.warn_on_deficient_rank(rank, order)
     has_residuals = rank == order < length
     if not skipna:
-        terms = sk.tensordot(sk.asarray(inverse, device=x.mesh), x, 1)
+        projected = sk.tensordot(sk.asarray(projection, device=x.mesh), x, 1)
+        terms = nan_unless_finite(sk.tensordot(sk.asarray(back, device=x.mesh), projected, 1))
         curve = sk.tensordot(sk.asarray(design, device=x.mesh), terms, 1)
         residuals = (abs(x - curve) ** 2).sum(axis=0)
         return terms, residuals if has_residuals else residuals * np.nan
@@ -367,7 +391,8 @@ def _fit(
 
     def fit(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Each line's sums are its own, so no bit depends on which others come with it."""
-        terms = np.stack([(lines * row).sum(-1) for row in inverse], -1)
+        terms: Any = sum((lines * row).sum(-1)[..., None] * v for row, v in zip(projection, back.T))
+        terms[~np.isfinite(terms).all(-1)] = np.nan
         curve = sum(terms[..., k, None] * column for k, column in enumerate(design.T))
         residuals = np.array((abs(lines - curve) ** 2).sum(-1) * (1 if has_residuals else np.nan))
         gaps = np.isnan(lines)

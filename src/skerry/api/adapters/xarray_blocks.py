@@ -1,5 +1,7 @@
 """`xarray.map_blocks`, which knows only Dask, and would call the function once on the whole."""
 
+import functools
+import math
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -12,11 +14,13 @@ from skerry.api.adapters.wrapping import mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
+from skerry.ops.arguments import own_copy
 from skerry.ops.captured import Casting
 from skerry.ops.per_block import Grid, Result
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"
+_MOST_REPEATED = 2**20  # elements of a coordinate, counting each block's copy
 as_one_block = ContextVar("as_one_block", default=False)
 
 
@@ -46,19 +50,56 @@ def _map_blocks(
         model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
     else:
         model, sizes = _from_template(template, grid)
-    # Coordinates come from the template, as the labels that stay on the driver must.
-    names = [name for name in model.variables if name not in model.coords]
-    names += _blank_coordinates(model, sizes) if template is None else []
-    results = [Result(model.variables[n].dims, model.variables[n].dtype) for n in names]
-    wanted = {name: model.variables[name].dims for name in names}
-    expected = {name: model.variables[name] for name in model.indexes}
-    call = _OneBlock(func, parts, dict(kwargs), grid, sizes, wanted, set(model.variables), expected)
-    casting: Casting = "same values" if template is None else "stated"
-    made = per_block(call, operands, grid, results, sizes, casting) if names else ()
-    for name, x in zip(names, made):
-        old = model.variables[name]
-        model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
+    call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
+    _fill(model, call, operands, grid, sizes, "same values" if template is None else "stated")
     return model.assembled(model.variables, model.indexes)
+
+
+def _fill(
+    model: "_Parts",
+    one_block: Callable[..., "_OneBlock"],
+    operands: Sequence[tuple[Array, Any]],
+    grid: Grid,
+    sizes: Grid,
+    casting: Casting,
+) -> None:
+    """Replace the model's variables with what the blocks give. `sizes` are the result's chunks."""
+    # Indexes and names must stay on the driver. Each block's must agree with the template's.
+    expected = {
+        name: v
+        for name, v in model.variables.items()
+        if name in model.indexes or (name in model.coords and v.dtype.kind not in "biufcmM")
+    }
+    computed = {name: v for name, v in model.variables.items() if name not in expected}
+    for once, names in _by_blocks_needed(computed, model.coords, sizes, grid).items():
+        wanted = {name: computed[name].dims for name in names}
+        call = one_block(wanted, set(model.variables), expected)
+        results = [Result(computed[name].dims, computed[name].dtype) for name in names]
+        some = [(_first_blocks(x, dims, grid, once), dims) for x, dims in operands]
+        cut, made = ({d: n[:1] if d in once else n for d, n in g.items()} for g in (grid, sizes))
+        for name, x in zip(names, per_block(call, some, cut, results, made, casting), strict=True):
+            old = computed[name]
+            model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
+
+
+def _by_blocks_needed(
+    variables: Mapping[Hashable, Any], coords: Sequence[Hashable], sizes: Grid, grid: Grid
+) -> dict[frozenset[Hashable], list[Hashable]]:
+    """The variables, by the dimensions along which only the first block is run for them. Mostly
+    there are none. But a map of latitudes should not be stored again for every block of days."""
+    groups: dict[frozenset[Hashable], list[Hashable]] = {}
+    for name, v in variables.items():
+        lacking = frozenset(d for d in grid if d not in v.dims and len(grid[d]) > 1)
+        lengths = [*(sum(sizes[d]) for d in v.dims), *(len(grid[d]) for d in lacking)]
+        is_costly = name in coords and math.prod(lengths) > _MOST_REPEATED
+        groups.setdefault(lacking if is_costly else frozenset(), []).append(name)
+    return groups
+
+
+def _first_blocks(x: Array, dims: Sequence[Hashable], grid: Grid, along: Any) -> Array:
+    return (
+        x[tuple(slice(grid[d][0] if d in along else None) for d in dims)] if along & {*dims} else x
+    )
 
 
 def _is_large_without_chunks(arrays: Sequence[Array]) -> bool:
@@ -77,10 +118,13 @@ def _grid(labelled: Sequence[Any], operands: Sequence[tuple[Array, Any]]) -> Gri
 
 
 def _from_trial(result: Any, labelled: Sequence[Any], grid: Grid) -> tuple["_Parts", Grid]:
-    """The result's parts and chunks. The trial's empty coordinates give way to the arguments'."""
+    """The result's parts and chunks. The trial's empty indexes and names give way to
+    the arguments'."""
     model = _Parts(result)
     known = {name: v for x in labelled[::-1] for name, v in x.coords.variables.items()}
     for name in known.keys() & set(model.coords):
+        if name not in model.indexes and model.variables[name].dtype.kind in "biufcmM":
+            continue  # the blocks will give it
         attrs, model.variables[name] = model.variables[name].attrs, known[name].copy(deep=False)
         model.variables[name].attrs = attrs
     indexes = {name: index for x in labelled[::-1] for name, index in x.xindexes.items()}
@@ -95,28 +139,20 @@ def _from_template(template: Any, grid: Grid) -> tuple["_Parts", Grid]:
     return _Parts(template), sizes | (dict(template.chunksizes) or kept)
 
 
-def _blank_coordinates(model: "_Parts", sizes: Grid) -> list[Hashable]:
-    """Those that the function made, from the made-up empty arrays."""
-    return [
-        name
-        for name in model.coords
-        if any(sum(sizes[d]) != n for d, n in model.variables[name].sizes.items())
-    ]
-
-
 def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
     def empty(x: Any) -> Any:
         parts = _Parts(x)
         variables = {
             name: xr.Variable(v.dims, np.zeros((0,) * v.ndim, v.dtype), v.attrs)
             if isinstance(v._data, Array)
-            else v.isel(dict.fromkeys(v.dims, slice(0)))
+            else v.isel(dict.fromkeys(v.dims, slice(0))).copy()
             for name, v in parts.variables.items()
         }
         return parts.assembled(variables, parts.indexes_within(dict.fromkeys(x.dims, slice(0))))
 
     try:
-        result = func(*(empty(x) if isinstance(x, _LABELLED) else x for x in given), **kwargs)
+        args = [empty(x) if isinstance(x, _LABELLED) else own_copy(x) for x in given]
+        result = func(*args, **own_copy(dict(kwargs)))
     except Exception as error:
         raise ValueError(
             "the function failed when it was tried on empty arrays; pass template= to say what "
@@ -161,7 +197,7 @@ class _Parts:
         variables = {
             name: xr.Variable(v[0], arrays.pop(0), v[1])
             if name in self.taken
-            else v.isel(box, missing_dims="ignore")
+            else v.isel(box, missing_dims="ignore").copy()
             for name, v in self.variables.items()
         }
         return self.assembled(variables, self.indexes_within(box))
@@ -185,12 +221,12 @@ class _OneBlock:
     result_grid: Grid
     names: Mapping[Hashable, tuple[Hashable, ...]]  # the variables to return, and their dimensions
     expected: set[Hashable]  # all the result's variables
-    indexes: Mapping[Hashable, Any]
+    indexes: Mapping[Hashable, Any]  # and any other coordinates that stay on the driver
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[Any]:
         arrays, box = list(blocks), _box(self.grid, position)
-        args = [x.block(box, arrays) if isinstance(x, _Parts) else x for x in self.given]
-        result = _Parts(self.func(*args, **self.kwargs))
+        args = [x.block(box, arrays) if isinstance(x, _Parts) else own_copy(x) for x in self.given]
+        result = _Parts(self.func(*args, **own_copy(self.kwargs)))
         if odd := self.expected ^ set(result.variables):
             raise ValueError(f"the function's result and the template differ in variables {odd}")
         box = _box(self.result_grid, position)

@@ -23,6 +23,7 @@ from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
+from skerry.api.lazy import marked
 from skerry.api.wrappers import is_wrapper
 
 _MOST_TIMES = 2**20
@@ -52,6 +53,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh` and `placements`."""
         adapters.for_xarray.turn_on(for_good=True)
+        array = self._from_array(data, chunks, kwargs)
+        return marked(array) if isinstance(array, Array) else array
+
+    def _from_array(self, data: Any, chunks: Any, kwargs: dict[str, Any]) -> Any:
         lazy = type(data).__name__ == "ImplicitToExplicitIndexingAdapter"
         kind = getattr(data.dtype, "kind", "O")
         # Names stay on the driver, and so does a file's time axis, with its bounds.

@@ -13,19 +13,31 @@ import xarray.core.missing
 
 from skerry.api.adapters.wrapping import Function, sk
 from skerry.api.array import Array
-from skerry.api.black_boxes import by_chunks, has_chunks, is_ufunc, place_by_place
+from skerry.api.black_boxes import by_chunks, has_chunks, place_by_place, sees_one_place
 from skerry.api.calls import running
+from skerry.api.chunks import labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
 from skerry.errors import PlanError
+from skerry.ops.arguments import OnCopies, OnPythonNumbers
 from skerry.ops.captured import Guarded, Restored, WithConstants
 from skerry.units import format_bytes
 
+_POINTS = 8  # enough for any of SciPy's usual splines
+
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
+    if _is_interpolation(func) and args[0].dtype.kind in "fc" and not options.get("vectorize"):
+        options["output_dtypes"] = [_interpolated_dtype(func, *args)]
     if _is_linear_interpolation(func, *args):
-        return _interpolated(*args)
+        return _interpolated(*args, *options["output_dtypes"])
+    if options.get("vectorize") and not re.search(r"\w", signature):  # no core dimensions
+        func = OnPythonNumbers(func)
+    return _applied(func, signature, args, options)
+
+
+def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[str, Any]) -> Any:
     inputs, outputs = (re.findall(r"\([^)]*\)", side) for side in signature.split("->"))
     constants, tables, arrays, cores = {}, {}, list[Any](), []
     for k, (x, core) in enumerate(zip(args, inputs, strict=True)):
@@ -56,13 +68,14 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     }
     options["output_sizes"] = sizes | dict(options.get("output_sizes") or {})
     call = Restored(WithConstants(func, constants), tables)
-    signature = f"{','.join(cores)}->{','.join(outputs)}"
+    whole, signature = signature, f"{','.join(cores)}->{','.join(outputs)}"
 
     ours = ("axes", "axis", "keepdims", "output_dtypes", "output_sizes", "vectorize")
     call.kwargs = {key: options.pop(key) for key in list(options) if key not in ours}
-    apply = functools.partial(applying.apply_gufunc, call, signature, *arrays, **options)
+    each = call if options.get("vectorize") else OnCopies(call)
+    apply = functools.partial(applying.apply_gufunc, each, signature, *arrays, **options)
     stated = options.get("output_dtypes")
-    if options.get("vectorize") or _ignores_chunks(func, *args):
+    if options.get("vectorize") or _ignores_chunks(func, call.kwargs, whole, args[0]):
         call.dtypes = stated if options.get("vectorize") else None
         return apply()
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
@@ -78,9 +91,25 @@ def _is_interpolation(func: Any) -> bool:
     return getattr(unwrap(func), "func", None) is getattr(xarray.core.missing, "_interpnd", ...)
 
 
-def _ignores_chunks(func: Any, x: Any, *_: Any) -> bool:
+def _ignores_chunks(func: Any, kwargs: Any, signature: str, x: Any) -> bool:
     """They mean nothing to an interpolation either, and one that spans the archive may not fit."""
-    return is_ufunc(func) or (_is_interpolation(func) and isinstance(x, Array) and is_split(x, -1))
+    if sees_one_place(functools.partial(func, **kwargs), signature):
+        return True
+    return _is_interpolation(func) and isinstance(x, Array) and is_split(x, -1)
+
+
+def _interpolated_dtype(func: Any, x: Any, *coordinates: Any) -> np.dtype:
+    """xarray states that of `x`. What SciPy returns depends on the method, and on the dtypes of the
+    old and the new coordinates, so it is tried on a few points."""
+    count = len(coordinates) // 2
+    dtypes = [c.dtype if c.dtype.kind in "iuf" else float for c in coordinates]
+    known = [np.arange(_POINTS, dtype=dtype) for dtype in dtypes[:count]]
+    wanted = [np.ones(1, dtype) for dtype in dtypes[count:]]
+    shape = (1,) * (x.ndim > count) + (_POINTS,) * count  # a single series has another formula
+    trial = functools.partial(unwrap(func), result_coord_core_dims=[("point",)] * count)
+    with contextlib.suppress(Exception):  # the real call will then say what is wrong
+        return np.dtype(trial(np.zeros(shape, x.dtype), *known, *wanted).dtype)
+    return np.dtype(x.dtype)
 
 
 def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
@@ -100,7 +129,7 @@ def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
     return len(known) > 1 and bool((known[1:] > known[:-1]).all())
 
 
-def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray) -> Any:
+def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dtype) -> Any:
     """Along the last dimension, by SciPy's formula. Importing SciPy and xarray would cost each
     worker 200 MiB, which no plan counts."""
     if known.dtype.kind == "M":
@@ -116,14 +145,16 @@ def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray) -> Any:
         maps, places = +sk.moveaxis(x, -1, 0)[needed], needed.searchsorted(above)
         low, high, column = maps[places - 1], maps[places], (-1, *[1] * (x.ndim - 1))
         between = (high - low) / width.reshape(column) * offset.reshape(column) + low
-        return sk.moveaxis(between.astype(x.dtype), 0, -1)
+        result = sk.moveaxis(between.astype(dtype), 0, -1)
+        labels = labels_of(x)
+        return set_labels(result, (*labels[:-1], (len(wanted),) if any(labels) else None))
 
     def interp(lines: np.ndarray) -> np.ndarray:
         low, high = lines.take(above - 1, -1), lines.take(above, -1)
         return (high - low) / width * offset + low
 
-    result: Any = {"output_dtypes": x.dtype, "output_sizes": {"m": len(wanted)}}
-    return applying.apply_gufunc(interp, "(n)->(m)", x, runner=place_by_place, **result)
+    stated: Any = {"output_dtypes": dtype, "output_sizes": {"m": len(wanted)}}
+    return applying.apply_gufunc(interp, "(n)->(m)", x, runner=place_by_place, **stated)
 
 
 def _as_dask_would(

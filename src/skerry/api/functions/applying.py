@@ -17,7 +17,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api.arguments import Function, one_or_all
-from skerry.api.array import Array, as_array, with_chunks
+from skerry.api.array import Array, as_array, batch_result
 from skerry.api.calls import operation, publish
 from skerry.api.functions.manipulation import expand_dims, moveaxis
 from skerry.api.time_array import held_as, ticks_of, time_dtype, with_dtype
@@ -116,9 +116,7 @@ def batched(
     params = function.function.name, None, cores, wanted, looped or separable
     values = [x._get() for x in arrays]
     results = operations.apply(blockwise.batched, values, *params, arguments=(argument,))
-    inputs = [range(core - x.ndim, 0) for x, core in zip(arrays, cores)]
-    outputs = ([*max(inputs, key=len), *[None] * len(shape)] for shape, _ in wanted)
-    return [with_chunks(x, arrays, inputs, output) for x, output in zip(results, outputs)]
+    return [batch_result(x, arrays, cores, len(shape)) for x, (shape, _) in zip(results, wanted)]
 
 
 def _to_end(x: Array, dims: tuple[int, ...]) -> Array:

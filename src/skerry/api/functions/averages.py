@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
-from skerry.api import memory_order
+from skerry.api import chunks, memory_order
 from skerry.api.arguments import Axis, DType
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
@@ -76,6 +76,9 @@ def cov(
         factor = unless(factor, factor < 0, ValueError, "weights cannot be negative")
         weights = factor if weights is None else weights * factor
     products = _centred_products(rows, weights, np.dtype(dtype))
+    if any(any(chunks.labels_of(x)) for x in rows):
+        variables = tuple(n for x in rows for n in x.chunks[0])
+        products = chunks.set_labels(Array(products._get()), (variables, variables))
     if weights is None:
         return (products / float(max(count - ddof, 0))).squeeze()
     total = weights.sum()

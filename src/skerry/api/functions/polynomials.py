@@ -8,9 +8,8 @@ from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import operation, publish
 from skerry.api.functions.creation import zeros_like
 from skerry.api.functions.reducing import squared
-from skerry.api.linalg.factorisations import svdvals
 from skerry.api.linalg.norms import vector_norm
-from skerry.api.linalg.solving import inv, pinv, shortened
+from skerry.api.linalg.solving import inv, least_squares, shortened
 from skerry.ops.placing import spreading
 
 
@@ -43,7 +42,7 @@ def polyfit(
     w: Any = None,
     cov: bool | str = False,
 ) -> Array | Any:
-    """Many columns of `y` are fitted by one product, so `y` stays where it is."""
+    """Many columns of `y` are fitted by products, so `y` stays where it is."""
     x, y = as_array(x), as_array(y)
     if deg < 0:
         raise ValueError("expected deg >= 0")
@@ -62,10 +61,11 @@ def polyfit(
     scale = vector_norm(terms, axis=0)
     eps = np.finfo(np.result_type(x.dtype, 0.0)).eps
     rcond = float(len(x) * eps) if rcond is None else rcond
-    fit = pinv(terms / scale, rcond) / scale[:, None]
-    if w is not None and len(terms) == len(x):  # `y` may be far larger than `fit`
-        fit, right = fit * w.T, columns
-    coefficients = fit @ (right if y.ndim == 2 else right[:, 0])
+    if len(terms) == len(x):  # `y` may be far larger than `terms`, so it is not weighted itself
+        solution, singular = least_squares(terms / scale, columns, rcond, w)
+    else:
+        solution, singular = least_squares(terms / scale, right, rcond)
+    coefficients = solution / scale[:, None] if y.ndim == 2 else solution[:, 0] / scale
     if not (full or cov):
         return coefficients
     curve = zeros_like(columns, coefficients.dtype)  # a formula, where a product would be stored
@@ -74,7 +74,6 @@ def polyfit(
         curve = curve * beside + coefficient
     residuals, scaled = squared(weighted(curve - columns)).sum(0), terms / scale
     if full:  # as in NumPy, the shape of the residuals depends on the rank, so this waits
-        singular = svdvals(scaled)
         rank = (singular > rcond * singular[0]).sum(dtype=np.int32)
         exact = len(x) <= deg + 1 or (not x.mesh.dry_run and int(rank) <= deg)
         return coefficients, residuals[:0] if exact else residuals, rank, singular, rcond

@@ -5,7 +5,7 @@ import math
 import operator
 import string
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ from skerry.api.arguments import DType
 from skerry.api.array import Array, as_array, with_chunks
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import eye, index_along
-from skerry.api.functions.elementwise import where
+from skerry.api.functions.elementwise import isfinite, isinf, where
 from skerry.api.functions.manipulation import moveaxis, permute_dims, stack, with_ndim
 from skerry.api.functions.padding import pad
 from skerry.api.handle import View
@@ -98,7 +98,11 @@ class _Factor(NamedTuple):
 def einsum(
     *operands: Any, dtype: DType = None, optimize: Any = False, casting: Any = "safe"
 ) -> Array:
-    """Contracts two operands at a time, smallest result first, whatever `optimize` says."""
+    """Contracts two operands at a time, smallest result first, whatever `optimize` says.
+
+    Without `optimize`, a sum of floats that is taken before the last product makes it wait, to see
+    if the result has an infinity where NumPy's would have NaN.
+    """
     subscripts, arrays = _subscripts(operands)
     inputs, output = parsed(subscripts, [x.ndim for x in arrays])
     dtype = np.dtype(np.result_type(*arrays) if dtype is None else dtype)
@@ -111,6 +115,19 @@ def einsum(
         for label, size in zip(labels, x.shape, strict=True):
             (sizes[label],) = np.broadcast_shapes(sizes.get(label, 1), size)
     factors = [_without_broadcasts(factor, sizes) for factor in factors]
+    # As in NumPy, a product of several halves must not overflow on its way.
+    work = np.dtype(np.float32) if dtype == np.float16 and len(factors) > 1 else dtype
+    product, sums_early = _sum_of_products(factors, output, sizes, work)
+    if sums_early and not optimize and dtype.kind == "f" and _has_infinities(product):
+        product = where(_is_undefined(factors, output, sizes), np.nan, product)
+        product = product if product.ndim else product[()]
+    return product.astype(dtype, copy=False)
+
+
+def _sum_of_products(
+    factors: list[_Factor], output: _Labels, sizes: dict[str, int], dtype: np.dtype
+) -> tuple[Array, bool]:
+    """The result, and whether any sum was taken before the last product."""
 
     def needed(*skipped: int) -> set[str]:
         return set(output).union(*(f.labels for i, f in enumerate(factors) if i not in skipped))
@@ -120,16 +137,40 @@ def einsum(
         kept = labels & needed(*pair)
         return math.prod(sizes[x] for x in kept), math.prod(sizes[x] for x in labels)
 
-    # As in NumPy, a product of several halves must not overflow on its way.
-    work = np.dtype(np.float32) if dtype == np.float16 and len(factors) > 1 else dtype
-    factors = [_summed(factor, needed(i), work) for i, factor in enumerate(factors)]
+    labels_at_first, sums_early = needed(), False
+    factors = [_summed(factor, needed(i), dtype) for i, factor in enumerate(factors)]
     while len(factors) > 1:
+        sums_early = needed() != labels_at_first
         i, j = min(itertools.combinations(range(len(factors)), 2), key=cost)
-        factors[i] = _contracted(factors[i], factors[j], needed(i, j), work)
+        factors[i] = _contracted(factors[i], factors[j], needed(i, j), dtype)
         del factors[j]
     ((product, labels),) = factors
-    product, order = product.astype(dtype, copy=False), [labels.index(x) for x in output]
-    return product if labels == output else permute_dims(product, order)
+    order = [labels.index(x) for x in output]
+    return product if labels == output else permute_dims(product, order), sums_early
+
+
+def _has_infinities(x: Array) -> bool:
+    """A dry run takes it to have none."""
+    verdict = isinf(x).any()
+    if x.mesh.dry_run:
+        verdict.persist()  # the batch ends here in a real run, which reads it
+        return False
+    return bool(verdict)
+
+
+def _is_undefined(factors: list[_Factor], output: _Labels, sizes: dict[str, int]) -> Array:
+    """Where the terms, if each were multiplied out, would have zero times infinity or infinities of
+    both signs. Elsewhere, the signs of the infinite terms add up to plus or minus their number."""
+
+    def total(function: Callable[[Array], Array]) -> Array:
+        terms = [_Factor(function(x).astype(np.int64), labels) for x, labels in factors]
+        return _sum_of_products(terms, output, sizes, np.dtype(np.int64))[0]
+
+    def signs(x: Array) -> Array:
+        return (x > 0).astype(np.int8) - (x < 0)
+
+    count = total(lambda x: x == x) - total(isfinite)
+    return abs(total(signs) - total(lambda x: signs(x) * isfinite(x))) != count
 
 
 @operation
@@ -269,7 +310,8 @@ def diagonal(x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Ar
         side = min(corner.shape[-2:])
         square = corner[..., :side, :side]
         indices = [index_along(square, d)._get() for d in (-2, -1)]
-        return operations.apply(products.diagonal, [square._get(), *indices])[0]
+        # It only moves elements. Left partial, it would be added to others in another order.
+        return operations.resolve(operations.apply(products.diagonal, [square._get(), *indices])[0])
 
     view = View(("diagonal", offset, axes), take, None, lambda a: a.diagonal(offset, *axes))
     others = (label for d, label in enumerate(chunks.labels_of(x)) if d not in axes)

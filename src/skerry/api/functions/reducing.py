@@ -12,18 +12,19 @@ from numpy.lib.array_utils import normalize_axis_index
 from skerry.api import chunks
 from skerry.api.arguments import Axis, DType, axes_in
 from skerry.api.array import Array, as_array, by_rule
-from skerry.api.calls import operation
+from skerry.api.calls import operation, value_of
 from skerry.api.functions import elementwise
 from skerry.api.functions.keys import Selection
 from skerry.api.functions.manipulation import expand_dims
 from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.layout import MONOIDS, Shard
-from skerry.ops import reductions, views
+from skerry.ops import magnitudes, reductions, views
 from skerry.ops.grouping import GroupReduce, group_reduction, runs_long
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 
 Term = Callable[[Array], Array]
+_Each = Callable[[Value], Value]
 _MOST_STARTS = 2**16  # of groups, that a cached plan may keep
 
 
@@ -53,17 +54,46 @@ def reduce(
     work = widened(final) if monoid in ("sum", "prod") else final
     if where is not True:
         terms = masked(terms, where, MONOIDS[monoid].of_nothing(terms.dtype))
-    if rolled:
-        kernel = Rolling(rolled.windows, MONOIDS[monoid].combine)
-        (terms,) = operations.apply(window_reduction, [terms], kernel, work)
-        result = _finished(monoid, terms, rolled, axes, keepdims)
-    else:
-        params = monoid, axes, bool(keepdims), work
-        (result,) = operations.apply(reductions.reduction, [terms], *params)
-    if initial is not None:
+
+    def total(monoid: str, work: np.dtype, each: _Each = _unchanged) -> Value:
+        if rolled:
+            kernel = Rolling(rolled.windows, MONOIDS[monoid].combine)
+            (result,) = operations.apply(window_reduction, [each(terms)], kernel, work)
+            result = _finished(monoid, result, rolled, axes, keepdims)
+        else:
+            params = monoid, axes, bool(keepdims), work
+            (result,) = operations.apply(reductions.reduction, [each(terms)], *params)
+        if initial is None:
+            return result
         first = initial.astype(final)._get() if isinstance(initial, Array) else final.type(initial)
-        result = operations.elementwise(MONOIDS[monoid].combine, [result, first])
-    return Array(operations.cast(result, final))
+        first = (
+            first if each is _unchanged else each(value_of(first) if np.isscalar(first) else first)
+        )
+        return operations.elementwise(MONOIDS[monoid].combine, [result, first])
+
+    if magnitudes.can_overflow(monoid, final) and (count := count_along(x, axes)) > 1:
+        terms = operations.resolve(terms)
+        return Array(operations.cast(_product(total, work, count), final))
+    return Array(operations.cast(total(monoid, work), final))
+
+
+def _unchanged(x: Value) -> Value:
+    return x
+
+
+def _product(total: Callable[..., Value], work: np.dtype, count: int) -> Value:
+    """One of up to `count` floats, that is right even if some of its branches overflow.
+
+    `total(monoid, dtype, each)` combines what `each` makes of the factors.
+    """
+
+    def of(function: Any) -> _Each:
+        return lambda x: operations.elementwise(function, [x])
+
+    turns = np.dtype(np.complex128 if work.kind == "c" else np.float32)
+    logs = total("sum", np.dtype(np.complex128), of(magnitudes.log_size))
+    parts = total("prod", work), logs, total("prod", turns, of(magnitudes.direction))
+    return operations.elementwise(magnitudes.mended, [*parts, float(count)])
 
 
 def over_windows(
@@ -123,8 +153,14 @@ def _by_group(
     longest = largest_group(codes)
     is_long = runs_long(longest, count) or (counted and longest > 2**24)  # counts must be exact
     work = for_long_runs(monoid, final) if is_long else widened(final)
-    kernel = GroupReduce(monoid, axis, codes.ndim, count, counted)
-    both = reduced_once(by_rule(group_reduction, [Array(terms), codes], kernel, work, starts))
+
+    def total(monoid: str, work: np.dtype, each: _Each = _unchanged) -> Value:
+        params = GroupReduce(monoid, axis, codes.ndim, count, counted), work, starts
+        totals = by_rule(group_reduction, [Array(each(terms)), codes], *params)
+        return operations.resolve(totals._get())
+
+    can_overflow = magnitudes.can_overflow(monoid, final)
+    both = Array(_product(total, work, longest) if can_overflow else total(monoid, work))
     totals, *counts = both if counted else [both]
     results = totals.astype(final, copy=False), *(n.real.astype(np.intp) for n in counts)
     before = chunks.labels_of(x)

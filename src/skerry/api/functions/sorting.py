@@ -1,7 +1,7 @@
 """Sorting, and what it makes possible: looking values up, and finding the distinct ones.
 
 A sort is always stable, and takes NaN to be the largest. Distinct values come sorted, and then any
-NaNs, in the order in which they occur.
+NaNs: real ones in the order in which they occur, and complex ones sorted by their other parts.
 """
 
 import itertools
@@ -20,7 +20,7 @@ from skerry.api.functions.creation import arange, asarray, full, generated_like,
 from skerry.api.functions.manipulation import concat, moveaxis
 from skerry.api.functions.reducing import reduced_once
 from skerry.api.functions.statistics import count_nonzero, cumsum
-from skerry.api.functions.subscripts import ufunc_at
+from skerry.api.functions.subscripts import flatnonzero, ufunc_at
 from skerry.api.functions.taking import along, take, take_along_axis
 from skerry.driver import operations
 from skerry.driver.data import transfers
@@ -207,21 +207,21 @@ def unique(
         wanted = (True, return_index, return_inverse, return_counts)
         slices = _distinct_slices(x, normalize_axis_index(axis, x.ndim))
         return one_or_all(itertools.compress(slices, wanted))
-    numbers = values = _distinct(x)
-    nans = _count_nans(x)
-    if nans:
-        tail = full(1, np.nan, x.dtype) if equal_nan else x[elementwise.isnan(x)]
-        values = concat([numbers, tail])
+    numbers, nans = _distinct(x), _count_nans(x)
+    values, ranking = _with_nans(numbers, x, nans, equal_nan)
     inverse, few = None, numbers.size <= TILE
     if return_inverse or (nans > 1 and not equal_nan and (return_index or not few)):
         inverse = searchsorted(numbers, x)._as_scalar(False)
         if nans > 1 and not equal_nan:
             earlier = cumsum(elementwise.isnan(x)).reshape(x.shape) - 1
+            earlier = earlier if ranking is None else argsort(ranking)[earlier]
             inverse = elementwise.where(elementwise.isnan(x), inverse + earlier, inverse)
     firsts = full(values.size, x.size, _INTP) if return_index else None
     counts = zeros(values.size, _INTP) if return_counts and not few else None
     if firsts is not None or counts is not None:
         _note_occurrences(x, numbers, inverse, firsts, counts)
+    if firsts is not None and ranking is not None and equal_nan:
+        firsts[-1:] = flatnonzero(elementwise.isnan(x))[ranking[:1]]
     if return_counts and few:
         params = lookups.occurrences, ShapeDtype(numbers.shape, _INTP)
         tally = by_rule(lookups.tally, [numbers, x], *params)
@@ -229,6 +229,17 @@ def unique(
         counts = concat([reduced_once(tally), rest])
     results = (values, firsts, inverse if return_inverse else None, counts)
     return one_or_all(result for result in results if result is not None)
+
+
+def _with_nans(numbers: Array, x: Array, nans: int, equal_nan: bool) -> tuple[Array, Array | None]:
+    """The distinct numbers and then the NaNs of `x`; and if those are complex, what sorts them."""
+    if not nans:
+        return numbers, None
+    if x.dtype.kind != "c":
+        tail = full(1, np.nan, x.dtype) if equal_nan else x[elementwise.isnan(x)]
+        return concat([numbers, tail]), None
+    ranking = argsort(tail := x[elementwise.isnan(x)])
+    return concat([numbers, tail[ranking[:1] if equal_nan else ranking]]), ranking
 
 
 def _note_occurrences(

@@ -24,6 +24,7 @@ _UNORDERED = {
     *(np.add, np.subtract, np.multiply, np.maximum, np.minimum, np.fmax, np.fmin),
     *(np.logical_and, np.logical_or, np.logical_xor, np.bitwise_and, np.bitwise_or, np.bitwise_xor),
 }
+_EXTREMES = {np.maximum, np.minimum, np.fmax, np.fmin}
 _MOST_KNOWN = 2**18  # indices that the driver will sort
 _ARRAYS = (Array, np.ndarray, list, tuple, range, bool, np.bool_)
 _BASIC = (slice, type(None), type(Ellipsis))
@@ -52,7 +53,19 @@ def set_item(x: Array, key: Any, new: Any) -> None:
     same = related and [v.key for v in new._chain] == [*(v.key for v in x._chain), selection]
     if same and not (x._read_only or x._locked):
         return  # the second half of `x[key] += y`
+    _refuse_overflow(new, x.dtype)
     x._write(fitted(new, x, selection.shape), selection.view())
+
+
+def _refuse_overflow(new: Any, dtype: np.dtype) -> None:
+    """NumPy raises if a scalar does not fit a signed integer, though it casts an array. So one of
+    ours that might not fit is read first, and the array is left as it was."""
+    is_scalar = isinstance(new, Array) and new._is_scalar
+    if is_scalar and dtype.kind == "i" and not np.can_cast(new.dtype, dtype):
+        if new.mesh.dry_run:
+            transfers.raise_errors_of([new._get()])  # the batch ends here in a real run
+        else:
+            np.empty(1, dtype)[:] = new.to_numpy()[()]
 
 
 @operation
@@ -74,7 +87,7 @@ def write_result(out: Any, result: Array) -> Any:
     if result.shape == out.shape:
         out._write(fitted(result, out, out.shape))
     elif np.broadcast_shapes(result.shape, out.shape) == out.shape:
-        set_item(out, ..., result)
+        out._write(fitted(result, out, out.shape), select(..., out.shape).view())
     else:
         raise ValueError(f"a result of shape {result.shape} does not fit into shape {out.shape}")
     return out
@@ -263,12 +276,27 @@ def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None, *, wait: bo
     given = np.result_type(x.dtype, new if weak else new.dtype)
     ufunc(np.empty(0, x.dtype), np.empty(0, given), out=np.empty(0, x.dtype))  # for its errors
     if not is_advanced(items):
-        x[items] = by_element(ufunc, x[items], as_array(new))
+        x[items] = by_element(ufunc, x[items], as_array(new)).astype(x.dtype, copy=False)
         return
     key = Key(items, x.shape)
     indices, shape = key.integers(wait)
     part, values = key.selection.take(x._get()), fitted(new, x, shape, given)
+    if ufunc in _EXTREMES and x.dtype.kind in "iu" and not np.can_cast(given, x.dtype):
+        _refuse_wrapping(ufunc, Array(values), x.dtype)
     key.write(x, _put(part, key, indices, values, ufunc))
+
+
+def _refuse_wrapping(ufunc: np.ufunc, updates: Array, dtype: np.dtype) -> None:
+    """NumPy wraps after each update, so with one that overflows, their order would matter."""
+    limits, grows = np.iinfo(dtype), ufunc in (np.maximum, np.fmax)
+    wraps = (updates > limits.max if grows else updates < limits.min).any()
+    if updates.mesh.dry_run:
+        wraps.persist()  # the batch ends here in a real run, which reads it
+    elif wraps:
+        raise OverflowError(
+            f"{ufunc.__name__}.at was given a value that does not fit {dtype}; cast the values "
+            f"first, or use a wider array"
+        )
 
 
 def _indices_of(mask: Index) -> list[Index]:

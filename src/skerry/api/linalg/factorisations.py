@@ -9,7 +9,7 @@ from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.functions.creation import eye, triu
 from skerry.api.functions.manipulation import stack
-from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
+from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides, waited_for
 from skerry.driver import operations
 from skerry.ops import tall
 
@@ -42,8 +42,9 @@ class SVDResult(NamedTuple):
 
 @operation
 def cholesky(x: Array, /, *, upper: bool = False) -> Array:
+    """It waits, so that the call itself raises if a matrix is not positive definite."""
     n = side(x)
-    return each(np.linalg.cholesky, [x], [(n, n)], upper=upper)[0]
+    return waited_for(each(np.linalg.cholesky, [x], [(n, n)], upper=upper)[0])
 
 
 @operation
@@ -119,8 +120,11 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
 @operation
 def svdvals(x: Array, /) -> Array:
     x, (m, n) = as_array(x), sides(x)
-    short = qr(x if m > n else x.mT, "r") if is_long(x) else x
-    return each(np.linalg.svdvals, [short], [(min(m, n),)])[0]
+    if not is_long(x):
+        return each(np.linalg.svdvals, [x], [(min(m, n),)])[0]
+    x = inexact(x if m > n else x.mT)
+    (short,) = _one_by_one(lambda matrix: [TallQR(matrix, with_q=False).r], x)
+    return each(np.linalg.svdvals, [short], [(min(m, n),)], np.finfo(x.dtype).dtype)[0]
 
 
 def is_long(x: Array) -> bool:
@@ -128,7 +132,8 @@ def is_long(x: Array) -> bool:
 
 
 class TallQR:
-    """`r` is known at once, on every worker. Q is kept as reflections, to be applied just once."""
+    """`r` is known at once, on every worker, in double precision. Q is kept as reflections, to be
+    applied just once."""
 
     def __init__(self, x: Array, *, with_q: bool) -> None:
         r, *self._reflections = operations.apply(tall.tall_qr, [x._get()], with_q)
@@ -153,7 +158,7 @@ def _long_qr(x: Array, with_q: bool) -> list[Array]:
         return [square, triu(adjoint(square) @ x)]
     tree = TallQR(x, with_q=with_q)
     q = [tree.q_times(eye(n, dtype=x.dtype))] if with_q else []
-    return [*q, tree.r]
+    return [*q, tree.r.astype(x.dtype, copy=False)]
 
 
 def _long_svd(x: Array) -> list[Array]:
@@ -162,6 +167,7 @@ def _long_svd(x: Array) -> list[Array]:
         return [vh.T, s, u.T]
     tree, n = TallQR(x, with_q=True), x.shape[1]
     u, s, vh = each(np.linalg.svd, [tree.r], [(n, n), (n,), (n, n)])
+    s, vh = s.astype(np.finfo(x.dtype).dtype, copy=False), vh.astype(x.dtype, copy=False)
     return [tree.q_times(u), s, vh]
 
 

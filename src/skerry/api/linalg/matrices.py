@@ -6,9 +6,10 @@ from typing import Any
 import numpy as np
 from numpy.linalg import LinAlgError
 
-from skerry.api.array import Array
+from skerry.api.array import Array, batch_result
 from skerry.api.calls import value_of
 from skerry.driver import operations
+from skerry.driver.data import transfers
 from skerry.errors import PlanError
 from skerry.ops import blockwise
 from skerry.ops.blockwise import WithOptions
@@ -47,6 +48,12 @@ def adjoint(x: Array) -> Array:
     return x.mT.conj()
 
 
+def waited_for(result: Array) -> Array:
+    """Scripts catch `LinAlgError` around the call, and may never read a result that would raise."""
+    transfers.raise_errors_of([result._get()])
+    return result
+
+
 def each(
     function: Callable[..., Any],
     matrices: Sequence[Array],
@@ -68,7 +75,7 @@ def each(
     results = tuple(ShapeDtype(*pair) for pair in zip(shapes, dtypes, strict=True))
     params = function.__name__, kernel, (2,) * len(values), results
     try:
-        return [Array(x) for x in operations.apply(blockwise.batched, values, *params)]
+        made = operations.apply(blockwise.batched, values, *params)
     except PlanError as error:
         m, n = values[0].shape[-2:]
         raise PlanError(
@@ -76,3 +83,5 @@ def each(
             f"worker. Only qr, svd(full_matrices=False), svdvals, pinv and lstsq of a matrix much "
             f"longer than it is wide can be spread over several. {error}"
         ) from None
+    cores = (2,) * len(values)
+    return [batch_result(x, matrices, cores, len(shape)) for x, shape in zip(made, shapes)]

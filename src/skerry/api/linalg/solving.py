@@ -10,9 +10,9 @@ from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import empty, zeros
-from skerry.api.functions.elementwise import where
+from skerry.api.functions.elementwise import isfinite, where
 from skerry.api.linalg.factorisations import TallQR, is_long, svd, svdvals
-from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
+from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides, waited_for
 from skerry.driver import operations
 from skerry.ops.tall import can_project, projection
 
@@ -21,19 +21,28 @@ _NUMPYS_RTOL = 1e-15
 
 @operation
 def inv(x: Array, /) -> Array:
+    """A single matrix that is singular raises at once. One of a batch raises at a later read."""
     n = side(x)
-    return each(np.linalg.inv, [x], [(n, n)])[0]
+    (inverse,) = each(np.linalg.inv, [x], [(n, n)])
+    return waited_for(inverse) if inverse.ndim == 2 else inverse
 
 
 @operation
 def solve(x1: Array, x2: Array, /) -> Array:
+    """A single matrix that is singular raises at once. One of a batch raises at a later read."""
     n, b = side(x1), as_array(x2)
     columns = b[:, None] if b.ndim == 1 else b
     if sides(columns)[0] != n:
         raise ValueError(f"solve: a matrix of side {n} does not match shape {b.shape}")
-    if np.ndim(x1) == 2 and columns.shape[-1] > n and b.nbytes > b._program.policy.large // 64:
-        return _each_column(x1, columns)
+    is_single, is_large = np.ndim(x1) == 2, b.nbytes > b._program.policy.large // 64
+    if is_single and is_large:  # the matrix is tried alone, so that the solution need not be stored
+        trial = zeros((n, 1), np.result_type(inexact(as_array(x1)), inexact(b)))
+        waited_for(each(np.linalg.solve, [x1, trial], [(n, 1)])[0])
+        if columns.shape[-1] > n:
+            return _each_column(x1, columns)
     (solution,) = each(np.linalg.solve, [x1, columns], [columns.shape[-2:]])
+    if is_single and not is_large:
+        waited_for(solution)
     return solution[..., 0] if b.ndim == 1 else solution
 
 
@@ -78,19 +87,36 @@ def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Arr
     # As in NumPy, the work is in double precision. In single, a long problem would lose its rank.
     dtype = np.result_type(a.dtype, b.dtype)
     short, right = shortened(a.astype(np.result_type(dtype, np.float64), copy=False), columns)
-    u, s, vh = svd(short, full_matrices=False)
     eps = np.finfo(np.float64).eps
     rcond = max(m, n) * eps if rcond is None else rcond if 0 < rcond < 1 else eps
-    x = (adjoint(vh) * _inverted(s, rcond)) @ (adjoint(u) @ right)
-    del u
+    x, s = least_squares(short, right, rcond)
     rank = _significant(s, rcond).sum(dtype=np.int32)
-    x, s = x.astype(dtype, copy=False), s.astype(np.finfo(dtype).dtype, copy=False)
+    s = s.astype(np.finfo(dtype).dtype, copy=False)
     residuals = empty(0, s.dtype)
     if m > n and a.mesh.dry_run:
         rank.persist()  # the batch ends here in a real run, which reads it
     if m > n and (a.mesh.dry_run or int(rank) == n):
-        residuals = (abs(columns - a @ x) ** 2).sum(0)
+        residuals = (abs(columns - a @ x) ** 2).sum(0).astype(s.dtype, copy=False)
+    x = x.astype(dtype, copy=False)  # only now, as the residuals would magnify its rounding
     return x[:, 0] if b.ndim == 1 else x, residuals, rank, s
+
+
+def least_squares(
+    a: Array, b: Array, rcond: float, weights: Array | None = None
+) -> tuple[Array, Array]:
+    """The solution of `a @ x = weights * b`, and the singular values of `a`.
+
+    The factors are applied in turn. Multiplying `b` by a pseudo-inverse would not be backward
+    stable: the fitted curve would be off by `eps` times the condition number times the size of `b`.
+    """
+    u, s, vh = svd(a, full_matrices=False)
+    projected = adjoint(u if weights is None else u * weights.conj()) @ b
+    return nan_unless_finite((adjoint(vh) * _inverted(s, rcond)) @ projected), s
+
+
+def nan_unless_finite(x: Array) -> Array:
+    """As from LAPACK, a solution along the first axis is all NaN if its data had an infinity."""
+    return where(isfinite(x).all(0), x, np.nan)
 
 
 def shortened(a: Array, b: Array) -> tuple[Array, Array]:
@@ -128,4 +154,4 @@ def _each_column(a: Array, b: Array) -> Array:
     return apply_gufunc(solved, "(n,n),(n)->(n)", a, b, axes=[(0, 1), -2, -2], output_dtypes=dtype)
 
 
-publish(globals(), but=["shortened"])
+publish(globals(), but=["least_squares", "nan_unless_finite", "shortened"])

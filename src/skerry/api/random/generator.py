@@ -12,7 +12,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
-from skerry.api.array import Array, as_array, by_element
+from skerry.api.array import Array, as_array, by_element, by_rule
 from skerry.api.calls import named, operation, publish
 from skerry.api.functions.creation import Shape, asarray, generated
 from skerry.api.functions.elementwise import exp, expm1, log, sqrt, tan, unless, where
@@ -21,7 +21,8 @@ from skerry.api.functions.sorting import argsort, searchsorted
 from skerry.api.functions.taking import take, take_along_axis
 from skerry.api.placing import Placements
 from skerry.layout import Partial, Replicate
-from skerry.ops import sampling
+from skerry.ops import blockwise, sampling
+from skerry.plan.kernel import ShapeDtype
 
 Size = Shape | None
 
@@ -161,7 +162,9 @@ class Generator:
         if not is_valid and check_valid != "ignore":
             raise ValueError("covariance is not symmetric positive-semidefinite.")
         root = (axes * np.sqrt(variances.clip(0))) @ axes.T  # unlike the axes, it has no free signs
-        return self.standard_normal((*_shape(size), n), **place) @ (root * scales) + mean
+        operands = self.standard_normal((*_shape(size), n), **place), root * scales
+        params = "multivariate_normal", sampling.correlated, (1, 2), (ShapeDtype((n,), root.dtype),)
+        return by_rule(blockwise.batched, operands, *params) + mean
 
     def binomial(self, n: Any, p: Any, size: Size = None, **place: Any) -> Array:
         p = _checked(p, lambda p: (p >= 0) & (p <= 1), "p < 0, p > 1 or p is NaN")
@@ -233,9 +236,10 @@ class Generator:
         if np.ndim(alpha) != 1:
             raise ValueError("alpha must have one dimension")
         shape = (*_shape(size), len(alpha))
-        logs = self._draw(sampling.log_gamma, shape, place, _at_least(0, alpha))
-        weights = exp(logs - logs.max(-1, keepdims=True))
-        return weights / weights.sum(-1, keepdims=True)
+        unit = sampling.unit_for((alpha := _at_least(0, alpha)).max(initial=0))
+        logs = self._draw(sampling.log_gamma, shape, place, alpha, unit)
+        weights = exp((logs - logs.max(-1, keepdims=True)) / unit)
+        return where(alpha == 0, 0, weights / _sum_of_fractions(weights))
 
     def multinomial(self, n: Any, pvals: Any, size: Size = None, **place: Any) -> Array:
         if not np.ndim(pvals) or not np.shape(pvals)[-1]:
@@ -397,6 +401,15 @@ def _shared_out(counts: Array, weights: Array, share: Callable[..., Array]) -> A
     some = share(both, first, second)
     pairs = stack([some, both - some], axis=-1)
     return pairs.reshape(*counts.shape, weights.shape[-1])[..., :length].copy()
+
+
+def _sum_of_fractions(x: Array) -> Array:
+    """Along the last axis, of numbers from 0 to 1. They are added as integers, in two halves, so
+    that the order of adding, and so the mesh, can change no bit."""
+    scale = 2.0 ** min(52, 62 - x.shape[-1].bit_length())
+    halves = x * scale, x * scale % 1 * scale
+    high, low = (half.astype(np.int64).sum(-1, keepdims=True) for half in halves)
+    return (high + low / scale) / scale
 
 
 def _count(n: Any, message: str = "a count is negative, NaN or too large") -> Any:

@@ -27,6 +27,8 @@ def typed(function: Function, kinds: tuple[Any, ...], result: np.dtype) -> Typed
     scalar's type and an example of it."""
     given = tuple(_weak(kind[0]) if type(kind) is tuple else kind for kind in kinds)
     step = _typed(function, given, result)
+    if function is np.where and result.kind == "f" and any(map(_is_huge_integer, kinds)):
+        return None  # `where` rounds it once, and a loop's constant goes through a double
     try:
         with np.errstate(all="ignore"):
             for kind, dtype in zip(kinds, step.operands if step else ()):
@@ -40,6 +42,10 @@ def makes_nans(step: Typed, operands: list[Any], result: np.dtype) -> bool:
     """Whether a loop would replace every NaN in this step's result by the usual one."""
     is_cast = not step.name and operands[0].dtype != result and operands[0].dtype.char in FLOATS
     return result.char in FLOATS and (is_cast or step.name in _MAKE_NANS)
+
+
+def _is_huge_integer(kind: Any) -> bool:
+    return type(kind) is tuple and kind[0] is int and abs(kind[1]) > 2**53
 
 
 def _weak(scalar: type) -> Any:

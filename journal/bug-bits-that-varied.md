@@ -1,0 +1,29 @@
+# Bits depend on the collector, the mesh or fusion
+
+Kind: wrong. State: fixed.
+
+## How it showed
+
+A sum depended on when a view's base was collected. Three diagonals added up to 0 for 1. `dirichlet` and
+`multivariate_normal` differed between meshes. A fused `where` rounded a huge integer twice.
+
+## Cause
+
+A written view got its root's layout only while the root lived. A diagonal stayed partial, so additions were
+reordered. The draws had a sum or a matrix product in them. A loop's constant went through a double.
+
+## Fix
+
+A view keeps its layout for life. A diagonal is reduced at once. `dirichlet` adds integers, and
+`multivariate_normal` adds in one order. Such a `where` is left to NumPy.
+
+## Cost
+
+`trace` sends the diagonal and not one number. `multivariate_normal` does not use BLAS. Both draws have other
+last bits than before.
+
+## Tests
+
+tests/api/cases_values.py: `bits_do_not_depend_on_the_garbage_collector`, `adding_diagonals_is_exact`,
+`dirichlet_is_the_same_on_every_mesh`. tests/api/test_hard_values.py: the tests on a view's layout, on `where`
+and on correlated draws.

@@ -1,0 +1,29 @@
+# A function that changes an argument spoils later blocks
+
+Kind: wrong. State: fixed.
+
+## How it showed
+
+A climatology that was converted in place was converted again for each block. Separately, `h * h` wrapped for
+`int16` under `vectorize=True`.
+
+## Cause
+
+A worker had one set of the arguments that were pickled with the function. `np.vectorize` passes Python's
+numbers if there are no core dimensions, and we passed NumPy's.
+
+## Fix
+
+Each block gets copies of the arrays among those arguments (`ops/arguments.py`), in `map_blocks`, `blockwise`,
+`map_overlap`, `apply_gufunc` and `apply_ufunc`. xarray's vectorised calls get Python's numbers.
+
+## Cost
+
+One copy of each such argument for each block. A NumPy array of over 16 MiB is read-only instead, so compiled
+code that demands a writable buffer must copy it.
+
+## Tests
+
+tests/api/adapters/cases_adapters.py: `map_blocks_gives_copies_of_small_arguments_too`.
+tests/api/cases_values.py: `vectorized_function_of_elements_gets_pythons_numbers`.
+tests/api/adapters/test_as_without_us.py: `test_no_block_sees_what_another_did_to_an_argument`.

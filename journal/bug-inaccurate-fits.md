@@ -1,0 +1,29 @@
+# Fits and factorisations are less accurate than NumPy's
+
+Kind: wrong. State: fixed.
+
+## How it showed
+
+A cubic over dates was off by 8 Pa. A tall `float32` matrix gained rank, so `pinv` gave coefficients of
+40,000. `lstsq` had twice NumPy's residuals.
+
+## Cause
+
+Both `polyfit`s multiplied the data by a pseudo-inverse, which is not backward stable. The tree of QRs worked
+in single precision. The residuals came from the rounded solution.
+
+## Fix
+
+The factors are applied in turn, and rounding comes last. The tree works in double precision, and rounds only
+the first level's reflections.
+
+## Cost
+
+A long `float32` matrix is factorised at the speed of `float64`, and its triangles take twice the room. A fit
+takes a second, small product.
+
+## Tests
+
+tests/api/cases_values.py: the two on `polyfit`, `tall_float32_matrix_keeps_its_rank`,
+`float32_lstsq_has_numpys_residuals`. tests/api/test_hard_values.py: the tests on singles and on a fit over
+years.

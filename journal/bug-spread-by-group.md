@@ -1,0 +1,25 @@
+# The spread of a large group of singles is wrong near zero
+
+Kind: wrong. State: fixed.
+
+## How it showed
+
+A constant had a `std` of 24 `eps` of its mean, and a real spread of under 4 `eps` came out as zero.
+
+## Cause
+
+Squares were added one after another, in runs longer than the allowance for their drift, and that allowance
+also hid real spreads.
+
+## Fix
+
+Each square is split in two halves, whose sums are exact for nearly equal terms.
+
+## Cost
+
+One more sum by group, if a group has over 32 terms.
+
+## Tests
+
+tests/api/cases_values.py: `constant_float32_group_has_no_spread_among_many_groups`.
+tests/api/test_hard_values.py: `test_a_large_group_of_singles_keeps_a_tiny_spread`.

@@ -1,0 +1,195 @@
+"""Values that NumPy gets right, and that another order or precision of work once got wrong."""
+
+import gc
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry import Shard
+from skerry.api.grouping import reduce_groups
+
+ROWS = (Shard(0), Shard(0))
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8", "c8", "c16"])
+def test_a_zero_absorbs_branches_that_overflow(mesh, dtype):
+    data = np.random.default_rng(0).uniform(2, 9, (6000, 3)).astype(dtype)
+    data[0] = 0
+    x, codes = sk.asarray(data, placements=ROWS), np.arange(6000) // 6000
+    results = x.prod(0), x.prod(), np.nanprod(x, 0), np.multiply.reduce(x), x.cumprod(0)
+    more = x[1:].prod(0, initial=0), reduce_groups(x.T, codes, 1, "prod")
+    windows = np.lib.stride_tricks.sliding_window_view(x, 3000, 0).prod(-1)[0]
+    for result in (*results, *more, windows):
+        assert result.dtype == dtype and not result.to_numpy().any()
+
+
+@pytest.mark.parametrize("dtype", ["f8", "c16"])
+def test_a_product_is_right_if_only_its_branches_are_out_of_range(mesh, dtype):
+    data = np.array([1e-300, 1, 1e200, -1e200, 1e200, 1, 1e-250, 1e-250], dtype)
+    x = sk.asarray(data, placements=ROWS)
+    np.testing.assert_allclose(x.prod().to_numpy(), data.prod(), rtol=1e-14)
+    np.testing.assert_allclose(x.cumprod().to_numpy(), data.cumprod(), rtol=1e-14)
+
+
+def test_products_keep_numpys_exact_and_special_values(mesh):
+    inf, nan = np.inf, np.nan
+    columns = [1, 2, 3, 7], [0, inf, 1, 1], [-0.0, 2, 3, 1], [nan, 0, 1, 1], [-inf, 2, 2, 2]
+    data = np.array([*columns, [1e200, 1e200, -1, 1], [1e-200, 1e-200, -1, 1]]).T
+    x = sk.asarray(data, placements=ROWS)
+    with np.errstate(all="ignore"):
+        for got, want in (x.prod(0), data.prod(0)), (x.cumprod(0), data.cumprod(0)):
+            np.testing.assert_array_equal(got := got.to_numpy(), want)
+            assert (np.signbit(got) == np.signbit(want))[want == want].all()
+
+
+@pytest.mark.parametrize("dtype", ["f4", "c8"])
+@pytest.mark.parametrize("turned", [False, True])
+def test_a_long_matrix_of_singles_has_numpys_singular_values(mesh, dtype, turned):
+    data = np.c_[np.ones(20_000), np.eye(12)[np.arange(20_000) % 12]].astype(dtype)
+    data = data.T if turned else data
+    x, (u, s, vh) = sk.asarray(data), np.linalg.svd(sk.asarray(data), full_matrices=False)
+    assert (u.dtype, s.dtype, vh.dtype) == (dtype, "f4", dtype)
+    assert float(s[-1]) < 1e-10 and float(np.linalg.svdvals(x)[-1]) < 1e-10
+    assert int(np.linalg.matrix_rank(x, tol=1e-8)) == 12
+    np.testing.assert_allclose(((u * s) @ vh).to_numpy(), data, atol=1e-4)
+    r = np.linalg.qr(x.T if turned else x, "r")
+    assert r.dtype == dtype and float(abs(r[-1, -1])) < 1e-10
+
+
+@pytest.mark.parametrize("columns", [1, 300])
+@pytest.mark.parametrize("weighted", [False, True])
+def test_a_fit_over_years_is_as_accurate_as_numpys(mesh, columns, weighted):
+    u, rng = np.linspace(-1, 1, 360), np.random.default_rng(0)
+    years, y = 2005 + 15 * u, 101_325 + rng.normal(0, 20, (360, columns))
+    w = rng.uniform(1, 2, 360) if weighted else None
+    exact = np.vander(u, 5) @ np.polyfit(u, y, 4, w=w)
+    fitted = np.polyfit(sk.asarray(years), sk.asarray(y), 4, w=w).to_numpy()
+    assert abs(np.vander(years, 5) @ fitted - exact).max() < 1e-3
+
+
+def test_one_singular_matrix_raises_at_the_call(mesh):
+    singular, calls = sk.ones((3, 3)), np.linalg
+    sides = sk.ones(3), sk.ones((3, 100_000)), sk.ones((50_000, 3, 1))
+    for call in (
+        lambda: calls.inv(singular),
+        lambda: calls.matrix_power(singular, -1),
+        lambda: calls.cholesky(-sk.stack([sk.eye(3)] * 20)),
+        *(lambda b=b: calls.solve(singular, b) for b in sides),
+    ):
+        with pytest.raises(np.linalg.LinAlgError):
+            call()
+
+
+@pytest.mark.parametrize("subscripts", ["ij,kl->i", "ij,jk,kl->il", "ij,ij,kl->", "ij,kj,lj->l"])
+def test_einsum_has_numpys_infinities_and_nans(mesh, subscripts):
+    rng = np.random.default_rng(0)
+    for signs in [1, 2], [1, 2, -0.5], [1, 2, 2, 2, 0]:
+        data = [rng.choice(np.array(signs, float), (3, 3)) for _ in subscripts.split(",")]
+        data[-1][0, 0] = np.inf
+        got = np.einsum(subscripts, *map(sk.asarray, data)).to_numpy()
+        np.testing.assert_array_equal(got, np.einsum(subscripts, *data))
+
+
+def test_sparse_weights_skip_nan_however_they_are_contracted(mesh):
+    sparse, rng = pytest.importorskip("sparse"), np.random.default_rng(0)
+    maps, area, dense = rng.random((3, 7, 8)), rng.random(8), rng.random((3, 8, 8))
+    dense[:, :2] = 0
+    gappy = np.where(np.arange(8) < 2, np.nan, maps)
+    for subscripts, pick in {
+        "dti,dij->dtj": lambda x, w: (x, w),
+        "...ti,...ij->...tj": lambda x, w: (x[:1], w),
+        "...ti,...ij->...jt": lambda x, w: (x, w[:1]),
+        "dti,i,dij->dtj": lambda x, w: (x, area, w),
+        "dti,ij->dti": lambda x, w: (x, w[0]),
+        "dti,ii->dt": lambda x, w: (x, w[0]),
+        "t,ij->tj": lambda x, w: (x[0, :, 3], w[0]),
+    }.items():
+        got = sk.einsum(subscripts, *pick(sk.asarray(gappy), sparse.COO.from_numpy(dense)))
+        np.testing.assert_allclose(got.to_numpy(), np.einsum(subscripts, *pick(maps, dense)))
+
+
+@pytest.mark.parametrize("write", ["whole", "part", "view", "partial"])
+def test_a_views_layout_does_not_show_whether_its_base_was_collected(mesh, write):
+    def layout(collect):
+        cycle = [sk.ones((30, 61, 60), placements=ROWS)]
+        cycle[0] = cycle[0].sum(0) if write == "partial" else cycle[0][0].copy()
+        cycle.append(cycle)
+        view, new = cycle[0][1:], sk.ones((60, 60), placements=(Shard(1), Shard(1)))
+        del cycle
+        if collect:
+            gc.collect()
+        if write == "part":
+            view[1:] = new[1:]
+        else:
+            np.multiply(new, 2, out=view.T if write == "view" else view)
+        return view._get().layout
+
+    gc.disable()
+    try:
+        assert layout(True) == layout(False)
+    finally:
+        gc.enable()
+
+
+def test_a_large_group_of_singles_keeps_a_tiny_spread(mesh):
+    data = np.float32(288) + np.spacing(np.float32(288)) * (np.arange(40_000) % 4).astype("f4")
+    spread = reduce_groups(sk.asarray(data), np.zeros(40_000, int), 1, "std")
+    np.testing.assert_allclose(spread.to_numpy(), data.astype(float).std(), rtol=0.05)
+
+
+def test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was(mesh):
+    counts, large = sk.zeros(4, np.int16), sk.ones(70_000, int).sum()
+    with pytest.raises(ValueError, match="NaN"):
+        counts[0] = sk.full(3, np.nan).mean()
+    with pytest.raises(OverflowError):
+        counts.fill(large)
+    with pytest.raises(OverflowError, match="does not fit int16"):
+        np.maximum.at(counts, [0, 0], sk.asarray([40_000, 5]))
+    counts[1] = large // 10
+    np.maximum.at(counts, [0, 0], sk.asarray([-40_000, 5]))
+    assert counts.tolist() == [5, 7000, 0, 0]
+    np.add(large, 0, out=counts)  # which NumPy does cast
+    assert counts.tolist() == [70_000 - 2**16] * 4
+
+
+@pytest.mark.parametrize("equal_nan", [True, False])
+def test_complex_nans_are_numpys(mesh, equal_nan):
+    nan = np.nan
+    z = np.array([complex(nan, 5), 2 - 1j, complex(3, nan), 1j, complex(nan, 2), complex(1, nan)])
+    wanted = np.unique(z, True, True, True, equal_nan=equal_nan)
+    for got, want in zip(np.unique(sk.asarray(z), True, True, True, equal_nan=equal_nan), wanted):
+        np.testing.assert_array_equal(
+            got.to_numpy().view(want.real.dtype), want.view(want.real.dtype)
+        )
+    long = np.r_[z, np.arange(600_000.0)]
+    assert complex(np.median(sk.asarray(long))).imag == np.median(long).imag == 5
+
+
+def test_where_rounds_a_huge_integer_once(mesh):
+    huge, ones = 2**60 + 2**36 + 1, np.ones((2000, 2000), "f4")
+    x = sk.asarray(ones)
+    assert float((np.where(x < 0, x + 1, huge) + 0).max()) == np.where(ones < 0, ones, huge).max()
+
+
+def test_correlated_draws_are_the_same_on_every_mesh():
+    cov, draws = np.cov(np.random.default_rng(0).normal(size=(300, 900))), []
+    for shape in (1,), (2, 2):
+        with sk.Mesh(shape):
+            draws.append(sk.random.default_rng(1).multivariate_normal(cov[0], cov, 290).to_numpy())
+    assert np.array_equal(*draws)
+
+
+def test_extreme_parameters_give_the_exact_distributions(mesh):
+    special, rng, count = pytest.importorskip("scipy.special"), sk.random.default_rng(0), 400_000
+    noise = 5 * 0.5 / count**0.5
+    betas, zipfs = rng.beta(1e-3, 5, count), rng.zipf(1.05, count)
+    for edge in 1e-320, 1e-100, 1e-3:
+        exact = special.betainc(1e-3, 5, max(edge, 1e-300)) * min(1, edge / 1e-300) ** 1e-3
+        assert abs(float((betas <= edge).mean()) - exact) < noise
+    mass = lambda most: special.zeta(1.05) - special.zeta(1.05, most + 1.0)  # noqa: E731
+    for edge in 1, 10**4, 10**12, 10**17:
+        assert abs(float((zipfs <= edge).mean()) - mass(edge) / mass(2**63)) < noise
+    assert abs(float(rng.beta(1e-310, 3e-310, count).mean()) - 0.25) < noise
+    shares = rng.dirichlet([1e-310, 0, 3e-310], count).mean(0).to_numpy()
+    np.testing.assert_allclose(shares, [0.25, 0, 0.75], atol=noise)
