@@ -15,7 +15,8 @@ in single precision. The residuals came from the rounded solution.
 ## Fix
 
 The factors are applied in turn, and rounding comes last. The tree works in double precision, and rounds only
-the first level's reflections.
+the first level's reflections. With its default cut-off, `pinv` also drops singular values that are only
+the tree's rounding, as told from the triangle with its columns scaled.
 
 ## Cost
 

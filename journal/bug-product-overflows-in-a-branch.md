@@ -14,7 +14,8 @@ Branches of the tree, or whole shards, overflowed before they met the zero.
 
 A product of floats also adds up its factors' logarithms and multiplies their signs, and uses those wherever
 the plain product disagrees (`ops/magnitudes.py`). `cumprod` carries each shard's total as a mantissa and an
-exponent.
+exponent. `multiply.at` and
+`multiply.reduceat` no longer multiply into a copy on each worker.
 
 ## Cost
 

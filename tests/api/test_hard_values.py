@@ -20,7 +20,9 @@ def test_a_zero_absorbs_branches_that_overflow(mesh, dtype):
     results = x.prod(0), x.prod(), np.nanprod(x, 0), np.multiply.reduce(x), x.cumprod(0)
     more = x[1:].prod(0, initial=0), reduce_groups(x.T, codes, 1, "prod")
     windows = np.lib.stride_tricks.sliding_window_view(x, 3000, 0).prod(-1)[0]
-    for result in (*results, *more, windows):
+    scattered = x[0] * 0
+    np.multiply.at(scattered, sk.arange(17_997) % 3, x[1:].ravel())
+    for result in (*results, *more, windows, scattered, np.multiply.reduceat(x, [0])):
         assert result.dtype == dtype and not result.to_numpy().any()
 
 
@@ -55,6 +57,25 @@ def test_a_long_matrix_of_singles_has_numpys_singular_values(mesh, dtype, turned
     np.testing.assert_allclose(((u * s) @ vh).to_numpy(), data, atol=1e-4)
     r = np.linalg.qr(x.T if turned else x, "r")
     assert r.dtype == dtype and float(abs(r[-1, -1])) < 1e-10
+    assert float(abs(np.linalg.qr(x if turned else x.T, "r")[-1]).max()) < 1e-10
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+def test_pinv_of_a_long_matrix_tells_rounding_from_a_small_column(mesh, dtype):
+    dummies = np.c_[np.ones(20_000), np.eye(12)[np.arange(20_000) % 12]].astype(dtype)
+    found = np.linalg.pinv(sk.asarray(dummies)).to_numpy()
+    np.testing.assert_allclose(found, np.linalg.pinv(dummies, 1e-10), atol=1e-7)
+    scaled = (np.random.default_rng(0).normal(size=(40_000, 2)) * [1, 5e-15]).astype(dtype)
+    assert abs(float((np.linalg.pinv(sk.asarray(scaled)) @ scaled)[1, 1]) - 1) < 1e-3
+
+
+def test_a_complex_product_by_group_has_the_same_bits_at_any_width(mesh):
+    z = np.exp(1j * np.random.default_rng(0).normal(size=(40, 1200)))
+    whole, codes = (sk.Replicate(),) * 2, np.arange(40) % 2
+    wide, narrow = (
+        reduce_groups(sk.asarray(x, placements=whole).T, codes, 2, "prod") for x in (z, z[:, :3])
+    )
+    assert np.array_equal(wide.to_numpy()[:3], narrow.to_numpy())
 
 
 @pytest.mark.parametrize("columns", [1, 300])

@@ -224,7 +224,9 @@ class _Totals:
             np.concatenate([into, x], axis, out=rows, casting="unsafe")
             np.add.reduce(rows, axis, out.dtype, into, keepdims=True)
             return
-        if x.size >= _WIDE * len(codes):
+        # NumPy's loop for whole rows rounds a complex product otherwise than `at` does.
+        rounds_alike = not (combine is np.multiply and out.dtype.kind == "c")
+        if x.size >= _WIDE * len(codes) and rounds_alike:
             for row, group in enumerate(codes.tolist()):
                 if group >= 0:
                     into = out[(*before, group)]

@@ -35,6 +35,7 @@ SELECTIONS = {
     "stack": lambda ds: ds.sst.stack(cell=("y", "x")),
     "squeeze": lambda ds: ds.sst.isel(time=slice(1)).squeeze(),
     "shallow copy": lambda ds: ds.copy().sst,
+    "persisted": lambda ds: ds.sst.persist(),
     "itself": lambda ds: ds.sst,
 }
 

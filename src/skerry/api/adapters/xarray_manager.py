@@ -100,7 +100,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 
     def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        return tuple(_inside(x, methodcaller("persist")) for x in data)
+        def persisted(x: Any) -> Any:  # as Dask's is, a lazy one's result is an array of its own
+            return x.persist().rechunk(None) if getattr(x, "_is_lazy", False) else x.persist()
+
+        return tuple(_inside(x, persisted) for x in data)
 
     @property
     def array_api(self) -> Any:

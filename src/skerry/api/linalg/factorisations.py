@@ -154,8 +154,10 @@ def _one_by_one(function: Callable[[Array], Sequence[Array]], x: Array) -> Seque
 def _long_qr(x: Array, with_q: bool) -> list[Array]:
     m, n = x.shape
     if m < n:
-        square = qr(x[:, :m]).Q
-        return [square, triu(adjoint(square) @ x)]
+        square = qr(x[:, :m].astype(np.promote_types(x.dtype, np.float64), copy=False)).Q
+        return [
+            factor.astype(x.dtype, copy=False) for factor in (square, triu(adjoint(square) @ x))
+        ]
     tree = TallQR(x, with_q=with_q)
     q = [tree.q_times(eye(n, dtype=x.dtype))] if with_q else []
     return [*q, tree.r.astype(x.dtype, copy=False)]

@@ -17,6 +17,7 @@ from skerry.driver import operations
 from skerry.ops.tall import can_project, projection
 
 _NUMPYS_RTOL = 1e-15
+_ROUNDING = 1e-14  # of a tree of QRs, relative to the largest singular value
 
 
 @operation
@@ -132,7 +133,13 @@ def _long_pinv(x: Array, rtol: Any) -> Array:
     """It takes the place of the reflections that make up Q."""
     tall = len(x) > x.shape[1]
     tree = TallQR(x if tall else x.T, with_q=True)
-    inverse = tree.q_times(adjoint(pinv(tree.r, rtol))).conj()
+    u, s, vh = svd(tree.r)
+    if rtol is _NUMPYS_RTOL:
+        # That is about the size of the tree's own rounding, so a zero could land on either side.
+        # Each column is rounded relatively, so scaling them tells a zero from a small value.
+        sizes = abs(tree.r).max(0)
+        s = s * _significant(svdvals(tree.r / where(sizes > 0, sizes, 1)), _ROUNDING)
+    inverse = tree.q_times((u * _inverted(s, rtol)) @ vh).conj()
     return Array(inverse.T._get()) if tall else inverse
 
 
