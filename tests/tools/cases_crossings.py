@@ -18,7 +18,7 @@ import xarray as xr
 from xarray.core import indexing
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError

@@ -26,7 +26,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 ROWS = (sk.Shard(0),)
 PROMISE = 30

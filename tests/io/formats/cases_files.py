@@ -29,7 +29,7 @@ import zarr
 from xarray import save_mfdataset  # before xarray has met one of Skerry's arrays
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 DIMS = ("time", "x")
