@@ -1,5 +1,6 @@
 """What `xarray.apply_ufunc(..., dask="parallelized")` needs beyond `sk.apply_gufunc`."""
 
+import contextlib
 import functools
 import math
 import re
