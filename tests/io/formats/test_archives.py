@@ -1,6 +1,7 @@
 """Archives of many files are untidy, and are still joined without being read."""
 
 import enum
+import gc
 
 import numpy as np
 import pytest
@@ -81,6 +82,7 @@ def test_one_map_of_yearly_files_reads_one_chunk(years, preprocess):
     with sk.Mesh(2, memory_limit="8 MiB", spill=False) as mesh:
         sst = xr.open_mfdataset(years, preprocess=preprocess, **SKERRY).sst
         xr.testing.assert_equal(sst[1000].compute(), whole.sst[1000])
+        gc.collect()  # `stats` would compute the years' own arrays, which are left in a cycle
         assert mesh.stats().bytes_read <= 12 * 24 * 32 * 8
         xr.testing.assert_allclose(sst.mean("time").compute(), whole.sst.mean("time"))
         assert mesh.stats().bytes_spilled == 0
