@@ -11,6 +11,7 @@ import os
 import re
 import time
 from bisect import bisect_left
+from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -21,7 +22,7 @@ from skerry.errors import StoreError
 from skerry.io.formats import folders, zarrs
 from skerry.io.formats.base import span
 from skerry.io.formats.folders import NEW
-from skerry.io.formats.trees import UNTOUCHED, Tree, buffer_of, join
+from skerry.io.formats.trees import UNTOUCHED, Tree, buffer_of, in_threads, join
 
 Region = tuple[range, ...]
 Index = tuple[int, ...]
@@ -42,6 +43,7 @@ class SyncedStore(WrapperStore[Any]):
         super().__init__(zarrs.portable_store(store))
         self.probe, self._root = join(draft, UNTOUCHED), zarrs.local_root(store)
         self._is_abandoned, self._writing = False, 0
+        self._unsynced: deque[str] | None = None
 
     def __str__(self) -> str:
         return str(self._store)
@@ -59,13 +61,27 @@ class SyncedStore(WrapperStore[Any]):
             if not isinstance(zarrs.Stamps(self._store).store, zarr.storage.LocalStore):
                 os.makedirs(os.path.dirname(path), exist_ok=True)
             await self._store.set(key, value)
-            if len(value):
+            if len(value) and self._unsynced is not None:
+                self._unsynced.append(path)
+            elif len(value):
                 await asyncio.to_thread(folders.sync_path, path)
         finally:
             self._writing -= 1
 
     async def delete(self, key: str) -> None:
         await zarrs.delete_key(self._store, key)
+
+    def sync_in_batches(self) -> None:
+        """From now on, files are synced only by `sync`. That is quicker than one at a time."""
+        self._unsynced = deque()
+
+    def sync(self) -> None:
+        """Several threads may call it, and all is synced once they have all returned."""
+        paths = []
+        with contextlib.suppress(IndexError):
+            while self._unsynced:
+                paths.append(self._unsynced.popleft())
+        in_threads(_sync_if_there, paths)
 
     def abandon(self) -> None:
         """This process writes no more through it."""
@@ -241,6 +257,12 @@ def refuse_if_half_published(tree: Tree, folder: str) -> None:
                 f"and some new. To finish it, copy the files in {draft}/{_CHUNKS} over the "
                 f"array's, and delete those that {draft}/{_ABSENT} names. Then delete {draft}"
             )
+
+
+def _sync_if_there(path: str) -> None:
+    """A draft that has been taken away is noticed by the driver, which says so."""
+    with contextlib.suppress(FileNotFoundError):
+        folders.sync_path(path)
 
 
 def _common(positions: range, box: range) -> range:

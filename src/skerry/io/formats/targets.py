@@ -57,9 +57,11 @@ class ZarrTarget(Target):
                 f"another program has replaced it, so nothing was written. Use a folder that all "
                 f"machines share, or an object store"
             )
+        store.sync_in_batches()
 
     def write(self, key: Key, block: np.ndarray) -> None:
         plain.assign(self._array, key, block)
+        self._array.store.sync()
 
 
 class IcechunkTarget(Target):

@@ -217,7 +217,7 @@ class Disk(Tree):
                     for name in by_folder[folder]:
                         _move(name, old, new)
 
-            _in_threads(move, by_folder)
+            in_threads(move, by_folder)
             sync_folders(places, {above for folder in by_folder for above in chain_to(folder)})
 
     def delete(self, folder: str, keys: Iterable[str]) -> None:
@@ -500,7 +500,7 @@ def walk(top: int, prefix: str = "") -> Iterator[tuple[str, bool]]:
 
 
 def sync_folders(top: int, names: Iterable[str]) -> None:
-    _in_threads(lambda name: folders.sync_path(name or ".", top), names)
+    in_threads(lambda name: folders.sync_path(name or ".", top), names)
 
 
 def _opened_within(top: int, folder: str, make: bool = False) -> closing:
@@ -543,7 +543,7 @@ def _unlink(name: str, folder: int) -> bool:
     return True
 
 
-def _in_threads(function: Callable[[str], None], names: Iterable[str]) -> None:
+def in_threads(function: Callable[[str], None], names: Iterable[str]) -> None:
     """A network's file system takes a round trip for each call. All have ended when this does."""
     if len(names := list(names)) <= 4:
         for name in names:
