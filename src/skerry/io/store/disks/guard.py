@@ -46,21 +46,9 @@ class Guard:
                 reply = self._call(method, *arguments)
                 return {name: x for name, x in reply.items() if self._is_concerned(name)}
             case ["read", roster, str(key)]:
-                reply = self._call(method, *arguments)
-                if reply == MOVED or self._owns(key) or _is_common(key):
-                    return reply
-                if (sharing := self._call(method, roster, readers_key(key))) == MOVED:
-                    return MOVED
-                return reply | {"entry": self._shown(key, reply["entry"], sharing["entry"])}
-            case ["entries", _]:
-                reply = self._call(method, *arguments)
-                if reply != MOVED:
-                    every = reply["entries"]
-                    reply["entries"] = {
-                        key: self._shown(key, entry, every.get(readers_key(key)))
-                        for key, entry in every.items()
-                    }
-                return reply
+                return self._read(roster, key)
+            case ["entries", roster]:
+                return self._entries(roster)
             case ["get", str(path), str(ticket)]:
                 self._need(self._may_read(path.partition("/")[0], ticket))
             case ["reserve", _, str(key), str(stamp)]:
@@ -68,8 +56,7 @@ class Guard:
             case ["accept", roster, str(key), str(stamp), dict(record)]:
                 self._need(self._owns(key) and _STAMP.fullmatch(stamp))
                 self._need(record == NOTHING or self._is_proper(key, record))
-                if record["arrays"] is not None and stamp != record["version"]:
-                    self._check_sharing(roster, key, record.get("readers", []))
+                self._check_sharing(roster, key, stamp, record)
             case ["begin", dict(files)]:
                 self._need(all(map(self._owns, files)))
             case [_, str(path), *_] if method in _OF_ONE_PATH:
@@ -77,6 +64,21 @@ class Guard:
             case _:
                 self._need(False)
         return self._call(method, *arguments)
+
+    def _read(self, roster: Any, key: str) -> Any:
+        reply = self._call("read", roster, key)
+        if reply == MOVED or self._owns(key) or _is_common(key):
+            return reply
+        if (sharing := self._call("read", roster, readers_key(key))) == MOVED:
+            return MOVED
+        return reply | {"entry": self._shown(key, reply["entry"], sharing["entry"])}
+
+    def _entries(self, roster: Any) -> Any:
+        if (reply := self._call("entries", roster)) == MOVED:
+            return MOVED
+        every = reply["entries"]
+        shown = {key: self._shown(key, x, every.get(readers_key(key))) for key, x in every.items()}
+        return reply | {"entries": shown}
 
     def _owns(self, path: str) -> bool:
         return is_owned_by(path, self._person)
@@ -107,8 +109,11 @@ class Guard:
         ticket = self._ticket(version_folder(key, record["version"]))
         return entry | {"record": record | {"ticket": ticket}}
 
-    def _check_sharing(self, roster: Any, key: str, readers: list[str]) -> None:
+    def _check_sharing(self, roster: Any, key: str, stamp: str, amended: Document) -> None:
         """An older release changes only the copy of the readers, and must not seem to succeed."""
+        if amended["arrays"] is None or stamp == amended["version"]:
+            return
+        readers = amended.get("readers", [])
         replies = [self._call("read", roster, x) for x in (readers_key(key), key)]
         held = [None if reply == MOVED else reply["entry"]["record"] for reply in replies]
         if held[0] and all(readers != (record or {}).get("readers") for record in held):

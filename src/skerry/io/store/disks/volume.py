@@ -286,7 +286,8 @@ class Folder:
             self._enter_root(cursor, makes)
             for depth, name in enumerate(names):
                 if makes and _is_to_be_made(cursor.fd, beneath.check_name(name)):
-                    self._make_inside(cursor.fd, name)
+                    is_a_disk = not depth and _OWN_ROOT.fullmatch(name)  # A store is being founded.
+                    (self._make_root if is_a_disk else self._make_inside)(cursor.fd, name)
                     beneath.sync(cursor.fd)
                 if self._is_private:
                     cursor.enter(name, _is_own)
@@ -317,6 +318,7 @@ class Folder:
         name = self._root.name or "."
         if makes and _is_to_be_made(cursor.fd, name):
             self._make_root(cursor.fd, name)
+            beneath.sync(cursor.fd)
         entry = os.lstat(name, dir_fd=cursor.fd)
         outer, is_named_by_user = os.fstat(cursor.fd), not _OWN_ROOT.fullmatch(name)
         # A link's owner does not say who put it here, as any who can write here can rename it.
@@ -360,7 +362,6 @@ class Folder:
                     if is_ours and not rights.is_unfinished(status):
                         model = sibling
             self._make(parent, name, model)
-        beneath.sync(parent)
 
     def _make_inside(self, parent: int, name: str) -> None:
         self._make(parent, name, parent if rights.is_inherited(os.fstat(parent)) else None)
