@@ -14,20 +14,38 @@ from skerry.driver.mesh import Mesh
 from skerry.layout import Layout
 
 
-@operation
 def save(x: Array | Mapping[str, Array], name: str) -> None:
     """Save an array, or a dict of arrays as one unit, in place of whatever had this name.
 
     When it returns, the data is synced to disk, on two machines if the store is their own disks.
     If it does not return, `load` gives the old version or the new one, whole.
     """
+    for item in (x, *x.values()) if isinstance(x, Mapping) else (x,):
+        _refuse_labels(item)  # here, since an operation is given only a DataArray's data
+    _save(x, name)
+
+
+@operation
+def _save(x: Array | Mapping[str, Array], name: str) -> None:
     if isinstance(x, Mapping) and None in x:
         raise TypeError("the keys of a saved dict must be strings; got None")
     arrays: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
-    values = {label: value_of(array) for label, array in arrays.items()}
+    values = {_plain(label): value_of(array) for label, array in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
-    saving.save(running(), name, values)
+    saving.save(running(), _plain(name), values)
+
+
+def _refuse_labels(x: Any) -> None:
+    """A save keeps only elements, and a dataset would pass for a dict of its data variables."""
+    if not any(kind.__module__.startswith("xarray.") for kind in type(x).__mro__):
+        return
+    if lost := [name for name in ("coords", "attrs", "children") if getattr(x, name, None)]:
+        raise TypeError(
+            f"sk.save keeps only arrays, so the {' and '.join(lost)} of this {type(x).__name__} "
+            f"would be lost. Write it with its to_zarr(), or save the arrays that you want, as "
+            f"sk.save(ds.sst.data, name) or sk.save({{'sst': ds.sst.data, ...}}, name)"
+        )
 
 
 @operation
@@ -55,6 +73,7 @@ def load(
         asked = placements.get(label) if isinstance(placements, Mapping) else placements
         return layout_for(shape, dtype, asked)
 
+    name = _plain(name)
     arrays = {label: Array(value) for label, value in saving.load(running(), name, choose).items()}
     if isinstance(placements, Mapping) and (unknown := placements.keys() - arrays.keys()):
         raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
@@ -81,7 +100,12 @@ def share(name: str, readers: str | Iterable[str], *, device: Mesh | None = None
     program, names = running(), [readers] if isinstance(readers, str) else list(readers)
     looks.check_write(program)
     if not program.owner.dry_run:
-        saving.store_of(program).share(name, names)
+        saving.store_of(program).share(_plain(name), list(map(_plain, names)))
+
+
+def _plain(text: Any) -> Any:
+    """NumPy's strings and an enum's members are strings too, but no message can hold them."""
+    return str.__str__(text) if isinstance(text, str) else text
 
 
 publish(globals())

@@ -38,7 +38,9 @@ def _chunks(shape: Any, ufunc: np.ufunc, method: str, inputs: Any, options: Any)
         return chunks.reduced(shape, inputs[0], options.get("axis", 0))
     if method in ("accumulate", "reduceat"):
         return chunks.like_first(shape, inputs[0])
-    return None if ufunc.signature or method == "outer" else chunks.broadcast(shape, *inputs)
+    if method == "outer":
+        return [own for x in inputs for own in chunks.labels_of(x) or [None] * np.ndim(x)]
+    return None if ufunc.signature else chunks.broadcast(shape, *inputs)
 
 
 @operation_with(chunks=_chunks, elementwise=True)
@@ -86,7 +88,10 @@ def _at(ufunc: np.ufunc, target: Any, *others: Any) -> None:
 
 def _portable(ufunc: np.ufunc) -> Any:
     """NumPy's own ufuncs travel as they are, so that rules and kernels know them."""
-    return ufunc if getattr(np, ufunc.__name__, None) is ufunc else _captured(ufunc)
+    if getattr(np, ufunc.__name__, None) is ufunc:
+        return ufunc
+    # One of Numba's is made from Python code, which may refer to something else by now.
+    return _captured(ufunc) if type(ufunc) is np.ufunc else Captured.of(ufunc)
 
 
 _captured = functools.lru_cache(maxsize=256)(Captured.of)

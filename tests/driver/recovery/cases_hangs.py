@@ -26,7 +26,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 ROWS = (sk.Shard(0),)
 PROMISE = 30
@@ -152,21 +152,9 @@ def runs(process):
 # Lost data
 
 
-@known_bug
 @case("lost", seconds=180)
 def machine_that_wakes_writes_over_a_finished_file():
-    """docs/data.md: "A write that returns is all there." docs/failures.md: a worker on a paused
-    machine may wake, but "nothing will listen to it".
-
-    A machine is paused during `to_zarr`, which raises. The user writes other values to that path,
-    and that write returns and is right. The machine then wakes, and the chunks that its worker had
-    in hand land in the new array. A million elements or so are wrong, and nothing says so.
-
-    Cause (inferred): `ZarrTarget` in io/formats/targets.py looks for its probe once, in `open`, and
-    chunks then go straight to their final names. A look before each chunk would only narrow this,
-    as the pause may come after it. Each attempt should write under names of its own, which the
-    driver takes away when it gives up, and only the driver should move them to their places.
-    """
+    """The chunks that a paused worker had in hand do not land in a later array when it wakes."""
     how = {"chunks": (100, 1000), "compressors": zarr.codecs.ZstdCodec(level=15)}
     with one_machine() as (address, signal_all):
         with contextlib.suppress(sk.MeshError), sk.Mesh((1,), cluster=address, deadline=4):
@@ -303,18 +291,9 @@ def argument_from_another_mesh_swaps_answers_with_a_thread():
         assert medians <= {49.5} and read <= {0.9}, f"medians {medians}, and for 0.9: {read}"
 
 
-@known_bug
 @case("wrong", seconds=40)
 def function_sees_a_variable_that_was_unset():
-    """The brief: "Any value a user reads equals a single-process reference". ops/shipping.py says
-    that "changes to the environment go along too".
-
-    A variable is set for one function and then removed, as `mock.patch.dict` or a second run of a
-    cell would do. Workers keep it, so the next function gives 48 where the driver's gives 16.
-
-    Cause (inferred): `Surroundings` in ops/shipping.py carries only the variables that differ from
-    those at import, and `enter` only adds. Send removals too, and undo the last function's changes.
-    """
+    """A variable that was set for one function and then removed is gone for the next."""
 
     def scale(rows):
         return rows * float(os.environ.get("SCALE_BY", 1))
@@ -670,19 +649,9 @@ def ctrl_c_replaces_workers_and_loses_a_finished_array():
         raise AssertionError("the array could not be read for 30 s")
 
 
-@known_bug
 @case("promise", seconds=60)
 def release_drops_the_only_copy_of_a_persisted_array():
-    """`Mesh.release`: it "Returns False, and keeps the workers, if some array could not then be had
-    again." docs/recovery.md: "If the arrays cannot all be kept ... the mesh keeps its workers."
-
-    An opened array is persisted, and its file is then written over. The workers have the only copy
-    of the old values. `release()` returns True, and they are gone, though the mesh has a store. An
-    idle mesh on Ray does this by itself, and so does one that nears its time limit on Slurm.
-
-    Cause (inferred): `CheckpointPolicy.secure` in driver/recovery/policy.py skips every node that
-    is `rereadable`, without looking at its file. Checkpoint those that the user has asked to keep.
-    """
+    """`release()` keeps a persisted array whose file has been written over."""
     data = np.arange(4e6).reshape(2000, 2000)
     zarr.create_array("sst.zarr", data=data, chunks=(250, 2000))
     with sk.Mesh((2,), store=shared_store()) as mesh:
