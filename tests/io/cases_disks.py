@@ -70,7 +70,10 @@ def drive(options=""):
             os.fsync(log.fileno())
             fcntl.ioctl(log, _SHUTDOWN, _WITHOUT_FLUSHING)
         gc.collect()
-        assert not run("umount drive && mount -o loop image drive"), "the case was not set up"
+        # A namespace that another test has made meanwhile keeps the dead file system alive, and
+        # mounting the same image would give that one again.
+        again = "umount drive && cp --sparse=always image copy && mount -o loop copy drive"
+        assert not run(again), "the case was not set up"
 
     os.mkdir("drive")
     if run(f"truncate -s 200M image && mkfs.ext4 -qF image && mount -o loop{options} image drive"):
