@@ -57,7 +57,10 @@ def test_a_long_matrix_of_singles_has_numpys_singular_values(mesh, dtype, turned
     np.testing.assert_allclose(((u * s) @ vh).to_numpy(), data, atol=1e-4)
     r = np.linalg.qr(x.T if turned else x, "r")
     assert r.dtype == dtype and float(abs(r[-1, -1])) < 1e-10
-    assert float(abs(np.linalg.qr(x if turned else x.T, "r")[-1]).max()) < 1e-10
+    wide = x if turned else x.T
+    q, r = np.linalg.qr(wide * (1j if dtype == "c8" else 1))
+    assert q.dtype == r.dtype == dtype and float(abs(r[-1]).max()) < 1e-10
+    assert float(abs(q @ r - wide * (1j if dtype == "c8" else 1)).max()) < 1e-5
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8"])

@@ -320,13 +320,17 @@ def with_chunks(value: Value, operands: Sequence[Any], inputs: Any, output: Any)
 
 def batch_result(value: Value, operands: Sequence[Any], cores: Sequence[int], own: int) -> Array:
     """A result of a function of each operand's last `cores` dimensions. Its batch inherits the
-    operands' chunks. If they have any, its last `own` dimensions are one chunk each, as in Dask."""
+    operands' chunks. If they have any, its last `own` dimensions are one chunk each, as in Dask;
+    but not if a core dimension was in several, as one chunk might then be too large to write."""
     if not (labels.in_use and any(any(labels.labels_of(x)) for x in operands)):
         return Array(value)
     batches = [range(core - np.ndim(x), 0) for x, core in zip(operands, cores, strict=True)]
     count = len(value.shape) - own
     batch = labels.labelled(value.shape[:count], operands, batches, range(-count, 0))
-    return labels.set_labels(Array(value), [*batch, *((n,) for n in value.shape[count:])])
+    asked = (cut for x, core in zip(operands, cores) for cut in labels.labels_of(x)[::-1][:core])
+    is_whole = all(len(cut or ()) < 2 for cut in asked)
+    rest = [(n,) if is_whole else None for n in value.shape[count:]]
+    return labels.set_labels(Array(value), [*batch, *rest])
 
 
 def read_number(x: Any) -> Any:

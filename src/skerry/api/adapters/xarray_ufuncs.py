@@ -15,7 +15,6 @@ from skerry.api.adapters.wrapping import Function, sk
 from skerry.api.array import Array
 from skerry.api.black_boxes import by_chunks, has_chunks, place_by_place, sees_one_place
 from skerry.api.calls import running
-from skerry.api.chunks import labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
@@ -145,9 +144,7 @@ def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dty
         maps, places = +sk.moveaxis(x, -1, 0)[needed], needed.searchsorted(above)
         low, high, column = maps[places - 1], maps[places], (-1, *[1] * (x.ndim - 1))
         between = (high - low) / width.reshape(column) * offset.reshape(column) + low
-        result = sk.moveaxis(between.astype(dtype), 0, -1)
-        labels = labels_of(x)
-        return set_labels(result, (*labels[:-1], (len(wanted),) if any(labels) else None))
+        return sk.moveaxis(between.astype(dtype), 0, -1)
 
     def interp(lines: np.ndarray) -> np.ndarray:
         low, high = lines.take(above - 1, -1), lines.take(above, -1)

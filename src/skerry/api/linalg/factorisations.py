@@ -5,13 +5,14 @@ from typing import Any, Literal, NamedTuple, overload
 
 import numpy as np
 
-from skerry.api.array import Array, as_array
+from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import operation, publish
 from skerry.api.functions.creation import eye, triu
 from skerry.api.functions.manipulation import stack
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides, waited_for
 from skerry.driver import operations
 from skerry.ops import tall
+from skerry.ops.blockwise import WithOptions, lines
 
 
 class EigResult(NamedTuple):
@@ -155,12 +156,20 @@ def _long_qr(x: Array, with_q: bool) -> list[Array]:
     m, n = x.shape
     if m < n:
         square = qr(x[:, :m].astype(np.promote_types(x.dtype, np.float64), copy=False)).Q
-        return [
-            factor.astype(x.dtype, copy=False) for factor in (square, triu(adjoint(square) @ x))
-        ]
+        if square.dtype == x.dtype:
+            return [square, triu(adjoint(square) @ x)]
+        # Each block is rounded as it is made, so that no shard is ever held in double precision.
+        params = "qr", WithOptions(_rotated, (), separable=False), (0,), 0, m, x.dtype
+        rows = by_rule(lines, [adjoint(square).reshape(-1, 1), x], *params)
+        rows[:, :m] = triu(rows[:, :m])
+        return [square.astype(x.dtype), rows]
     tree = TallQR(x, with_q=with_q)
     q = [tree.q_times(eye(n, dtype=x.dtype))] if with_q else []
     return [*q, tree.r.astype(x.dtype, copy=False)]
+
+
+def _rotated(matrix: np.ndarray, columns: np.ndarray) -> np.ndarray:
+    return matrix.reshape(len(columns), -1) @ columns
 
 
 def _long_svd(x: Array) -> list[Array]:
