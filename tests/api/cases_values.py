@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 
@@ -48,27 +48,9 @@ def scaled(line):
     return line * Settings.gain
 
 
-@known_bug
 @case("wrong")
 def two_calls_keep_their_own_class_settings():
-    """A sensitivity test gives no difference in 97% of the elements.
-
-    docs/numpy-functions.md: "A function is pickled when you apply it, with the values that it
-    refers to then ... changed settings all take effect".
-
-    The function is pure. It is applied, a class attribute is changed, and it is applied again. When
-    the two calls are fused, every tile but each worker's first gives the first call the second
-    one's setting. The same happens to a global that a method reads. It shows with
-    `vectorize=True` and `register_rule`, and `fuse=False` hides it.
-
-    Cause (confirmed by a trial fix): `_Pickler.reducer_override` in src/skerry/ops/shipping.py
-    sends a class by cloudpickle's `_dynamic_class_reduce`. That gives the class a tracking id, so
-    a worker keeps one class object for all the pickles, and each load overwrites its attributes
-    and methods. `Captured._loaded` then caches functions that all point at that one class.
-
-    Fix: give each pickle a class of its own, with no tracking id, as modules already get a
-    stand-in of their own.
-    """
+    """Two calls of one function each keep a class's attribute as it was then, also when fused."""
     with sk.Mesh((2, 2)):
         sst = xr.DataArray(sk.ones((2000, 2000)), dims=("cell", "time"))
         runs = []
@@ -116,26 +98,9 @@ def map_blocks_imported_by_name_still_works_by_chunks():
             assert not found.any(), f"the anomalies are {np.unique(found)}, and not zero"
 
 
-@known_bug
 @case("wrong")
 def copies_of_an_applied_result_are_equal():
-    """One persisted array has four different values, and each worker uses its own.
-
-    docs/accuracy.md: "replicas are byte-equal". Of a function that does not repeat itself, it says
-    that the check "catches unseeded random numbers", and "`persist()` its result to have it run
-    just once".
-
-    A bootstrap makes its own `default_rng()`. Its result is small, and so replicated, as is any
-    result that leaves a mesh axis unsplit. Every worker runs the function, `persist()` or not, and
-    nothing compares them. The user reads one worker's number, and `sst - level` subtracts four.
-
-    Cause (inferred): `batched` in src/skerry/ops/blockwise.py lets a foreign kernel run on every
-    replica. The check in src/skerry/worker/rechecking.py compares a worker only with itself, and
-    only for a result that is not stored.
-
-    Fix: run a foreign step on one replica and copy the result, or compare the replicas' digests as
-    `local_map` does. Digests of foreign results are already taken, for recovery.
-    """
+    """A replicated result has one value, though its function makes its own generator."""
 
     def resampled_mean(series):
         return np.random.default_rng().choice(series, len(series)).mean()
@@ -148,21 +113,9 @@ def copies_of_an_applied_result_are_equal():
         assert (used == float(level)).all(), f"read {float(level)}, but used {np.unique(used)}"
 
 
-@known_bug
 @case("wrong")
 def function_sees_a_variable_however_it_reads_it():
-    """A loop over experiments reads the first one's file every time.
-
-    docs/numpy-functions.md: "the function sees what the script has set in `os.environ`". That holds
-    only if the function's own code names `environ` or `getenv`. One that calls `expandvars`, or a
-    package that reads a variable, silently gets the value from when the mesh started. A variable
-    that is deleted or set back stays stale too, for another reason: `Surroundings.enter` only adds.
-
-    Cause (confirmed by a trial fix): `reads_variables` in `_Pickler.pickled`,
-    src/skerry/ops/shipping.py.
-
-    Fix: send the changes whatever the code names, and have `enter` undo the last function's.
-    """
+    """A function sees the script's environment, also through `expandvars`."""
 
     def corrected(block):
         return block + np.loadtxt(os.path.expandvars("$EXPERIMENT.txt"))
@@ -176,22 +129,9 @@ def function_sees_a_variable_however_it_reads_it():
     assert found == corrected(35.0), f"{found}, where the driver gives {corrected(35.0)}"
 
 
-@known_bug
 @case("wrong")
 def changed_numpy_scalar_of_an_imported_module_is_noticed():
-    """A module's setting is changed, and the workers silently use the one in its file.
-
-    docs/numpy-functions.md: if the function uses something that cannot be pickled, "each worker
-    imports them for itself instead, and reading the result raises unless their code and plain data
-    are the driver's". It does raise for a Python float. It does not for a `np.float64`, which is
-    what `np.sin` or a loop over `np.linspace` gives.
-
-    Cause (confirmed by a trial fix): `outline` in `_fingerprint`, src/skerry/ops/shipping.py, gives
-    None for every type that it does not list, so any two such values count as equal. It also leaves
-    out sets, paths, dates, and the defaults of keyword-only parameters.
-
-    Fix: digest whatever can be pickled, and list what is skipped instead of what is compared.
-    """
+    """A module's setting that is a NumPy scalar is not taken from its file once it has changed."""
     physics = module_from(
         "physics",
         "import threading\n"
@@ -208,21 +148,9 @@ def changed_numpy_scalar_of_an_imported_module_is_noticed():
         assert found == physics.F, f"the workers used {found}, and the driver has {physics.F}"
 
 
-@known_bug
 @case("wrong")
 def seeds_spawned_inside_a_function_are_not_repeated():
-    """Of 400 lines, only 100 get noise of their own. Every worker draws the same.
-
-    docs/accuracy.md says that a function may not draw from a generator made outside it, "as every
-    worker would draw the same numbers", and such a function is refused. Spawning from a
-    `SeedSequence`, which is NumPy's own recipe for independent streams, is let through.
-
-    Cause (confirmed by a trial fix): `_Pickler.reducer_override` in src/skerry/ops/shipping.py
-    watches only `BitGenerator` and `random.Random`, so `Captured.refusing_draws` does not see the
-    sequence's count of children change.
-
-    Fix: watch `SeedSequence` too. More deeply, compare the state of all that the function holds.
-    """
+    """Workers do not all spawn the same seeds from a `SeedSequence`."""
     seeds = np.random.SeedSequence(7)
 
     def perturbed(line):
@@ -233,22 +161,10 @@ def seeds_spawned_inside_a_function_are_not_repeated():
         assert len(np.unique(members)) == 400, f"{len(np.unique(members))} distinct of 400"
 
 
-@known_bug
 @case("wrong")
 def one_element_read_twice_has_one_value():
-    """`float(y[0, 0])` is 1.0, and then 2.0, with no write to `y`. This one is documented.
-
-    docs/accuracy.md warns that the check does not catch "a function that depends on the clock or on
-    a file". That is a wrong answer with a label: the README promises NumPy's values, and
-    NumPy's array would keep its first one. It showed only for an operand that is still in its file.
-
-    Cause (inferred): src/skerry/driver/passes/selections.py computes only the selected part of a
-    foreign step and keeps none of it. `checked` in src/skerry/worker/rechecking.py then compares
-    two runs within one read, and never a read with an earlier one.
-
-    Fix: keep a digest of each block that has been shown, and raise if it changes. Or store the
-    blocks of a foreign step that have been computed, and never compute them again.
-    """
+    """An element that is read twice has one value or raises, though the function's file has
+    changed."""
     calibration = Path("calibration.txt").absolute()
 
     def calibrated(line):

@@ -89,23 +89,9 @@ def an_empty_piece_under_a_stencil_ends_the_mesh():
             same(found.to_numpy(), gradient(sst, area, start)[1])
 
 
-@known_bug
 @case("crash")
 def a_function_that_calls_seterr_ends_the_mesh_later():
-    """docs/accuracy.md: "There are no floating-point warnings, and `np.errstate` has no effect on
-    the workers." docs/numpy-functions.md says of a function's errors that "the mesh carries on".
-
-    An applied function calls `np.seterr(all="raise")`, or imports a module that does. It succeeds.
-    From then on, unrelated work raises `FloatingPointError` for an underflow or a division by zero,
-    but only where NumPy and not a compiled loop runs it. If that happens while a partial is being
-    combined, as inf + -inf does here, the mesh fails and all of its arrays are lost.
-
-    Cause: cluster/rank.py sets `np.seterr(all="ignore")` once. `Captured.__call__` and `_loaded` in
-    ops/captured.py run the user's code in the worker's own context, and do not restore it, as
-    worker/spmd/tasks.py does for `local_map`. Confirmed by a trial fix.
-
-    Fix: load and call users' code inside `np.errstate()`, or in a copy of the context.
-    """
+    """A function's `np.seterr` has no effect on later work."""
 
     def strict_root(block):
         np.seterr(all="raise")
@@ -121,22 +107,9 @@ def a_function_that_calls_seterr_ends_the_mesh_later():
         assert float(np.exp(-800 * x[1:-1]).max()) == 0
 
 
-@known_bug
 @case("crash")
 def a_function_that_raises_memory_error_ends_the_mesh():
-    """docs/numpy-functions.md, of a function that is applied: "If it raises on a worker, reading
-    the result raises that error and the mesh carries on."
-
-    A slip in a shape makes the function ask NumPy for a far too large temporary. NumPy refuses at
-    once, and no memory is touched. But the worker ends, and every array on the mesh is lost.
-
-    Cause: `Executor._whole` and `_stage` in worker/executor.py, `_Run._kernel` in
-    worker/stages/running.py and `Unfailing.read` in worker/lazy.py all pass `MemoryError` on, as if
-    the library's own allocation had failed. Confirmed by a trial fix.
-
-    Fix: in `Captured.__call__`, wrap a `MemoryError`, and any `BaseException` that is not the
-    library's own, as it does `SystemExit`, so that it becomes a fault of that result alone.
-    """
+    """A function's `MemoryError` spoils its own result, and the mesh carries on."""
 
     def slip(block):
         return block + np.zeros((10**9, 10**9)).sum()  # more than any address space
@@ -150,26 +123,10 @@ def a_function_that_raises_memory_error_ends_the_mesh():
         assert float(x.sum()) == 10**6
 
 
-@known_bug
 @case("hang", seconds=400, measured=True)
 def a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned():
-    """The brief and the README: a crash "raises within 30 s". docs/limits.md admits that the driver
-    does not look while it plans, but puts the delay down to an overloaded machine.
-
-    A model takes 6,000 steps from a field in a file, under a small limit. None of it is started
-    until the result is read, so all 42,000 operations are planned as one batch, several times over.
-    A worker that dies a second into that read is reported about a minute later on an idle core, and
-    a longer loop has no bound. With no limit, 16,000 turns of `x = x * 0.5 + 1` took 48 s to issue
-    and 46 s more to plan, where 4,000 took 2.3 s and 2.3 s.
-
-    Cause: `_is_wanted` in driver/passes/outputs.py leaves all that comes from an unread file
-    pending, however long it grows, and `Program._flush` plans it all again for each batch. Nothing
-    in `schedule` or `fitting` calls `Program.check`. Inferred from reading, and from where the
-    time goes.
-
-    Fix: look for a failure between passes and between the tries of `fit`, and within the long ones.
-    Starting a chain on a file once it is longer than a batch would also end the quadratic cost.
-    """
+    """A worker's death is reported within 30 s, while 42,000 operations are planned as one
+    batch."""
     zarr.create_array("field.zarr", data=np.ones((2000, 2000)), chunks=(100, 500))
     with sk.Mesh(2, memory_limit="8 MiB") as mesh:
         x, worker = sk.open_zarr("field.zarr"), os.pidfd_open(mesh.workers[1].pid)

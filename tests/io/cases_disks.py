@@ -22,7 +22,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 warnings.simplefilter("ignore")
 
@@ -104,23 +104,9 @@ def spill_files(mesh):
 # Checkpoints
 
 
-@known_bug
 @case("lost", seconds=90)
 def clearing_checkpoints_spares_a_released_mesh():
-    """Someone clears old checkpoints, as the page tells them to, and an idle notebook's arrays go.
-
-    docs/recovery.md: a released mesh "restores the arrays and carries on, with the same bits", and
-    of a dead job's checkpoints: "`skerry store ls` shows them, and `skerry store rm` removes them".
-    `ls` prints a live mesh's checkpoint exactly as it prints a dead one's, under a random name, and
-    `rm` takes it without a word. The mesh has no workers and has cut its lineage, so the array has
-    gone for good. On Ray a mesh releases itself after 15 idle minutes if another is queueing.
-
-    Cause, from reading: `shelve` in src/skerry/driver/data/saving.py takes no pin on a checkpoint,
-    and `is_safe` in src/skerry/driver/recovery/policy.py counts it as one that nobody can take.
-
-    Fix: pin a checkpoint as a load is pinned, and keep that pin for as long as its driver may be
-    alive. Have `ls` say which are in use.
-    """
+    """`skerry store rm` of a released mesh's checkpoints does not take its arrays."""
     with sk.Mesh(2, machines=2, store="store") as mesh:
         total = float((x := costly()).sum())
         mesh.release()
@@ -130,22 +116,9 @@ def clearing_checkpoints_spares_a_released_mesh():
         assert can_read(x, total), "`skerry store rm` took the only copy of a live array"
 
 
-@known_bug
 @case("lost", seconds=90)
 def release_keeps_an_array_whose_checkpoint_is_damaged():
-    """The workers hold a sound array. `release()` ends them, and trusts a checkpoint that is bad.
-
-    docs/recovery.md: "If the arrays cannot all be kept ... the mesh keeps its workers". An array
-    that has been checkpointed once is never written or looked at again, however long ago that
-    was. If a chunk has since been damaged, or purged from a scratch folder, the next release throws
-    away the one good copy. A pin does not help with this.
-
-    Cause, confirmed by the control, which has no damage: `CheckpointPolicy.secure` in
-    src/skerry/driver/recovery/policy.py asks `is_safe`, which looks only at the driver's own notes.
-
-    Fix: before a release, verify the checkpoints and pinned versions that it did not just write,
-    and checkpoint again whatever fails.
-    """
+    """`release()` does not trust an old checkpoint that has been damaged since it was written."""
     for is_damaged in False, True:
         with sk.Mesh(2, store=f"store-{is_damaged}") as mesh:
             total = float((x := costly()).sum())
@@ -162,25 +135,9 @@ def release_keeps_an_array_whose_checkpoint_is_damaged():
 # Power cuts
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_power_cut_after_an_overwrite_leaves_one_of_the_two_arrays():
-    """An archive is corrected in place, and the power fails within half a minute. Nothing is left.
-
-    docs/data.md: "a write that fails leaves the old array as it was", and "`to_zarr(mode="w")`
-    keeps the old store until the new one is whole". The page says that the new data is not synced.
-    It does not say that the old, which was safe on the disk, is deleted in favour of it. On ext4
-    with its default options the deletions reach the disk with the journal, in 5 s, and the new
-    files' contents in 30 s. In between, a crash leaves every chunk and `zarr.json` empty. On a
-    shared file system, the same should follow from losing any worker's machine that has not yet
-    written back its cache, which was not tried.
-
-    Cause, confirmed by a trial fix: `swap_in` in src/skerry/io/formats/replacing.py calls `_clear`
-    with nothing synced. There is no fsync anywhere in src/skerry/io/formats.
-
-    Fix: when a write replaces something, sync the draft's files and folders before the old is
-    touched, and the new links before the draft is removed.
-    """
+    """The old array is not deleted in favour of one that has yet to reach the disk."""
     old = noise(1000, 500)
     with drive() as cut_power:
         with sk.Mesh(2):
@@ -196,20 +153,10 @@ def a_power_cut_after_an_overwrite_leaves_one_of_the_two_arrays():
     assert is_whole, "neither the old array nor the new one is on the disk"
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_power_cut_after_a_netcdf_append_spares_the_old_variables():
-    """One variable is added to an old file, the power fails, and the whole file is empty.
-
-    docs/data.md: "the old file stays until the new one is whole". xarray alone appends in place,
-    and the old variable survives the same cut, which is the control. Skerry copies the file and
-    renames the copy over it, unsynced, so years of data that were safe are in the cache alone.
-    ext4 hides this by default, as it flushes a file that is renamed over another. `noauto_da_alloc`
-    turns that off, to stand for the file systems that do not.
-
-    Cause, confirmed by a trial fix: `draft_of_file` in src/skerry/io/formats/replacing.py renames
-    the draft without an fsync. Fix: sync the draft, rename it, and sync the folder.
-    """
+    """The old variables outlive a power cut that follows an append. `noauto_da_alloc` stops ext4
+    from flushing a file that is renamed over another, as other file systems do not."""
     old = noise(1000, 500)
     with drive(",noauto_da_alloc") as cut_power:
         with sk.Mesh(2):
@@ -228,20 +175,9 @@ def a_power_cut_after_a_netcdf_append_spares_the_old_variables():
 # Users' files
 
 
-@known_bug
 @case("lost")
 def netcdf_write_goes_where_xarray_reads():
-    """`to_netcdf("latest/../sst.nc")` destroys another file, and the same path still reads as old.
-
-    docs/data.md: "A write that returns is all there". xarray takes `..` off the text of a path, for
-    reading and for writing. With Skerry's arrays, only the write follows the link first. Links from
-    a home to a scratch disk are usual on clusters. With NumPy's arrays all is well.
-
-    Cause, confirmed by a trial fix: `draft_of_file` in src/skerry/io/formats/replacing.py calls
-    `Path.resolve` on the path as it was given. `_to_netcdf` and `_save_many` in
-    src/skerry/api/adapters/xarray_writers.py do not pass it through xarray's `_normalize_path`
-    first, as the writer of Zarr beside them does. Fix: do so in both.
-    """
+    """xarray takes `..` off the text of a path, for reading and for writing, and so must we."""
     linked_folders()
 
     def holding(value, kind=np):
@@ -257,20 +193,9 @@ def netcdf_write_goes_where_xarray_reads():
             assert found == [3, 2], f"{kind.__name__}: the path and the other file hold {found}"
 
 
-@known_bug
 @case("lost")
 def zarr_overwrite_goes_where_the_system_says():
-    """`sk.to_zarr(x, "latest/../sst.zarr", overwrite=True)` deletes an array that it did not name.
-
-    It is the other way round here. `ls`, `zarr.open_array` and Dask's `to_zarr` follow the link,
-    and Skerry takes `..` off the text. So it replaces an array in another folder, and zarr finds
-    the old values at the path. `sk.open_zarr` reads that other array too.
-
-    Cause, confirmed by a trial fix: `store_at` in src/skerry/io/formats/zarrs.py, and
-    `_folders_above` in groups.py beside it, use `os.path.abspath`. So does `open_store` in
-    src/skerry/io/store/places.py. Fix: make such a path absolute without dropping `..`, or refuse
-    one that the two readings disagree on.
-    """
+    """`sk.to_zarr(x, "latest/../sst.zarr")` follows the link first, as `ls` and zarr do."""
     linked_folders()
     zarr.save_array("sst.zarr", np.full(8, 1.0))
     zarr.save_array("../scratch/sst.zarr", np.full(8, 2.0))
@@ -279,21 +204,9 @@ def zarr_overwrite_goes_where_the_system_says():
     assert zarr.open_array("sst.zarr")[0] == 1, "an array in another folder was replaced"
 
 
-@known_bug
 @case("lost")
 def saving_a_dataset_keeps_its_coordinates_or_is_refused():
-    """`sk.save(ds, name)` returns, and the dates, latitudes, dimensions and units are nowhere.
-
-    The brief: "A saved array can be restored exactly". docs/data.md sends people from `to_zarr` to
-    `sk.save` "for data that must outlive a power cut", and no page says that a Dataset is taken in
-    part. Coordinates that were computed on the mesh go too. A mask or a unit, which would be lost
-    in the same way, is refused.
-
-    Cause, confirmed by a trial fix: `save` in src/skerry/api/storage.py tests for a `Mapping`,
-    which a Dataset is, of its data variables alone. `value_of` then makes a NumPy array of each.
-
-    Fix: raise `TypeError` for a Dataset, and say what to write instead; or save its coordinates.
-    """
+    """`sk.save(ds, name)` does not drop a dataset's coordinates in silence."""
     with sk.Mesh(2, store="store"):
         depth = ("x", sk.arange(4.0) * 10)
         ds = xr.Dataset({"sst": ("x", sk.ones(4))}, {"x": [5.0, 6, 7, 8], "depth": depth})
@@ -305,22 +218,9 @@ def saving_a_dataset_keeps_its_coordinates_or_is_refused():
         assert "x" in loaded and "depth" in loaded, f"only {list(loaded)} was saved"
 
 
-@known_bug
 @case("lost", seconds=90)
 def adding_a_variable_does_not_undo_another_jobs_attributes():
-    """One job adds a variable, slowly. Another, begun later, adds its own and sets the history.
-
-    Both return, and the second job's attributes have gone. So does any that a person sets on the
-    group meanwhile. docs/data.md: two programs "may add different variables", and "A write that
-    returns is all there". With Dask the later job's attributes stay, which is the control.
-
-    Cause, from reading: `MetadataLast` in src/skerry/io/formats/metadata_last.py holds the root's
-    metadata as it was when the write began, and `commit` stores all of that at the end.
-    `_check_is_alone` compares only the shapes of arrays.
-
-    Fix: at the commit, read a group's metadata again, and apply only what this write changed and
-    nobody has changed since.
-    """
+    """One job adds a variable, slowly. The attributes that another sets meanwhile stay."""
 
     def job(name, path, options, gate=None, **attributes):
         def wait(block):
@@ -356,23 +256,9 @@ def adding_a_variable_does_not_undo_another_jobs_attributes():
 # Wrong answers
 
 
-@known_bug
 @case("wrong", seconds=90)
 def spill_that_is_damaged_as_it_is_written_is_noticed():
-    """The start of a spill file is damaged while its end is being computed. No error ever comes.
-
-    docs/memory.md: "Each 64 KiB has a checksum ... A damaged array, and all that is computed from
-    it, raises `StoreError`". The checksums are taken only once the whole operation has ended, by
-    reading the file back. For an array that is larger than the cache, which is what spill is for,
-    that read comes from the disk. So whatever the disk did to the data on the way there is sealed
-    in as the truth. Here a write through /proc stands in for the disk. The same damage just after
-    the operation raises, which is the control.
-
-    Cause, from reading and the control: `Executor._onto_disk` in src/skerry/worker/executor.py
-    calls `Spill.seal` after the step, while `Spill.trim` has been letting go of pages all along.
-
-    Fix: take each run's checksum when its tile has been written, and before its pages are dropped.
-    """
+    """Damage to the start of a spill file, while its end is being computed, is not sealed in."""
 
     def damage(mesh, is_early):
         def files():
@@ -427,23 +313,9 @@ sys.stdin.read()
 """
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_chunk_that_is_away_for_a_moment_is_not_the_fill_value():
-    """An array in S3 is replaced while it is read, and an unchanged chunk reads as zeros.
-
-    docs/data.md: if a chunk "has been rewritten, added or deleted since ... whatever was computed
-    from it raises `StoreError`". A replacement deletes each chunk and copies the new one in, and a
-    chunk with the same bytes has the same ETag. A worker that gets nothing, and then asks for the
-    ETag after the copy, takes all to be well. The window is short, so the imitation of S3 deletes
-    the chunk as it is first asked for, and puts it back once the worker has missed it twice.
-
-    Cause, from reading and the server's log: `PlainZarr.read_into` in
-    src/skerry/io/formats/plain.py finds no chunk, drops the stamp that says so, and leaves it to
-    zarr, which gives the fill value. `verify` in archives.py beside it then asks for a new stamp.
-
-    Fix: a chunk that was there at opening, and is not found by a read, is an error at once.
-    """
+    """A chunk in S3 that a read does not find is an error, though it is put back at once."""
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen([sys.executable, "-c", _S3_WITH_A_SWAP], **pipes) as server:
         if not (port := server.stdout.readline().strip()):
@@ -462,24 +334,9 @@ def a_chunk_that_is_away_for_a_moment_is_not_the_fill_value():
                 assert not wrong, f"{wrong} elements are the fill value"
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_job_that_is_run_again_has_the_bits_of_one_that_never_stopped():
-    """The recipe for a requeued job gives results that depend on when Slurm's warning came.
-
-    docs/slurm.md says that the bits are those of a run that never stopped "if the state has the
-    placements that `load` gives it; if yours does not, pass them to `load`". The README: the same
-    bits "whatever the timing". This state is a moving window, `concat([x[40:], new])`. It has the
-    very placements that `load` gives, and they are passed too, but its cuts are uneven and those of
-    a load are even. Cuts decide the order of a sum. The differences are of rounding alone.
-
-    Cause, confirmed by the control, which cuts the state evenly after each step: a save does not
-    record an array's cuts, so `load` in src/skerry/driver/data/saving.py cannot give them back.
-    src/skerry/driver/recovery/checkpoints.py keeps them, for just this reason.
-
-    Fix: record the layout in the manifest, and have `load` restore it on a mesh of the same shape,
-    unless other placements are asked for.
-    """
+    """A state with uneven cuts is loaded with those cuts, so the job's later sums round alike."""
 
     def run(stop, is_even):
         x = sk.load("inputs")
@@ -498,20 +355,10 @@ def a_job_that_is_run_again_has_the_bits_of_one_that_never_stopped():
             assert not differ, f"{differ} elements differ; cut evenly: {is_even}"
 
 
-@known_bug
 @case("security", seconds=60)
 def a_save_does_not_undo_a_revocation():
-    """`sk.share(name, [])` returns while a job is committing that name, and Bob can still read it.
-
-    docs/saving.md and `sk.share`: "an empty list makes it private again", and "It holds for later
-    saves under that name too". The window is one round to the disks, or longer if one is slow. The
-    case reaches inside to hit it, and to give stand-in disks the namespaces of a cluster's.
-
-    Cause, confirmed by the control: `Catalog.saving` in src/skerry/io/store/catalog.py copies
-    `readers` into its record and then commits. Its stamp is above the one that `share` takes.
-
-    Fix: keep the readers in a register of their own, which a save never writes.
-    """
+    """Once `sk.share(name, [])` has returned, Bob cannot read the name, though a save was
+    committing it. The case reaches inside to hit that moment."""
     from skerry.io.store.catalog import Catalog
     from skerry.io.store.owners import Person
 

@@ -18,7 +18,7 @@ import xarray as xr
 from xarray.core import indexing
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError
@@ -153,24 +153,9 @@ def a_dry_runs_block_does_not_run_the_job_for_real():
 # Workers import the user's modules
 
 
-@known_bug
 @case("crash", seconds=90)
 def a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes():
-    """`import common` starts workers without end, if that module applies one of its own functions
-    at its top level, as for a mask. So does `import job`, if job.py has no `__main__` guard.
-
-    Each worker imports the module, and so starts a mesh, whose workers import the module, and so
-    on. With the default mesh, the processes multiply by the number of cores at every level, until
-    the machine has no memory. Here each mesh has one worker, and the module itself stops at the
-    fifth level. README promise 4, "Never hangs". If the module only opens a file on the mesh, each
-    worker still starts one mesh the size of its machine.
-
-    Cause, confirmed by a trial fix: ops/shipping.py `_import_for_effects` runs the module in a
-    worker, and nothing in driver/mesh.py keeps a worker from starting a mesh. Fix: refuse any mesh
-    in a worker, as `multiprocessing` refuses children while it imports the main module. That is
-    needed even if that import goes, as adapters.py asks, since a module that cannot be pickled is
-    imported too.
-    """
+    """A module that applies one of its own functions as it is imported starts only its own mesh."""
     Path("common.py").write_text(
         "import skerry as sk\n"
         "def double(block):\n"
@@ -190,21 +175,9 @@ def a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes():
 # Printing, folders and copies
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_script_that_formats_its_results_fails_when_a_worker_dies():
-    """A worker dies while a script writes its table of results. The script ends with status 0, and
-    each row has `Array(float64[] (Partial('sum'),), failed)` in place of its number.
-
-    The brief: "every in-flight operation fails on all ranks with an error". README promise 4: a
-    crash "raises within 30 s". docs/explain.md admits that such an array "shows only how it lies".
-    But `f"{x:.3f}"` and `csv.writer` are reads, and a batch system then takes the job for done.
-    With `float(x)` it raises.
-
-    Cause, confirmed by a trial fix: api/forms.py `_read_if_small` turns `MeshError` into a line in
-    the log, and reads nothing from a mesh that has failed or closed. Fix: `str` and `format` must
-    raise there. Only `repr` and a notebook's display may do without the values.
-    """
+    """`str` and `format` are reads, so a script whose worker dies does not end with status 0."""
     Path("job.py").write_text(
         "import os, skerry as sk\n"
         "with sk.Mesh(2) as mesh, open('totals.csv', 'w') as table:\n"
@@ -238,21 +211,9 @@ class RawBackend(xr.backends.BackendEntrypoint):
         return xr.Dataset({"sst": (("y", "x"), indexing.LazilyIndexedArray(Raw(filename_or_obj)))})
 
 
-@known_bug
 @case("wrong", seconds=60)
 def each_folder_gives_its_own_file_whatever_the_backend():
-    """A loop that changes into each run's folder, and opens a file there by its bare name, gets the
-    first run's data for every run.
-
-    README promise 1. It takes a backend other than xarray's own: rioxarray 0.23 does just this with
-    GeoTIFF files. A store object with a relative path can do it too. With NumPy, or Dask's threads,
-    each run has its own mean.
-
-    Cause, confirmed by a trial fix: api/adapters/xarray_files.py `Wrapped` sends the backend's
-    array as it is, and a worker resolves its path in the folder where the mesh started, or where
-    the last function was applied. Fix: note the driver's folder at opening, and read from there, as
-    ops/shipping.py does for functions.
-    """
+    """A loop that changes into each run's folder, and opens a bare name, gets that run's data."""
     top, means = Path.cwd(), []
     for run in range(3):
         (top / f"run-{run}").mkdir()
@@ -266,19 +227,9 @@ def each_folder_gives_its_own_file_whatever_the_backend():
     assert means == [0, 1, 2], f"the runs' means are {means}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_copied_store_does_not_show_its_old_version_for_ever():
-    """In a store that was copied with `scp -r` or `shutil.copytree`, `<store>/<name>` keeps the
-    version of that day, whatever is saved later. Nothing says so.
-
-    docs/saving.md: "`<store>/<name>` links to the current version", for xarray to open. Such a copy
-    turns each link into a folder. `sk.load` is right.
-
-    Cause, inferred: io/store/places.py `Shared.publish` hides the `OSError` that `Folder.link`
-    meets at a folder. Fix: put the link back where the folder is a copy of one of this name's
-    versions, or else refuse the save.
-    """
+    """In a store whose links a copy has made folders, `<store>/<name>` follows the next save."""
     with sk.Mesh(2, store=store("scratch")):
         sk.save({"t": sk.zeros(8)}, "state")
     shutil.copytree("scratch", "project")

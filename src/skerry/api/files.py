@@ -1,7 +1,9 @@
 """Other people's data in, and plain Zarr out. For the library's own saves, see `save`."""
 
+import contextlib
 import os
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -14,9 +16,10 @@ from skerry.api.time_array import ticks_of, time_dtype
 from skerry.driver import hooks, interrupts, looks, operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
-from skerry.io.formats import groups, netcdf, plain, replacing, zarrs
+from skerry.io.formats import groups, netcdf, plain, zarrs
 from skerry.io.formats.archives import Watched
-from skerry.io.formats.base import File, span
+from skerry.io.formats.base import ANYWHERE, File, opening, span
+from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
@@ -53,8 +56,8 @@ def open_zarr(
     device
         The mesh to use, in place of the default one.
     """
-    opened = zarrs.open_zarr(store, variable, decode, storage_options, plain.file_of)
-    return from_file(opened, placements)
+    call = partial(zarrs.open_zarr, store, variable, decode, storage_options, plain.file_of)
+    return from_file(unless_silent(store, call, running().look), placements)
 
 
 @operation
@@ -68,10 +71,12 @@ def open_netcdf(
     device: Mesh | None = None,
 ) -> Loaded:
     """Open a variable of a NetCDF file, or a dict of its numeric ones. See `open_zarr`."""
-    return from_file(netcdf.open_netcdf(os.fspath(path), variable, decode), placements)
+    call = partial(netcdf.open_netcdf, os.fspath(path), variable, decode)
+    return from_file(unless_silent(path, call, running().look), placements)
 
 
 @operation
+@interrupts.held_back_at_locks()
 def to_zarr(
     x: Array,
     store: Any,
@@ -101,6 +106,8 @@ def to_zarr(
     """
     import zarr
 
+    from skerry.io.formats import metadata_last, replacing
+
     looks.check_write(running())
     dtype, x = time_dtype(x), as_array(ticks_of(x))
     # The ticks of big-endian times are their bytes, and zarr would take those for counts.
@@ -115,36 +122,36 @@ def to_zarr(
     if given := options.keys() & {"name", "shape", "dtype", "data"}:
         raise TypeError(f"to_zarr takes no {min(given)}; it writes `x` as it is, at `variable`")
     options.update(name=variable, shape=x.shape, dtype=dtype or x.dtype, chunks=tuple(chunks))
-    parents = groups.above(where, variable, storage_options) if running().session else []
+    place = zarr.storage.StorePath(store, variable or "")
+    parents = groups.above(place, where, storage_options) if running().session else []
     options["zarr_format"] = groups.format_within(parents, options.get("zarr_format"))
     if options["zarr_format"] == 2:  # xarray would take the default, 0, to mean missing
         options.setdefault("fill_value", None)
     model = zarr.create_array({}, **options)
-    place = zarr.storage.StorePath(store, model.path)
     everything = tuple(map(range, value.shape))
 
     sinks.refuse_if_saved(zarrs.location(place))
-    job = sinks.Job(value, ZarrTarget(zarrs.placed_at(model, place)), everything)
     if not running().session:
-        sinks.write(job)
-    elif replacing.is_vacant(place):
-        with replacing.unfinished(place) as check_is_untouched:
-            sinks.write(job)
-            check_is_untouched()
-            zarr.create_array(store, **options)
-            groups.refresh(parents)
-    elif overwrite:
-        replacing.check_is_one_array(place)
-        if sinks.is_read_from(value, [zarrs.location(place)]):
-            sinks.confirm(value)  # so that `x` outlasts the array that it comes from
-        with replacing.draft_for(place) as draft:
-            sinks.write(job._replace(target=ZarrTarget(zarrs.placed_at(model, draft))))
-            zarrs.write_metadata(model, draft)
-        with interrupts.held_back():
-            replacing.swap_in(draft, place, parents)
-            groups.make_parents(place, model.metadata.zarr_format)
-    else:
+        sinks.write(sinks.Job(value, ZarrTarget(zarrs.placed_at(model, place)), everything))
+        return
+    replacing.recover(place, parents)
+    if not (overwrite or replacing.is_vacant(place)):
         raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
+    replacing.check_is_one_array(place)
+    if sinks.is_read_from(value, [zarrs.location(place)]):
+        persist(x)  # so that it outlasts the array that it comes from
+        sinks.confirm(value)
+    check = replacing.check_is_one_array if overwrite else replacing.check_is_still_vacant
+    attempt = metadata_last.MetadataLast(store)
+    with replacing.draft_for(place, parents) as new, attempt.abandoned_on_error():
+        attempt.write_within(new.draft.path)
+        staged = attempt.stage(zarrs.placed_at(model, new.draft), everything)
+        sinks.write(sinks.Job(value, ZarrTarget(staged), everything))
+        attempt.hold_metadata_of(staged)
+        attempt.commit(new.draft.path)
+        check_again = partial(check, place)
+        finish = partial(metadata_last.make_parents, place, model.metadata.zarr_format)
+        new.swap_in(check_again, finish, interrupts.held_back)
 
 
 @operation
@@ -152,8 +159,11 @@ def from_file(found: File | dict[str, File], placements: Placements, device: Any
     if isinstance(found, dict):
         numeric = {name: file for name, file in found.items() if file.dtype.kind in "biufc"}
         return {name: from_file(file, placements) for name, file in numeric.items()}
+    with opening(found.name):
+        File.check(found)  # only its shape, before anything uses that
     layout_for(found.shape, operations.checked_dtype(found.dtype), placements)  # for its errors
-    return Array(sources.open_file(running(), Watched(found), placements))
+    watched = unless_silent(found.name, partial(Watched, found), running().look)
+    return Array(sources.open_file(running(), watched, placements))
 
 
 def chunks_to_write(x: Array) -> tuple[int, ...]:
@@ -173,7 +183,8 @@ def check_write(x: Array) -> None:
 
 @operation
 def persist(x: Array) -> Array:
-    sinks.confirm(x._get())
+    if sources.keep(x._get()) and x._family:
+        x._family.persisted.add(id(x))
     return x
 
 
@@ -184,6 +195,7 @@ def compute_together(arrays: Sequence[Array]) -> None:
 
 
 @operation
+@interrupts.held_back_at_locks()
 def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequence[Box]) -> None:
     """`target[region] = x` for each. The workers write the Zarr arrays that they can reach."""
     looks.check_write(running())
@@ -194,12 +206,42 @@ def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequenc
         x = given[ways] if any(side.step < 0 for side in ranges) else given
         ranges = tuple(side[way] for side, way in zip(ranges, ways, strict=True))
         if hasattr(target, "store_path") and zarrs.is_shared(target.store):
-            jobs.append(sinks.Job(x._get(), ZarrTarget(target), ranges))
+            jobs.append((x._get(), target, ranges))
         else:
             left.append((x, target, ranges))
     for x, target, ranges in left:
         _write_through_driver(x, target, ranges)
-    sinks.write(*jobs)
+    if running().session:
+        _write_through_drafts(jobs)
+    else:
+        sinks.write(*(sinks.Job(value, ZarrTarget(x), ranges) for value, x, ranges in jobs))
+
+
+def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) -> None:
+    """A target that is part of an attempt is published with the rest of that, and any other now."""
+    if not jobs:
+        return
+    from skerry.io.formats.metadata_last import MetadataLast
+
+    own: dict[int, MetadataLast] = {}  # by the identities of their stores
+    staged = []
+    with contextlib.ExitStack() as stack:
+        for value, target, ranges in jobs:
+            sinks.refuse_if_saved(zarrs.location(target.store_path))
+            array, attempt = target, target.store
+            if isinstance(attempt, MetadataLast) and not attempt.is_holding:
+                array = attempt.settled(target)
+            if not isinstance(attempt := array.store, MetadataLast):
+                if id(array.store) not in own:
+                    own[id(array.store)] = MetadataLast(array.store)
+                    stack.enter_context(own[id(array.store)].abandoned_on_error())
+                attempt = own[id(array.store)]
+            target_there = ZarrTarget(attempt.stage(array, ranges))
+            attempt.reads_itself |= sinks.is_read_from(value, [target_there.location])
+            staged.append(sinks.Job(value, target_there, ranges))
+        sinks.write(*staged)
+        for attempt in own.values():
+            attempt.commit(uninterrupted=interrupts.held_back)
 
 
 @operation
@@ -223,13 +265,26 @@ def ranges_of(region: Box, shape: tuple[int, ...], target: Any) -> tuple[range, 
 
 
 def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
-    """For a writer that starts by deleting whatever is at `place`, in a Zarr store."""
+    """For a writer that deletes whatever is at `place`, in a Zarr store."""
     sinks.refuse_if_saved(location := zarrs.location(place))
-    if any(_is_read_from(ticks_of(x), location) for x in arrays):
+    if are_read_from(arrays, location):
         raise ValueError(
             f"this would delete {place} before the data that comes from it had been read; write "
             f'to another place, or change the values where they are with mode="r+"'
         )
+
+
+def refuse_a_template_over_a_source(arrays: Sequence[Array], location: str) -> None:
+    """A template takes the place of what is at `location` at once, and the values come later."""
+    if are_read_from(arrays, location, ANYWHERE):
+        raise ValueError(
+            f"compute=False would overwrite {location.rstrip('/')} now, and the data may have yet "
+            f"to be read from there; write to another place, or leave out compute=False"
+        )
+
+
+def are_read_from(arrays: Sequence[Array], *locations: str) -> bool:
+    return any(_is_read_from(ticks_of(x), location) for x in arrays for location in locations)
 
 
 @operation
@@ -244,6 +299,6 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
-_INTERNAL = """check_write chunks_to_write compute_together from_file persist ranges_of
-refuse_to_clear_a_source write_by_workers write_into"""
+_INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file persist
+ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers write_into"""
 publish(globals(), but=_INTERNAL.split())

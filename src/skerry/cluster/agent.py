@@ -4,6 +4,7 @@ It is a helper (see `helpers`) that is given `AgentSettings` and answers with `A
 driver, or the agent above it, then calls it.
 """
 
+import contextlib
 import gc
 import os
 import select
@@ -27,27 +28,29 @@ from skerry.cluster.messages import (
     Heartbeat,
     Start,
     Stop,
+    Work,
     link_name,
 )
 from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
 from skerry.cluster.relay import Child, Relay
-from skerry.linux import ProcessTree, allow_many_files, can_read_memory, is_stopped
+from skerry.linux import ProcessTree, adopt_orphans, allow_many_files, can_read_memory, is_stopped
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
 from skerry.net.transport import Endpoint
 from skerry.net.watchdog import TICK, Ticker, Watchdog, attempts, comes_true, is_unanswered
 from skerry.net.wire import frame
-from skerry.ops.shipping import use_path
+from skerry.ops.shipping.surroundings import use_path
 from skerry.worker import interrupts
 from skerry.worker.context import Slot
 from skerry.worker.loops import compiler
 
-_GRACE = 2.0  # seconds for a worker to raise its error before it is killed
+_GRACE = 2.0  # seconds for a worker to end by itself before it is killed
 _NUDGE = 0.02  # seconds between signals to a worker whose work has been cancelled
 # Nearly every program needs these, so they are imported once, and not by each worker as it runs.
 _COMMON_OPS = ("blockwise", "creation", "elementwise", "indexing", "products", "scans", "views")
+_UPGRADED = "Skerry's files have changed since the script imported it. Start the script again"
 
 
 class Agent:
@@ -60,6 +63,7 @@ class Agent:
         self._transport = ""
         self._grace: Watchdog | None = None  # runs from the first failure
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
+        adopt_orphans()  # so that what users' functions start can be ended with the mesh
         can_copy, endpoints = can_read_memory(), {}
         self._compilers = compiler.start(len(settings.ranks))
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
@@ -124,8 +128,10 @@ class Agent:
                 for monitor in self._monitors.values():
                     os.kill(monitor.pid, signal.SIGKILL)
                 self._tell(failure)
-            if ticker.tick() and (stop := self._tick()):
-                return stop
+            if ticker.tick():
+                self._admit()  # which also drops the callers who have fallen silent
+                if stop := self._tick():
+                    return stop
 
     def _admit(self) -> None:
         for channel in self._acceptor.admit():
@@ -155,6 +161,9 @@ class Agent:
                     return Stop(failure.reason)
             if isinstance(message, Cancel):
                 self._cancel(message)
+            if isinstance(message, Work):
+                for monitor in self._monitors.values():
+                    monitor.passed_on = message.number
             self._relay.broadcast(message)
         return None
 
@@ -191,6 +200,8 @@ class Agent:
     def _tick(self) -> Stop | None:
         processes = ProcessTree()
         reports = [self._relay.tick(), *(x.look(processes) for x in self._monitors.values())]
+        reports.append(Heartbeat(bool(self._parent and self._parent.is_streaming())))  # a batch
+        self._reap_orphans()
         self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
@@ -227,6 +238,27 @@ class Agent:
             os.kill(pid, signal.SIGKILL)
         for pid in left:
             os.waitpid(pid, 0)
+        comes_true(_end_orphans, within=_GRACE)
+
+    def _reap_orphans(self) -> None:
+        ours = self._compilers | {monitor.pid for monitor in self._monitors.values()}
+        while ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | os.WNOHANG):
+            if ended.si_pid in ours:
+                return
+            os.waitpid(ended.si_pid, 0)
+
+
+def _end_orphans() -> bool:
+    """Kill this process's children, whose own then become its. Says whether none was left."""
+    try:
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+    except ChildProcessError:
+        return True
+    for pid in ProcessTree().children(os.getpid()):  # Until it is reaped, its number is not reused.
+        with contextlib.suppress(PermissionError):
+            os.kill(pid, signal.SIGKILL)
+    return False
 
 
 def _end_of(pid: int) -> os.waitid_result | None:
@@ -250,6 +282,9 @@ def main() -> None:
     starter = helpers.link_to_starter()
     try:
         settings: AgentSettings = starter.take(AgentSettings, helpers.COLD_START)
+        if settings.source not in ("", numerics.SOURCE):
+            starter.put(Failed(_UPGRADED), helpers.PATIENCE)
+            os._exit(1)
         use_path(settings.path)
         for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
             import_module(module)
@@ -260,7 +295,8 @@ def main() -> None:
         os._exit(1)
     stop = Stop("the agent failed")
     try:
-        starter.put(agent.info, helpers.COLD_START)
+        with contextlib.suppress(BrokenPipeError):  # `serve` sees that the start was given up.
+            starter.put(agent.info, helpers.COLD_START)
         stop = agent.serve(starter)
     except Exception:
         # Under Ray, what an agent prints is in a file that goes with the cluster.

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import shutil
+import signal
 import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -12,6 +13,7 @@ from skerry.cluster import helpers, numerics
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.errors import MeshError
+from skerry.net.signals import held_back
 from skerry.units import MiB
 
 # One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
@@ -25,16 +27,31 @@ GRACE = 3.0  # seconds for an agent to end its workers
 
 
 class AgentProcess(helpers.Helper):
-    def __init__(self, settings: AgentSettings) -> None:
+    def __init__(self, settings: AgentSettings, look: Callable[[], object] = bool) -> None:
+        """`look` is called every second while it starts, and may raise to end the wait."""
+        self._look = look
         self._name = f"{settings.label} (rank {settings.ranks[0]} to rank {settings.ranks[-1]})"
         environment = os.environ | _ENVIRONMENT | numerics.environment(settings.instruction_set)
+        environment["PYTHONHASHSEED"] = str(settings.hash_seed)
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         super().__init__("skerry.cluster.agent", env=environment, process_group=0)
         self.tell(settings)
 
+    def has_ended(self) -> bool:
+        """An agent that was killed leaves behind what its workers had started. Its process group
+        is ended before the agent is reaped, after which the number could be another's."""
+        with contextlib.suppress(ChildProcessError, ProcessLookupError, PermissionError):
+            if self.returncode is None:
+                if not os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG):
+                    return False
+                os.killpg(self.pid, signal.SIGKILL)
+        return super().has_ended()
+
     def info(self, patience: float, on_life: Callable[[], object] = bool) -> AgentInfo:
         try:
-            answer = self.first_word(AgentInfo | Failed, patience, on_life)
+            answer = self.first_word(
+                AgentInfo | Failed, patience, lambda: (self._look(), on_life())
+            )
         except OSError as error:
             answer = Failed(str(error))
         if isinstance(answer, Failed):
@@ -60,10 +77,14 @@ class LocalLauncher(Launcher):
                 instruction_set=self.instruction_set,
                 cores=self._cores,
                 is_alone=len(self._shares) == 1,
+                hash_seed=numerics.HASH_SEED,
+                source=numerics.SOURCE,
             )
             for machine, ranks in enumerate(self._shares)
         ]
-        self._processes += map(AgentProcess, settings)
+        for own in settings:
+            with held_back():  # so that `stop` knows of every process
+                self._processes.append(AgentProcess(own, self.look))
         return [process.info(helpers.PATIENCE) for process in self._processes]
 
     def stop(self) -> None:

@@ -3,63 +3,81 @@
 Python runs a handler in the main thread, between any two steps of whatever that is doing.
 """
 
-import contextlib
 import functools
 import inspect
+import itertools
 import signal
 import sys
 import threading
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable
 from pathlib import Path
 from types import FrameType
-from typing import Any
+from typing import TypeVar
+
+from skerry.errors import Cancelled, MeshError
+from skerry.net.signals import held_back as held_back
+from skerry.net.signals import held_back_at_locks as held_back_at_locks
+from skerry.net.signals import is_at_a_lock, send_again
+from skerry.net.threads import in_background
+from skerry.net.watchdog import TICK
 
 _OURS = f"{Path(__file__).parents[1]}/"
-# Those that people, timers and batch systems send to a running program.
-_NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
-_SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
+_NUDGE = signal.SIGURG  # It is ignored unless there is a handler, and few libraries use it.
+_T = TypeVar("_T")
 
 
-@contextlib.contextmanager
-def held_back(only_in: str = "") -> Iterator[None]:
-    """A signal during the block takes effect at its end. So the block must not wait for long.
+class _Unwind(BaseException):
+    """It is no `Exception`, so that most handlers in a user's function let it pass."""
 
-    Given part of a path, a signal waits only until the code there has returned or has called ours.
+
+def watched(call: Callable[[], _T], look: Callable[[], object]) -> _T:
+    """Make a call that must stay on the main thread, and break into it once `look` raises.
+
+    It is for a user's function, which may set handlers of its own, or use the mesh. Whatever that
+    makes of being broken into, the caller gets the error from `look`.
+    A call on any other thread is not watched.
     """
-    if threading.current_thread() is not threading.main_thread():  # no other is interrupted
-        yield
-        return
-    handlers: dict[int, Any] = {}
-    arrived: list[int] = []
-    is_holding = True
+    is_main = threading.current_thread() is threading.main_thread()
+    if not is_main or signal.getsignal(_NUDGE) is not signal.SIG_DFL:
+        return call()
+    is_running, is_nudged, main, ended = True, False, threading.get_ident(), threading.Lock()
 
-    def note(number: int, frame: FrameType | None) -> None:
-        files = (x.f_code.co_filename for x, _ in traceback.walk_stack(frame))
-        if is_holding and not only_in:
-            arrived.append(number)
-        elif is_holding and only_in in next((x for x in files if only_in in x or _OURS in x), ""):
-            _send_again(number)
-        else:  # as it also must be if another handler raised before this one had been put back
-            handlers[number](number, sys._getframe())  # which is how `refuse_handlers` knows it
+    def watch() -> None:
+        nonlocal is_nudged
+        while not ended.acquire(timeout=TICK):
+            try:
+                look()
+            except (MeshError, Cancelled):
+                is_nudged = True
+                signal.pthread_kill(main, _NUDGE)
 
+    def unwind(_: int, frame: FrameType | None) -> None:
+        if is_running and is_nudged and not _is_delicate(frame):
+            raise _Unwind
+
+    ended.acquire()
     try:
-        for number in _SIGNALS:
-            if callable(handler := signal.getsignal(number)):
-                handlers[number] = handler
-                signal.signal(number, note)
-        yield
+        signal.signal(_NUDGE, unwind)
+        in_background(watch)
+        return call()
     finally:
-        is_holding = False
-        for number, handler in handlers.items():
-            signal.signal(number, handler)
-        with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
-            for number in reversed(dict.fromkeys(arrived)):
-                stack.callback(signal.raise_signal, number)
+        is_running = False
+        ended.release()
+        signal.signal(_NUDGE, signal.SIG_DFL)
+        if is_nudged:
+            try:
+                look()
+            except BaseException as error:
+                raise error from None
 
 
-def _send_again(number: int) -> None:
-    threading.Timer(0.01, signal.pthread_kill, [threading.get_ident(), number]).start()
+def _is_delicate(frame: FrameType | None) -> bool:
+    """Whether it is in our own code or an import, or is taking or leaving a lock."""
+    files = [x.f_code.co_filename for x, _ in traceback.walk_stack(frame)]
+    within_call = itertools.takewhile(__file__.__ne__, files)
+    is_importing = any("<frozen importlib" in file for file in within_call)
+    return is_importing or is_at_a_lock(frame) or (bool(files) and files[0].startswith(_OURS))
 
 
 @functools.cache
@@ -70,7 +88,7 @@ def raise_lost_interrupts() -> None:
 
     def hook(details: "sys.UnraisableHookArgs") -> None:
         if details.exc_type is KeyboardInterrupt:  # not at once, or this hook would swallow it too
-            _send_again(signal.SIGINT)
+            send_again(signal.SIGINT)
         else:
             earlier(details)
 

@@ -1,7 +1,7 @@
 """Making links. Both ends prove who they are before anything else is read.
 
-Nothing here blocks on one peer. So a stranger can make nobody wait, and can hold only a bounded
-amount of memory.
+Nothing here blocks on one peer. So a stranger can make nobody wait, and each handshake has a budget
+of bytes, of steps and of time.
 """
 
 import contextlib
@@ -21,7 +21,9 @@ from skerry.net import tls, watchdog
 from skerry.net.channel import Channel
 from skerry.net.threads import in_background
 from skerry.net.tls import Credentials
-from skerry.net.watchdog import Watchdog
+from skerry.net.watchdog import TICK, Ticker, Watchdog
+from skerry.net.wire import Garbled
+from skerry.units import KiB
 
 _T = TypeVar("_T")
 
@@ -36,6 +38,13 @@ DROPPED = ConnectionResetError, BrokenPipeError
 
 _MOST_PENDING = 512
 _BACKLOG = 4096
+# A true handshake takes under 4 KiB, in about 20 steps. Each step costs far more than a byte does.
+_MOST_BYTES, _MOST_STEPS = 32 * KiB, 64
+_LONGEST_HANDSHAKE = 30.0  # seconds, after which the caller is dropped
+_TURN = 32  # callers who are dealt with before an acceptor lets its thread do other work
+_SLOWEST_HANDSHAKE = 3  # times a caller's patience
+_ADDRESS_LASTS = 300.0  # seconds
+_addresses: dict[str, tuple[str, float]] = {}
 
 
 def listen(host: str, ports: range | None = None) -> socket.socket:
@@ -48,6 +57,17 @@ def listen(host: str, ports: range | None = None) -> socket.socket:
             port = ports[(start + step) % len(ports)]
             return socket.create_server((host, port), backlog=_BACKLOG)
     raise OSError(f"no port from {ports[0]} to {ports[-1]} is free on {host}")
+
+
+def address_of(host: str) -> str:
+    """A host's address, or its name if it has none. It is remembered, as a look-up may be slow."""
+    now = time.monotonic()
+    address, expires = _addresses.get(host, (host, now))
+    if now >= expires:
+        with contextlib.suppress(OSError, UnicodeError):
+            address = socket.gethostbyname(host)
+        _addresses[host] = address, now + _ADDRESS_LASTS
+    return address
 
 
 def listen_locally() -> socket.socket:
@@ -66,10 +86,14 @@ class _Opening(Generic[_T]):
             watchdog.retry_often(sock)
         self.sock, self._steps, self._got = sock, handshake(sock), b""
         self._wanted = next(self._steps)
+        self._bytes_left, self._steps_left = _MOST_BYTES, _MOST_STEPS
+        self.watchdog = Watchdog(_LONGEST_HANDSHAKE)  # It is never fed.
 
     def advance(self) -> _T | None:
         """Call it whenever `sock` is readable. It returns the link once both ends are proved."""
         while True:
+            if self._wanted > self._bytes_left or not self._steps_left:
+                raise Garbled("the handshake is longer than any of ours")
             try:
                 data = self.sock.recv(self._wanted - len(self._got))
             except BlockingIOError:
@@ -78,6 +102,8 @@ class _Opening(Generic[_T]):
                 raise ConnectionResetError("the other end hung up during authentication")
             self._got += data
             if len(self._got) == self._wanted:
+                self._bytes_left -= self._wanted
+                self._steps_left -= 1
                 try:
                     self._wanted, self._got = self._steps.send(self._got), b""
                 except StopIteration as end:
@@ -106,6 +132,7 @@ class Acceptor(Generic[_T]):
         self._pending: dict[int, _Opening[_T]] = {}
         self._poller, self._is_open = select.epoll(), True
         self._attendant: threading.Thread | None = None
+        self._ticker = Ticker()
         for sock in listeners:
             sock.setblocking(False)
             self._poller.register(sock, select.EPOLLIN)
@@ -114,8 +141,11 @@ class Acceptor(Generic[_T]):
         return self._poller.fileno()
 
     def admit(self, within: float | None = 0) -> Iterator[_T]:
-        """The links of those who have just proved themselves."""
-        for fd, _ in self._poller.poll(within):
+        """The links of those who have just proved themselves. It returns soon, whatever is sent."""
+        if self._ticker.tick():
+            for fd in [fd for fd, opening in self._pending.items() if opening.watchdog.expired()]:
+                self._forget(fd).close()
+        for fd, _ in self._poller.poll(within, _TURN):
             if fd in self._listeners:
                 self._greet(self._listeners[fd])
             elif fd in self._pending:
@@ -133,7 +163,7 @@ class Acceptor(Generic[_T]):
 
         def admit_until_closed() -> None:
             while self._is_open:
-                for link in self.admit(within=None):
+                for link in self.admit(within=TICK if self._pending else None):
                     with contextlib.suppress(RuntimeError):  # no thread can be started just now
                         welcome(link)
 
@@ -224,14 +254,16 @@ def connect(address: Address, credentials: Credentials, name: str, patience: flo
 
 
 def dial(address: Address, handshake: Handshake[_T], patience: float) -> _T:
-    deadline = Watchdog(patience)
+    """`patience` limits silence. A listener that a crowd is calling takes each step slowly, but
+    it does take them, so the whole handshake may last several times as long."""
+    deadline, in_all = Watchdog(patience), Watchdog(_SLOWEST_HANDSHAKE * patience)
     while True:
-        connector = Connector(address, handshake)
+        connector, has_spoken = Connector(address, handshake), False
         try:
             while (link := connector.advance()) is None:
-                if deadline.expired():
+                if deadline.expired(alive=not in_all.expired() and has_spoken):
                     raise deadline.error()
-                is_readable(connector.sock, deadline.remaining())
+                has_spoken = is_readable(connector.sock, deadline.remaining())
             return link
         except BaseException as error:
             connector.sock.close()

@@ -4,19 +4,38 @@ xarray wraps a backend's array in layers that index and decode it. The usual lay
 our own, so that workers need not import xarray. Any other stack is sent to them as it is.
 """
 
+import contextlib
 import itertools
+import math
 import os
+import sys
+import traceback
 from functools import partial
 from typing import Any
 
 import numpy as np
+from xarray import DataTree
+from xarray.backends import BackendArray
+from xarray.core import indexing
 
-from skerry.io.formats import packing, plain
+from skerry.errors import StoreError
+from skerry.io.formats import netcdf, packing, plain, zarrs
 from skerry.io.formats.archives import Watched
-from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, stamp_of_path
+from skerry.io.formats.base import (
+    ANYWHERE,
+    Decoder,
+    File,
+    Key,
+    contiguous_grain,
+    location_of_file,
+    stamp_of_path,
+)
 from skerry.io.formats.netcdf import NetcdfFile
+from skerry.io.formats.zarrs import ZarrFile
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
+_HOLD_DESCRIPTORS = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper")
+_READ_AT_ONCE = 2**16  # names or dates
 
 
 class Wrapped(File):
@@ -27,21 +46,71 @@ class Wrapped(File):
         self.array, self.grain, self.shape, self._path = array, grain, tuple(array.shape), path
         self.dtype = np.dtype(np.int64 if array.dtype.kind in "mM" else array.dtype)
         self.name = source.name if source else str(path or type(array).__name__)
-        self.locations = source.locations if source else ()
+        self.locations = source.locations if source else (location_of_file(path),) if path else ()
+        if not self.locations and not isinstance(innermost(array), np.ndarray):
+            self.locations = (ANYWHERE,)
         self._source = source and Watched(source)
+        self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
 
     def read(self, key: Key) -> np.ndarray:
+        if self._source and isinstance(source := self._source.file, ZarrFile):
+            innermost(self.array)._array = source.guarded  # in this worker's own copy
         try:
             return np.array(self.array[key], self.array.dtype).view(self.dtype)
         finally:
-            if self._source:
-                positions = [np.arange(side.start, side.stop, side.step) for side in key]
-                for layer, below in itertools.pairwise(_layers(self.array)):
-                    positions = _positions_below(layer, below.shape, positions)
-                self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
+            self.verify([np.arange(side.start, side.stop, side.step) for side in key])
+
+    def verify(self, positions: list[np.ndarray]) -> None:
+        if self._source:
+            for layer, below in itertools.pairwise(_layers(self.array)):
+                positions = _positions_below(layer, below.shape, positions)
+            self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
 
     def stamp(self, part: tuple[int, ...]) -> int:
         return stamp_of_path(self._path) if self._path else 0
+
+
+class OnDriver(BackendArray):
+    """A file's names or dates, which stay on the driver, and are checked as any read is."""
+
+    def __init__(self, data: Any) -> None:
+        backend = innermost(data)
+        self._file = Wrapped(data, data.shape, _backend_file(backend), None)
+        self.shape, self.dtype = data.shape, data.dtype
+        self._elements: np.ndarray | None = None
+        # xarray's `persist` calls us only for a dataset that has an array on the mesh.
+        if math.prod(self.shape) <= _READ_AT_ONCE:
+            with contextlib.suppress(Exception):  # whoever reads it will hear of that
+                self._elements = self._read((slice(None),) * len(self.shape))
+
+    def __getitem__(self, key: Any) -> Any:
+        support = indexing.IndexingSupport.OUTER
+        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+
+    def _read(self, key: tuple[Any, ...]) -> np.ndarray:
+        if self._elements is not None:
+            adapter = indexing.NumpyIndexingAdapter(self._elements)
+            return np.array(adapter.oindex[indexing.OuterIndexer(key)], self._elements.dtype)
+        positions = [np.atleast_1d(np.arange(n)[k]) for n, k in zip(self.shape, key, strict=True)]
+        try:
+            return np.asarray(self._file.array[key])
+        finally:
+            self._file.verify(positions)
+
+
+def left_on_driver(data: Any) -> Any:
+    """What xarray is to keep in place of a lazy array that does not go to the mesh."""
+    if type(innermost(data)).__name__ not in ("ZarrArrayWrapper", "NetCDF4ArrayWrapper"):
+        return data.array
+    return indexing.MemoryCachedArray(indexing.LazilyIndexedArray(OnDriver(data)))
+
+
+def persist_on_driver(data: Any) -> None:
+    """Read the names and dates of a dataset, or of a tree of them."""
+    for node in data.subtree if isinstance(data, DataTree) else [data]:
+        for variable in node.variables.values():
+            if isinstance(innermost(variable._data), OnDriver):
+                variable.load()
 
 
 def _positions_below(
@@ -88,7 +157,7 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
         isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
     )
     grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
-    return Wrapped(data, grain, file, _path(backend)), ...
+    return Wrapped(data, grain, file, path_behind(backend)), ...
 
 
 def _layers(data: Any) -> list[Any]:
@@ -100,10 +169,16 @@ def _layers(data: Any) -> list[Any]:
 
 def _backend_file(backend: Any) -> File | None:
     kind = type(backend).__name__
+    if not _is_being_opened():
+        _check_is_current(backend)
     if kind == "ZarrArrayWrapper":
         return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
-    if kind == "NetCDF4ArrayWrapper" and backend.dtype.kind != "c" and (path := _path(backend)):
+    if (
+        kind == "NetCDF4ArrayWrapper"
+        and backend.dtype.kind != "c"
+        and (path := path_behind(backend))
+    ):
         with backend.datastore.lock:  # HDF5 allows one thread at a time, and Dask may use several
             stored = backend.get_array(needs_lock=False)
             place = f"{stored.group().path}/{stored.name}".lstrip("/")
@@ -111,7 +186,40 @@ def _backend_file(backend: Any) -> File | None:
     return None
 
 
-def _path(backend: Any) -> str | None:
+def _is_being_opened() -> bool:
+    """Whether xarray's `open_dataset` is chunking what it has only just described."""
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_code.co_name == "_chunk_ds" for frame, _ in frames)
+
+
+def _check_is_current(backend: Any) -> None:
+    """Workers open the file by its name, but decode it as xarray found it when it was opened."""
+    if type(backend).__name__ == "ZarrArrayWrapper":
+        zarrs.check_is_current(backend.get_array())
+    elif type(backend).__name__ in _HOLD_DESCRIPTORS and (path := path_behind(backend)):
+        manager = backend.datastore._manager
+        is_in_memory = any(map(manager._kwargs.get, ("diskless", "memory", "driver")))
+        if manager._key in manager._cache and not is_in_memory and _is_replaced(backend, path):
+            raise StoreError(f"{path} has been replaced since it was opened; open it again")
+
+
+def _is_replaced(backend: Any, path: str) -> bool:
+    """The libraries do not tell which descriptor a handle has, so all are looked at."""
+    real, status, has_new, has_old = os.path.realpath(path), os.stat(path), False, False
+    for descriptor in os.scandir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if (name := os.readlink(descriptor)) == f"{real} (deleted)":
+                has_old = True
+            elif name.startswith("/"):
+                has_new |= name == real or os.path.samestat(os.stat(descriptor), status)
+    if not (has_new and has_old and type(backend).__name__ == "NetCDF4ArrayWrapper"):
+        return not has_new
+    with backend.datastore.lock:  # both are open, and this handle may be either
+        in_hand = netcdf.describe(backend.get_array(needs_lock=False))
+    return repr(in_hand) != repr(netcdf.described_now(path, in_hand[0]))
+
+
+def path_behind(backend: Any) -> str | None:
     manager = getattr(getattr(backend, "datastore", None), "_manager", None)
     path = next(iter(getattr(manager, "_args", ())), None)
     named = isinstance(path, (str, os.PathLike)) and os.path.isfile(path)

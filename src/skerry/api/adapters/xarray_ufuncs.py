@@ -5,6 +5,7 @@ import functools
 import math
 import re
 from collections.abc import Sequence
+from concurrent.futures import CancelledError
 from inspect import unwrap
 from typing import Any
 
@@ -18,7 +19,7 @@ from skerry.api.calls import running
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
-from skerry.errors import PlanError
+from skerry.errors import MeshError, PlanError
 from skerry.ops.arguments import OnCopies, OnPythonNumbers
 from skerry.ops.captured import Guarded, Restored, WithConstants
 from skerry.units import format_bytes
@@ -80,8 +81,12 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
         # Packages often state an integer input's dtype for a result that is a fraction, and Dask
         # gives what the function returns. So a trial's dtype is preferred, if there can be one.
-        with contextlib.suppress(Exception):
+        try:
             return apply(runner=_as_dask_would, output_dtypes=None)
+        except (MeshError, CancelledError):  # which say nothing about the trial
+            raise
+        except Exception:
+            pass
     return apply(runner=_as_dask_would)
 
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import base64
+import contextlib
 import functools
+import json
 import math
 import os
 import re
@@ -15,11 +17,14 @@ from typing import Any
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
-from skerry.io.formats.packing import unpacking
+from skerry.io.formats.folders import NEW, OLD, PATIENCE
+from skerry.io.formats.packing import ATTRIBUTES, unpacking
 
 Options = Mapping[str, Any] | None
 METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
+_DECODING = *ATTRIBUTES, "units", "calendar"
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
 
@@ -31,27 +36,33 @@ class ZarrFile(File):
         self.name = str(array.store_path).removeprefix("file://")
         self.shape, self.dtype, self.grain = array.shape, array.dtype, array.chunks
         self.locations = (location(array.store_path),)
+        self.is_relative = _is_relative(self.array.store)
+        self._missed: set[str] = set()  # the keys that reads have not found, until they are checked
 
     @property
     def part_shape(self) -> tuple[int, ...]:
         return tuple(self.array.shards or self.array.chunks)
 
     def read(self, key: Key) -> np.ndarray:
-        return np.asarray(self._guarded[key])
+        return np.asarray(self.guarded[key])
 
     @functools.cached_property
-    def _guarded(self) -> Any:
+    def guarded(self) -> Any:
         """Made by each worker, since it would not survive pickling."""
         import zarr
 
-        from skerry.io.formats.guards import guarded
+        from skerry.io.formats.guards import NotingMisses, guarded
 
         array = self.array
         metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
-        return zarr.Array(zarr.AsyncArray(metadata, array.store_path, array.config))
+        place = zarr.storage.StorePath(NotingMisses(array.store, self._missed), array.path)
+        return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
 
     def stamp(self, part: tuple[int, ...]) -> int:
         place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
+        if place.path in self._missed:  # it was read as the fill value, even if it is back by now
+            self._missed.discard(place.path)
+            return 0
         try:
             return Stamps(place.store).of(place.path)
         except FileNotFoundError:
@@ -128,7 +139,7 @@ def open_zarr(
         return file
 
     store = store_at(where, options, read_only=True)
-    with opening(where):
+    with opening(where), _with_word_of_a_copy(store, variable):
         node: Any = where
         if not isinstance(where, (zarr.Array, zarr.Group)):
             node = zarr.open(store, mode="r")
@@ -139,8 +150,57 @@ def open_zarr(
                 raise NoSuchVariable(f"{where} has no {variable!r}; it has {has}")
             node = node[variable]
         if isinstance(node, zarr.Array):
+            if node is where:
+                check_is_current(node)
             return describe(node)
         return {name: describe(array) for name, array in sorted(node.arrays())}
+
+
+@contextlib.contextmanager
+def _with_word_of_a_copy(store: Any, variable: str | None) -> Iterator[None]:
+    """A node that is absent may be one whose replacement was cut off."""
+    try:
+        yield
+    except (FileNotFoundError, NoSuchVariable) as error:
+        with contextlib.suppress(Exception):
+            for folder in dict.fromkeys(["", variable or ""]):
+                path = os.path.join(str(local_root(store)), folder)
+                if copies := [x for x in sorted(os.listdir(path)) if x.startswith((NEW, OLD))]:
+                    error.add_note(f"A write to {path} was cut off; see {', '.join(copies)} there")
+        raise
+
+
+def check_is_current(array: Any) -> None:
+    """Raise if an array that was opened some time ago has since been replaced by one whose chunks
+    mean something else. Growing, as by an append, does no harm."""
+    import zarr
+    from zarr.buffer import default_buffer_prototype
+
+    def meaning(x: Any) -> str:
+        files = x.metadata.to_buffer_dict(default_buffer_prototype())
+        fields = json.loads((files.get("zarr.json") or files[".zarray"]).to_bytes())
+        fields |= {"shape": None, "attributes": [x.attrs.get(name) for name in _DECODING]}
+        return json.dumps(fields, sort_keys=True, default=repr)
+
+    def is_alike(stored: Any) -> bool:
+        has_shrunk = any(now < then for now, then in zip(stored.shape, array.shape, strict=True))
+        return meaning(stored) == meaning(array) and not has_shrunk
+
+    def is_listed_in(group: str) -> bool:
+        """Consolidated metadata may lag behind the array's own, and is what xarray goes by."""
+        with contextlib.suppress(KeyError, ValueError, FileNotFoundError):
+            listing = zarr.open_group(array.store, path=group, mode="r", zarr_format=version)
+            return is_alike(listing[array.path[len(group) :].lstrip("/")])
+        return False
+
+    if not is_shared(array.store):
+        return
+    version = array.metadata.zarr_format
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        if is_alike(zarr.Array(sync(zarr.AsyncArray.open(array.store_path, zarr_format=version)))):
+            return
+    if not (array.path and any(map(is_listed_in, {"", array.path.rpartition("/")[0]}))):
+        raise StoreError(f"{array.store_path} has been replaced since it was opened; open it again")
 
 
 def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
@@ -153,27 +213,35 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
     if where.startswith(_OBJECT_STORES):
         from obstore.store import from_url
 
-        return ObjectStore(
-            from_url(where, **_with_environment(where, options)), read_only=read_only
-        )
+        url = where.replace("#", "%23").replace("?", "%3F")  # they are parts of a name here
+        return ObjectStore(from_url(url, **_with_environment(url, options)), read_only=read_only)
     if "://" in where:
         return FsspecStore.from_url(where, dict(options or {}), read_only)
     if read_only and os.path.isfile(where):
         with opening(where), zipfile.ZipFile(where) as archive:  # which would believe any size
             if sum(own.compress_size for own in archive.infolist()) > os.path.getsize(where):
                 raise ValueError("its members are larger than it is")
-        return ZipStore(os.path.abspath(where))
-    return LocalStore(os.path.abspath(os.path.expanduser(where)), read_only=read_only)
+        return ZipStore(Path(where).absolute())
+    path = Path(where).expanduser().absolute()
+    if ".." in path.parts:  # after a link, that is not the folder that the text suggests
+        last = len(path.parts) - path.parts[::-1].index("..")
+        path = Path(os.path.realpath(Path(*path.parts[:last])), *path.parts[last:])
+    return LocalStore(path, read_only=read_only)
 
 
 def portable(array: Any) -> Any:
     """The same array, at a path that does not depend on the working directory."""
-    from zarr.storage import LocalStore, StorePath
+    from zarr.storage import StorePath
 
-    store = array.store
+    return placed_at(array, StorePath(portable_store(array.store), array.path))
+
+
+def portable_store(store: Any) -> Any:
+    from zarr.storage import LocalStore
+
     if type(store) is LocalStore:
-        store = LocalStore(store.root.absolute(), read_only=store.read_only)
-    return placed_at(array, StorePath(store, array.path))
+        return LocalStore(store.root.absolute(), read_only=store.read_only)
+    return store
 
 
 def placed_at(array: Any, place: Any) -> Any:
@@ -183,12 +251,36 @@ def placed_at(array: Any, place: Any) -> Any:
     return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
 
 
-def write_metadata(array: Any, place: Any) -> None:
-    """Only the array's own, where zarr would also make a group of every folder above it."""
-    from zarr.buffer import default_buffer_prototype
+def local_root(store: Any) -> str | None:
+    """The store's folder, if it is on a file system."""
+    inner, kind = _unwrapped(store), _kind(store)
+    if kind == "LocalStore":
+        root = inner.root
+    elif kind == "FsspecStore" and "file" in np.ravel(inner.fs.protocol):
+        root = inner.fs._strip_protocol(inner.path)
+    elif kind == "ObjectStore" and type(inner.store).__name__ == "LocalStore":
+        root = inner.store.prefix or "/"
+    else:
+        return None
+    return str(Path(root).absolute())
 
-    for name, content in array.metadata.to_buffer_dict(default_buffer_prototype()).items():
-        sync((place / name).set(content))
+
+async def delete_key(store: Any, key: str) -> None:
+    """Zarr's own `delete` lets fsspec take a name with brackets for a pattern."""
+    if _kind(store) != "FsspecStore":
+        await store.delete(key)
+        return
+    inner = _unwrapped(store)
+    with contextlib.suppress(FileNotFoundError):
+        await inner.fs._rm_file(f"{inner.path}/{key}")
+
+
+async def answered(call: Any, store: Any, seconds: float = PATIENCE) -> Any:
+    """A call to a remote store, with a deadline."""
+    try:
+        return await asyncio.wait_for(call, seconds)
+    except TimeoutError:
+        raise StoreError(f"{store} has not answered for {seconds:.0f} s") from None
 
 
 def location(place: Any) -> str:
@@ -242,6 +334,16 @@ def _attributes(array: Any) -> dict[str, Any]:
         packed = len(fill) == 12 and fill.endswith("=")
         found["_FillValue"] = struct.unpack("<d", base64.b64decode(fill)) if packed else float(fill)
     return found
+
+
+def _is_relative(store: Any) -> bool:
+    inner, kind = _unwrapped(store), _kind(store)
+    if kind == "FsspecStore":
+        protocols = set(np.ravel(inner.fs.protocol))
+        return "reference" in protocols or ("file" in protocols and not os.path.isabs(inner.path))
+    if kind in ("LocalStore", "ZipStore"):
+        return not os.path.isabs(inner.root if kind == "LocalStore" else inner.path)
+    return not kind  # a store of another package's may do anything
 
 
 def _is_loop(path: str) -> bool:

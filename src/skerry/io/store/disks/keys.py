@@ -18,6 +18,8 @@ _HOLDER = r"[0-9a-f]{16}-\d{1,9}-\d{1,20}"
 PIN = re.compile(rf"{VERSION.pattern}\.{_HOLDER}-[0-9a-f]{{8}}(-[0-9a-f]{{32}})?", re.ASCII)
 _PART = r"\w[\w.%-]{0,200}"
 IN_VERSION = re.compile(rf"{VERSION.pattern}(/{_PART}){{0,2}}", re.ASCII)
+# The files of a version. In a folder that others may use, no file of another name is ever removed.
+VERSION_FILE = re.compile(r"zarr\.json|c(\.\d+)*")
 
 
 def key_of(name: str, owner: str = "") -> str:
@@ -30,6 +32,15 @@ def key_of(name: str, owner: str = "") -> str:
             f"starts with '.', such as 'run-7/analysis'"
         )
     return (_hash(owner) if owner else "") + _hash(name)
+
+
+def readers_name(key: str) -> str:
+    """The name, in the same person's namespace, whose record says who may read this key's save."""
+    return f"skerry-readers/{key}"
+
+
+def readers_key(key: str) -> str:
+    return key[:-32] + _hash(readers_name(key))
 
 
 def is_owned_by(path: str, person: str) -> bool:

@@ -1,0 +1,318 @@
+"""Machines, disks and drivers. Each world runs in namespaces that take everything with them."""
+
+import contextlib
+import itertools
+import json
+import os
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+from tests.history.record import Record
+
+SKERRY = sys.executable, "-m", "skerry"
+DRIVERS = "10.7.0.100"
+ROLES = {
+    "raise": {"on_failure": "raise"},
+    "recover": {"on_failure": "recover"},
+    "tight": {"on_failure": "raise", "memory_limit": "5 MiB"},
+    "analyst": {"on_failure": "raise", "memory_limit": "8 MiB"},
+    "recovering_analyst": {"on_failure": "recover"},
+}
+SLURM = """\
+ClusterName=history
+SlurmctldHost={host}(10.7.0.1)
+SlurmUser=root
+AuthInfo=socket=/dev/shm/munge
+StateSaveLocation={top}/state
+SlurmdSpoolDir=/dev/shm/spool
+SlurmctldPidFile={top}/slurmctld.pid
+SlurmdPidFile={top}/slurmd.pid
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU_Memory
+DefMemPerCPU=500
+SchedulerParameters=sched_interval=1,sched_min_interval=0,batch_sched_delay=0
+SlurmdParameters=config_overrides
+MailProg=/bin/true
+PartitionName=all Nodes=ALL Default=YES
+NodeName=n0 NodeAddr=10.7.0.1 CPUs=64 RealMemory=64000
+"""
+
+
+def shell(command, inside=()):
+    subprocess.run([*inside, "sh", "-ec", command], check=True)
+
+
+def send(processes, number):
+    """psutil checks that each number is still the same process's."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def family(pid):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return [top := psutil.Process(pid), *top.children(recursive=True)]
+    return []
+
+
+def until(condition, seconds):
+    give_up = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < give_up:
+        time.sleep(0.02)
+    return met
+
+
+class Folder:
+    """Local meshes on stand-in machines, which share one folder as their store."""
+
+    machines, has_network, hosts_workers = 0, False, False  # of the machines that have disks
+    faults = ()  # If there are any, its machines meet only these.
+
+    def __init__(self, folder, seed):
+        self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
+        self.clients, self._lives, self.episodes = {}, itertools.count(1), []
+        for name in "files", "store", "logs", "home":
+            (self.folder / name).mkdir()
+        shell("ip link set lo up; mount -t tmpfs shm /dev/shm; mkdir /dev/shm/t")
+        (secret := self.folder / "home/secret").touch(0o600)
+        secret.write_text(secrets.token_hex(32))
+        os.environ.update(HOME=str(secret.parent), SKERRY_SECRET_FILE=str(secret))
+        os.environ.update(TMPDIR="/dev/shm/t", OPENBLAS_NUM_THREADS="1", TQDM_DISABLE="1")
+        self.store = [f"file://{self.folder}/store"]
+        self.mesh = {"machines": 3, "store": self.store[0]}
+
+    def spawn(self, words, log):
+        with open(self.folder / "logs" / log, "a") as file:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": file, "stderr": file}
+            return subprocess.Popen(words, start_new_session=True, **streams)
+
+    def start_client(self, role, **more):
+        life = next(self._lives)
+        who, mesh = f"{role}-{life}", self.mesh | ROLES.get(role, {}) | {"shard_above": 4096}
+        if role == "probe":
+            mesh |= {"machines": 1, "queue_timeout": 30}
+        settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
+        settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
+        settings |= {"shapes": [[2, 2], [1, 3], [3, 1], [2, 3]], "store": self.store, **more}
+        self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
+        module = "tests.history.analyst" if "analyst" in role else "tests.history.client"
+        words = sys.executable, "-m", module, json.dumps(settings | {"episodes": self.episodes})
+        self.clients[role] = who, self.spawn(words, who)
+
+    def tool(self, *words, **fields):
+        """Runs `skerry store ...`, and records all that it prints. True if all is whole."""
+        began, command = time.monotonic(), [*SKERRY, "store", *words, *self.store]
+        try:
+            done = subprocess.run(command, capture_output=True, text=True, timeout=240)
+            status, output = done.returncode, done.stdout + done.stderr
+        except subprocess.TimeoutExpired:
+            status, output = None, ""
+        self.record.add("tool", tool=words[0], began=began, status=status, output=output, **fields)
+        return status == 0 and "sound copy" not in output  # `ls` gives 0 whatever it lists
+
+    def worker(self, machine, pid):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return psutil.Process(pid)
+
+    def name(self, k):
+        return f"n{k}"
+
+    def is_whole(self):
+        return True
+
+
+class StandIns(Folder):
+    """The same, but each stand-in machine has a disk. To be off is to have no such folder."""
+
+    machines = 3
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        self.store = [f"{self.folder}/store"]
+        self.mesh = {"machines": 3, "store": self.store[0]}
+
+    def disk(self, k):
+        return self.folder / "store" / f"machine-{k}"
+
+    def snapshot(self, k):
+        shutil.rmtree(old := self.folder / f"snapshot-{k}", ignore_errors=True)
+        subprocess.run(["cp", "-a", self.disk(k), old], capture_output=True)
+
+    def swap(self, k, for_a):
+        """Puts in an "empty" disk or an "old" one. Says whether there was one to put in."""
+        gone, new = self.folder / "gone", self.folder / f"snapshot-{k}"
+        if for_a == "empty":
+            (new := self.folder / "empty").mkdir(0o700)
+        if not new.exists():
+            return False
+        shutil.rmtree(gone, ignore_errors=True)
+        while new.exists():  # a server that is running may make the folder again
+            with contextlib.suppress(OSError):
+                shutil.rmtree(gone, ignore_errors=True)
+                self.disk(k).rename(gone)
+                new.rename(self.disk(k))
+        return True
+
+    def damage(self, k, pattern):
+        """Flips a bit in each such file. It gives what each then holds."""
+        damaged = {}
+        for path in self.disk(k).glob(pattern):
+            with contextlib.suppress(OSError, IndexError), open(path, "r+b") as file:
+                if path.name != "roster":
+                    data = bytearray(file.read())
+                    data[len(data) // 2] ^= 1
+                    os.pwrite(file.fileno(), data, 0)
+                    damaged[path] = data
+        return damaged
+
+    def mount_small_disk(self, k, keeps_data):
+        """In place of the machine's own, which then counts as lost."""
+        if keeps_data:
+            self.snapshot(k)
+        self.swap(k, "empty")
+        shell(f"mount -t tmpfs -o size=256m,mode=700 small {self.disk(k)}")
+        if keeps_data:
+            subprocess.run(["cp", "-a", f"{self.folder}/snapshot-{k}/.", self.disk(k)])
+
+    def fill(self, k):
+        with contextlib.suppress(OSError), open(self.disk(k) / "filler", "ab", 0) as file:
+            while True:
+                file.write(bytes(2**20))
+
+    def unmount_small_disk(self, k):
+        shell(f"umount --lazy {self.disk(k)}")
+
+
+class Servers(StandIns):
+    """`skerry store serve` on machines with their own network, host name and process numbers."""
+
+    machines, has_network, newcomers = 3, True, 0  # A newcomer is off unless a fault starts it.
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        self.addresses = [f"10.7.0.{k + 1}" for k in range(self.machines + self.newcomers)]
+        self._inside, self._daemons, self._names = {DRIVERS: ()}, {}, {}
+        shell("ip link add wire type bridge")
+        for k, address in enumerate(self.addresses):
+            pid = self.spawn(["unshare", "-n", "sleep", "infinity"], "network").pid
+            until(lambda pid=pid: psutil.Process(pid).name() == "sleep", 30)
+            self._inside[address] = "nsenter", "-n", "-t", str(pid)
+            shell(f"ip link add port{k} master wire up type veth peer name wire netns {pid}")
+        for address, inside in self._inside.items():
+            shell(f"ip addr add {address}/24 dev wire; ip link set wire up", inside)
+            shell("ip link set lo up", inside)
+        self.configure()
+        for k in range(self.machines):
+            self.power_on(k)
+
+    def name(self, k):
+        return self._names.get(k, f"n{k}")
+
+    def rename(self, k):
+        """Another machine takes this one's address. The digit in its name stays."""
+        self._names[k] = f"n{k}r{next(self._lives)}"
+        shutil.rmtree(self.folder / f"snapshot-{k}", ignore_errors=True)
+        self.configure()
+
+    def configure(self):
+        disks = ",".join(f"{self.name(k)}={address}" for k, address in enumerate(self.addresses))
+        self.command = "store", "serve", f"--disks={disks}"
+        self.store = [f"disks://{disks}"]
+        self.mesh = {"machines": 2, "store": self.store[0]}
+
+    def power_on(self, k):
+        apart = "unshare", "--uts", "--pid", "--fork", "--mount-proc", "--kill-child"
+        init = "sh", "-c", f'hostname {self.name(k)}; "$@"; exit $?', "init"
+        own = f"--name={self.name(k)}", f"--data={self.disk(k)}", "--repair-after=20"
+        words = *self._inside[self.addresses[k]], *apart, *init, *SKERRY, *self.command, *own
+        self._daemons[k] = self.spawn(words, f"n{k}")
+
+    def power_off(self, k):
+        processes = self.processes(k)
+        send(processes[1:2], signal.SIGKILL)  # the machine's first process takes all the rest
+        self._daemons[k].wait(60)
+        del self._daemons[k]
+
+    def processes(self, k):
+        return family(self._daemons[k].pid) if k in self._daemons else []
+
+    def drop(self, senders, receivers):
+        """Their packets go to a hardware address that nobody has, and so vanish."""
+        for a, b in itertools.product(senders, receivers):
+            shell(f"ip neigh replace {b} lladdr 02:00:00:00:00:99 dev wire", self._inside[a])
+
+    def heal(self):
+        for inside in self._inside.values():
+            shell("ip neigh flush dev wire nud all", inside)
+
+    def is_whole(self):
+        words = "sh", "-c", "ss -Htln | grep -q :7390"
+        return not any(subprocess.call([*self._inside[x], *words]) for x in self.addresses)
+
+
+class Pair(Servers):
+    """Only two such machines. No save is promised while one is away, so it meets just one fault."""
+
+    machines, faults = 2, ("replace_voter",)
+
+
+class Cluster(Servers):
+    """`skerry node` on four such machines, which run the workers too."""
+
+    machines, hosts_workers, newcomers = 4, True, 1
+
+    def configure(self):
+        self.heads = ",".join(self.addresses[:3])
+        self.command = "node", f"--head={self.heads}", "--cores=8", "--memory=8GiB"
+        self.store = ["--cluster", self.heads]
+        self.mesh = {"cluster": self.heads, "machines": 3, "queue_timeout": 90}
+
+    def worker(self, machine, pid):
+        for process in self.processes(int(machine[1])):
+            with contextlib.suppress(OSError):
+                status = Path(f"/proc/{process.pid}/status").read_text()
+                if status.split("NSpid:")[1].split("\n")[0].split()[1:] == [str(pid)]:
+                    return process
+
+    def is_whole(self):
+        words = *SKERRY, "status", self.heads
+        lines = subprocess.run(words, capture_output=True, text=True).stdout.splitlines()
+        return sum(line.split()[-1:] == ["up"] for line in lines) == len(self._daemons)
+
+
+class Slurm(Folder):
+    """Each mesh is a job of one minute on a real Slurm, which has one node."""
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        (top := self.folder / "slurm").mkdir()
+        (top / "slurm.conf").write_text(SLURM.format(top=top, host=socket.gethostname()))
+        (top / "munge.key").touch(0o600)
+        (top / "munge.key").write_bytes(secrets.token_bytes(64))
+        os.environ.update(SLURM_CONF=f"{top}/slurm.conf", PATH=f"{os.environ['PATH']}:/usr/sbin")
+        shell("ip link add wire up type bridge; ip addr add 10.7.0.1/24 dev wire")
+        own = [f"--{kind}-file={top}/munge.{kind}" for kind in ("key", "pid", "seed", "log")]
+        self.spawn(["munged", "--foreground", "--force", "--socket=/dev/shm/munge", *own], "slurm")
+        until(Path("/dev/shm/munge").exists, 30)
+        self.spawn(["slurmctld", "-D"], "slurm")
+        self.spawn(["slurmd", "-D", "-N", "n0"], "slurm")
+        self.mesh = {"cluster": "slurm", "job": {"time": 1}, "store": self.store[0]}
+        # Some others have a single step that is longer than a job, which may rightly be refused.
+        self.episodes = ["chain_past_the_time_limit", "lost_worker_near_the_time_limit"]
+
+    def is_whole(self):
+        said = subprocess.run(["sinfo", "-h", "-o%t"], capture_output=True, text=True).stdout
+        return said.strip() in ("idle", "mix", "alloc")
+
+
+WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
+WORLDS |= {"pair": Pair, "slurm": Slurm}
