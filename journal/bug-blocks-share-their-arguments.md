@@ -19,8 +19,8 @@ Each block gets copies of the arrays among those arguments (`ops/arguments.py`),
 
 ## Cost
 
-One copy of each such argument for each block. A NumPy array of over 16 MiB is read-only instead, so compiled
-code that demands a writable buffer must copy it.
+One copy of each such argument for each block. A worker therefore holds a large table twice while the function runs.
+Making it read-only instead would have stopped compiled code that demands a writable buffer.
 
 ## Tests
 

@@ -17,6 +17,8 @@ Any ufunc was taken to see one place at a time. Results of functions of whole li
 A generalised ufunc ignores chunks only if its core dimensions are the call's and no axis is bound to it. One
 function, `batch_result`, labels such results as Dask does. A patched function that is public in its package
 has its own code redirected, so it does not matter how it was reached.
+A result's own dimension gets no label if the operand's was in several chunks, as `to_zarr` would then write it
+as one.
 
 ## Cost
 

@@ -20,8 +20,8 @@ the tree's rounding, as told from the triangle with its columns scaled.
 
 ## Cost
 
-A long `float32` matrix is factorised at the speed of `float64`, and its triangles take twice the room. A fit
-takes a second, small product.
+A long `float32` matrix is factorised at the speed of `float64`, and its triangles take twice the room. Its `svd` peaks at 2.53 shards,
+where it took 2.27 (a dry run of 8,000,000 by 200, on 2x4). A fit takes a second, small product.
 
 ## Tests
 

@@ -190,6 +190,17 @@ def test_complex_nans_are_numpys(mesh, equal_nan):
     assert complex(np.median(sk.asarray(long))).imag == np.median(long).imag == 5
 
 
+def test_explain_goes_on_past_every_call_that_waits(mesh):
+    def work(a):
+        counts = sk.zeros(3, np.int16)
+        counts[0] = (a > 0).sum()
+        np.maximum.at(counts, [0, 0], sk.arange(2))
+        factor = np.linalg.solve(np.linalg.cholesky(a), np.linalg.inv(a))
+        return counts, np.einsum("ij,jk,kl->il", a, factor, a)
+
+    assert sk.explain(work, sk.eye(3)).peak_bytes
+
+
 def test_where_rounds_a_huge_integer_once(mesh):
     huge, ones = 2**60 + 2**36 + 1, np.ones((2000, 2000), "f4")
     x = sk.asarray(ones)

@@ -12,9 +12,6 @@ from typing import Any
 import numpy as np
 
 from skerry.ops.captured import Restored, WithConstants, name_of
-from skerry.units import MiB
-
-_LARGEST = 16 * MiB  # A larger table is made read-only, as copying it could take most of the time.
 
 
 def own_copy(x: Any) -> Any:
@@ -26,11 +23,7 @@ def own_copy(x: Any) -> Any:
     if type(x) is dict:
         return {key: own_copy(item) for key, item in x.items()}
     if isinstance(x, np.ndarray):
-        if x.nbytes <= _LARGEST:
-            return x.copy("K")
-        view = x.view()
-        view.flags.writeable = False
-        return view
+        return x.copy("K")
     package, name = type(x).__module__.partition(".")[0], type(x).__name__
     if package == "xarray" and name in ("DataArray", "Dataset", "Variable"):
         return x.copy(deep=True)

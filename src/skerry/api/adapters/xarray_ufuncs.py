@@ -78,6 +78,11 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
     if options.get("vectorize") or _ignores_chunks(func, call.kwargs, whole, args[0]):
         call.dtypes = stated if options.get("vectorize") else None
         return apply()
+    return _on_chunks(apply, stated)
+
+
+def _on_chunks(apply: Function, stated: Any) -> Any:
+    """Apply a function to the chunks that were asked for. `stated` are its results' dtypes."""
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
         # Packages often state an integer input's dtype for a result that is a fraction, and Dask
         # gives what the function returns. So a trial's dtype is preferred, if there can be one.
