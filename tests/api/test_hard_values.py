@@ -8,6 +8,8 @@ import pytest
 import skerry as sk
 from skerry import Shard
 from skerry.api.grouping import reduce_groups
+from skerry.ops.grouping import GroupReduce
+from skerry.plan.kernel import ShapeDtype
 
 ROWS = (Shard(0), Shard(0))
 
@@ -72,13 +74,13 @@ def test_pinv_of_a_long_matrix_tells_rounding_from_a_small_column(mesh, dtype):
     assert abs(float((np.linalg.pinv(sk.asarray(scaled)) @ scaled)[1, 1]) - 1) < 1e-3
 
 
-def test_a_complex_product_by_group_has_the_same_bits_at_any_width(mesh):
-    z = np.exp(1j * np.random.default_rng(0).normal(size=(40, 1200)))
-    whole, codes = (sk.Replicate(),) * 2, np.arange(40) % 2
+def test_a_complex_product_by_group_has_the_same_bits_in_a_tile_of_any_width():
+    z, codes = np.exp(1j * np.random.default_rng(0).normal(size=(40, 1200))), np.arange(40) % 2
     wide, narrow = (
-        reduce_groups(sk.asarray(x, placements=whole).T, codes, 2, "prod") for x in (z, z[:, :3])
+        GroupReduce("prod", 0, 1, 2)([x, codes], [ShapeDtype((2, x.shape[1]), x.dtype)])[0]
+        for x in (z, z[:, :300].copy())
     )
-    assert np.array_equal(wide.to_numpy()[:3], narrow.to_numpy())
+    assert np.array_equal(wide[:, :300], narrow)
 
 
 @pytest.mark.parametrize("columns", [1, 300])
@@ -136,10 +138,11 @@ def test_sparse_weights_skip_nan_however_they_are_contracted(mesh):
 @pytest.mark.parametrize("write", ["whole", "part", "view", "partial"])
 def test_a_views_layout_does_not_show_whether_its_base_was_collected(mesh, write):
     def layout(collect):
-        cycle = [sk.ones((30, 61, 60), placements=ROWS)]
-        cycle[0] = cycle[0].sum(0) if write == "partial" else cycle[0][0].copy()
+        cycle = [sk.ones((601, 600), placements=ROWS)]
+        if write == "partial":
+            cycle = [sk.ones((6, 601, 600), placements=ROWS).sum(0)]
         cycle.append(cycle)
-        view, new = cycle[0][1:], sk.ones((60, 60), placements=(Shard(1), Shard(1)))
+        view, new = cycle[0][1:], sk.ones((600, 600), placements=(Shard(1), Shard(1)))
         del cycle
         if collect:
             gc.collect()

@@ -23,7 +23,7 @@ from skerry.api.array import Array, caller
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
-from skerry.api.lazy import marked
+from skerry.api.lazy import alias, marked
 from skerry.api.wrappers import is_wrapper
 
 _MOST_TIMES = 2**20
@@ -90,7 +90,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             changes = [None if n == shared[d] else shared[d] for d, n in zip(dims, x.chunks)]
             if not isinstance(x, Array):
                 return x.rechunk(changes)
-            return set_labels(x[...], labels_of(x.rechunk(changes)))
+            return set_labels(alias(x), labels_of(x.rechunk(changes)))
 
         return shared, [_inside(x, functools.partial(unified, dims=dims)) for x, dims in pairs]
 
