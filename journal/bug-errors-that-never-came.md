@@ -1,6 +1,6 @@
 # `cholesky` does not raise, and a scalar wraps when it is stored
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 ## How it showed
 
@@ -27,3 +27,4 @@ tests/api/cases_values.py: `cholesky_tells_whether_a_matrix_is_positive_definite
 tests/api/adapters/cases_adapters.py: `storing_a_scalar_that_does_not_fit_raises`.
 tests/api/test_hard_values.py: `test_one_singular_matrix_raises_at_the_call`,
 `test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was`.
+Still open: `inv_tells_whether_a_batch_has_a_singular_matrix`, in tests/api/cases_values.py.
