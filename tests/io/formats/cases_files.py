@@ -29,7 +29,7 @@ import zarr
 from xarray import save_mfdataset  # before xarray has met one of Skerry's arrays
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 DIMS = ("time", "x")
@@ -676,6 +676,23 @@ def an_enormous_length_in_a_header_is_a_store_error():
     with sk.Mesh((2,)), contextlib.suppress(sk.StoreError):
         sk.open_zarr("a.zarr")
         raise AssertionError("it opened")
+
+
+@known_bug
+@case("security", seconds=60)
+def a_planted_group_learns_nothing_of_a_private_store():
+    """A colleague makes a shared folder look like a consolidated Zarr group. A write of ours in
+    that folder must not copy the attributes of a closed store beside it into that metadata."""
+    if os.geteuid():
+        raise Skipped("it needs root, to make another person's files")
+    zarr.consolidate_metadata(zarr.create_group("project").store)
+    for path in "project", "project/zarr.json":
+        os.chown(path, 54321, 54321)
+    zarr.create_group(Path("project/private.zarr"), attributes={"site": "a secret"})
+    os.chmod("project/private.zarr", 0o700)
+    with sk.Mesh((1,)), contextlib.suppress(*REFUSALS):
+        sk.to_zarr(sk.ones(3), "project/out.zarr")
+    assert "a secret" not in Path("project/zarr.json").read_text()
 
 
 # A target that hangs
