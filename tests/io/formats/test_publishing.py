@@ -126,7 +126,7 @@ def test_a_driver_that_dies_at_any_step_loses_nothing(mesh, tmp_path, monkeypatc
 
     def copy():
         if (
-            state := str(sorted(x for x in files(target).items() if "/." not in x[0]))
+            state := str(sorted(x for x in files(target).items() if ".sk" not in x[0]))
         ) not in states:
             states[state] = shutil.copytree(target, tmp_path / str(len(states)))
 
