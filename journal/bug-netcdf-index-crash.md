@@ -28,3 +28,4 @@ hold 99 MiB where it held 69.
 
 `a_damaged_netcdf_index_does_not_end_the_mesh` in `tests/io/formats/cases_files.py`;
 `test_a_file_that_was_read_in_chunks_is_not_left_locked` in `tests/io/formats/test_stale.py`.
+Expected to fail: `a_damaged_index_does_not_end_the_mesh_with_another_engine`, in the first file.

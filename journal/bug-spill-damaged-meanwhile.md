@@ -19,8 +19,8 @@ gets its checksum as soon as it is whole. Operands are checked again after a ste
 beneath a streamed value. An array that is on disk already keeps its checksums.
 
 Still sealed at the step's end: results that a step works on in place over several passes (long
-sorts, scans, sums of terms), and those written in stretches of under 256 bytes. A donated operand
-is checked only before its step. Closing that needs a check before each pass in each kernel; the
+sorts, scans, sums of terms), and those written in stretches of under 256 bytes. A stage that writes straight over its operand
+checks each run just before its tile, as does a user's gufunc. Any other donated operand is checked only before its step. Closing that needs a check before each pass in each kernel; the
 system does not tell us reliably which pages have been written.
 
 ## Cost
@@ -32,3 +32,4 @@ third read from the disk where there were two.
 
 `spill_that_is_damaged_as_it_is_written_is_noticed` in `tests/io/cases_disks.py`;
 `test_damage_while_a_step_reads_never_becomes_a_value` in `tests/io/formats/test_spill.py`.
+Also `spill_that_is_damaged_while_it_is_written_over_is_noticed` in `tests/io/cases_disks.py`.

@@ -384,5 +384,26 @@ def a_save_does_not_undo_a_revocation():
                 raise AssertionError(f"Bob can still read it; in a race: {is_racing}")
 
 
+@case("wrong", seconds=90)
+def spill_that_is_damaged_while_it_is_written_over_is_noticed():
+    """The end of a spilled array is damaged while a step writes its result over the start."""
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        x = sk.cumsum(sk.ones((2**11, 2**10)), axis=1).persist()
+        (path,) = map(str, spill_files(mesh))
+
+        def damage_the_end(block):
+            if block.size > 1:
+                with open(path, "r+b") as file:
+                    file.seek(-8, os.SEEK_END)
+                    file.write(bytes(8))
+            return block
+
+        with contextlib.suppress(sk.StoreError):
+            y = sk.apply_gufunc(damage_the_end, "()->()", x, output_dtypes=float)
+            del x
+            least = float(y.persist().min())
+            assert least == 1, f"the least of numbers from 1 up is {least}"
+
+
 if __name__ == "__main__":
     main()

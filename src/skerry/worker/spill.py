@@ -173,7 +173,21 @@ class Spill:
         """What is wrong with the parts of one array that are about to be read, if it is on disk."""
         if not views or not isinstance(file := pages_of(views[0]), _File):
             return None
-        runs = _runs_of(file, views)
+        return self._damage(file, _runs_of(file, views))
+
+    def check_before_writing(self, view: np.ndarray, checked: set[int]) -> None:
+        """Raise if an operand is damaged in the runs where a result is about to take its place.
+        Those that have been `checked` may hold some of the result by now, and these are added."""
+        if view.size and isinstance(file := pages_of(view), _File):
+            reach, repeats = _stretches(view, _RUN // 2)
+            starts = _starts(file, view, repeats).reshape(-1, 1)
+            runs = starts // _RUN + np.arange(reach // _RUN + 2)
+            new = set(runs[runs * _RUN < starts + reach].tolist()) - checked
+            checked |= new
+            if error := self._damage(file, np.array(sorted(new), np.int64)):
+                raise error
+
+    def _damage(self, file: _File, runs: np.ndarray) -> StoreError | None:
         for run in runs[self._checksums(file, runs) != file.checksums[runs]]:
             return StoreError(
                 f"an array that was spilled to {self.folder} is damaged: its block {run} "

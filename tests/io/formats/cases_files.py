@@ -29,7 +29,7 @@ import zarr
 from xarray import save_mfdataset  # before xarray has met one of Skerry's arrays
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 DIMS = ("time", "x")
@@ -695,6 +695,27 @@ def a_write_to_a_silent_object_store_raises_within_30_s():
             raise AssertionError("the write had neither returned nor raised after 32 s") from None
         finally:
             server.send_signal(signal.SIGCONT)
+
+
+@known_bug
+@case("crash", seconds=60)
+def a_damaged_index_does_not_end_the_mesh_with_another_engine():
+    """A damaged index of chunks costs only its array, also with `engine="h5netcdf"`.
+
+    Cause: api/adapters/xarray_files.py `Wrapped` calls xarray's backend in the worker itself, where
+    `NetcdfFile` uses the sandbox. Fix: read it in a child process too, which must import xarray.
+    """
+    encoding = {"sst": {"chunksizes": (4, 200), "fletcher32": True}}
+    dataset(sst=noise(12, 600)).to_netcdf("ocean.nc", encoding=encoding)
+    content = bytearray(Path("ocean.nc").read_bytes())
+    first_size = content.index(b"TREE\1") + 24
+    content[first_size : first_size + 4] = bytes(4)
+    Path("ocean.nc").write_bytes(content)
+    with sk.Mesh((2,)):
+        other = sk.arange(10).persist()
+        with contextlib.suppress(sk.StoreError):
+            float(xr.open_dataset("ocean.nc", engine="h5netcdf", chunks={}, **SKERRY).sst.sum())
+        assert int(other.sum()) == 45
 
 
 if __name__ == "__main__":

@@ -1,8 +1,10 @@
 """Memory limits speed, and not what can run."""
 
+import contextlib
 import logging
 import os
 import resource
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -286,3 +288,29 @@ def test_damage_while_a_step_reads_never_becomes_a_value(tmp_path, is_streamed):
         y = sk.apply_gufunc(damage_the_end, "()->()", x, output_dtypes=float)
         with pytest.raises(sk.StoreError, match="fails its checksum"):
             sk.to_zarr(y[...] + 1, tmp_path / "y") if is_streamed else float(y.sum())
+
+
+def test_damage_to_an_operand_that_a_stage_writes_over_never_becomes_a_value(tmp_path):
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        x = sk.cumsum(sk.ones((2**13, 2**11)), axis=1).persist()
+        (path,) = spill_files(mesh, tmp_path)
+        with path.open("r+b", buffering=0) as file:
+            first = file.read(8)
+            x = sk.sort(sk.sin(x) + 2, axis=1)
+            done = threading.Event()
+
+            def damage_the_end():
+                while os.pread(file.fileno(), 8, 0) == first and not done.is_set():
+                    pass
+                os.pwrite(file.fileno(), np.float64("nan").tobytes(), x.nbytes - 8)
+
+            (thread := threading.Thread(target=damage_the_end)).start()
+            try:
+                with contextlib.suppress(sk.StoreError):
+                    x.persist()
+                    done.set()
+                    thread.join()
+                    assert x.max().item() <= 3
+            finally:
+                done.set()
+                thread.join()

@@ -86,7 +86,7 @@ class StageRunner:
         runs = [_Run(self, form, nest, blocks, arguments) for _ in parts]
         for k, cells in lowered.written_once().items() if spill.mapped else ():
             for run in runs if pages_of(outs[k]) else ():
-                run.spilled.append((outs[k], cells))
+                run.spilled.append((outs[k], cells, None if self.stage.over[k] is None else set()))
         if lowered.calls:
             self._share(runs, parts)
         for held, place, dtype in lowered.last_copies:
@@ -211,7 +211,8 @@ class _Run:
             if type(call) is KernelCall
         }
         self.errors: dict[int, Exception] = {}
-        self.spilled: list[tuple[np.ndarray, Spans]] = []  # results, and each tile's box of them
+        # Results on disk, each tile's box of them, and the checked runs of any operand beneath.
+        self.spilled: list[tuple[np.ndarray, Spans, set[int] | None]] = []
 
     def take(self, tiles: range, between: Callable[[], None]) -> None:
         """If every call is compiled, many tiles run with no Python between them."""
@@ -220,20 +221,28 @@ class _Run:
         while start < tiles.stop:
             between()
             frames = self._nest.frames_from(start)[: min(most, tiles.stop - start)]
-            self.run(frames)
-            for number in range(start, start + len(frames)) if self.spilled else ():
-                self._finish(number)
+            if self.spilled:
+                self._run_onto_disk(frames, start)
+            else:
+                self.run(frames)
             start += len(frames)
 
-    def _finish(self, tile: int) -> None:
-        index = np.unravel_index(tile, self._form.grid)
+    def _run_onto_disk(self, frames: np.ndarray, tile: int) -> None:
+        """One tile, with its checksums checked just before it, and taken anew just after."""
+        assert len(frames) == 1
+        index, written = np.unravel_index(tile, self._form.grid), []
 
         def own(column: np.ndarray) -> int:
             return int(column[tuple(k % n for k, n in zip(index, column.shape, strict=True))])
 
-        for out, cells in self.spilled:
+        for out, cells, sound in self.spilled:
             box = tuple(slice(own(x.first), own(x.first) + own(x.length)) for x in cells)
-            spill.finish(inside(out, box))
+            written.append(cell := inside(out, box))
+            if sound is not None:
+                spill.check_before_writing(cell, sound)
+        self.run(frames)
+        for cell in written:
+            spill.finish(cell)
 
     def run(self, frames: np.ndarray) -> None:
         spill.trim()
