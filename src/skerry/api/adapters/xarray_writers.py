@@ -16,9 +16,10 @@ from typing import Any
 import xarray
 from xarray.backends.common import _normalize_path
 from xarray.backends.zarr import _choose_default_mode
+from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_looking
-from skerry.api.adapters.wrapping import Function, array_in, wraps
+from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
 from skerry.driver import interrupts
 from skerry.driver.data import sinks
@@ -82,7 +83,7 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
     sinks.refuse_if_saved(location := zarrs.location(target))
     replacing.recover(target)
     store = metadata_last.MetadataLast(place.store, _shared_in(data))
-    call["storage_options"] = None
+    store.is_template, call["storage_options"] = not call["compute"], None
     if mode == "w":
         refuse_to_clear_a_source(arrays, target)
         if not call["compute"] and not replacing.is_vacant(target):
@@ -140,7 +141,11 @@ class _StagingWriter:
         self._writer = writer
 
     def add(self, source: Any, target: Any, region: Any = None) -> None:
-        if array_in([source]) is None:
+        if array_in([source]) is not None:
+            pass  # `write_into` stages it, as it comes to write
+        elif is_chunked_array(source) and target.store.is_template:
+            target = target.store.settled(target)  # Dask fills it later, in its own way
+        else:
             sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
             target = target.store.stage(target, tuple(range(size)[side] for size, side in sides))
         self._writer.add(source, target, region)
@@ -167,7 +172,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
             return original(**call)
     if call.get("multifile"):
         return (postponed := _Postponed(original, call)), postponed
-    with _draft_of(path, call["mode"]) as draft, _past_locks():
+    with _draft_of(path, call["mode"], [data]) as draft, _past_locks():
         return original(**call | {name: draft})
 
 
@@ -176,9 +181,13 @@ def _check_template(arrays: list[Any], path: str) -> None:
         refuse_a_template_over_a_source(arrays, location_of_file(destination))
 
 
-def _draft_of(path: Any, mode: str) -> contextlib.AbstractContextManager[Any]:
+def _draft_of(path: Any, mode: str, datasets: Any) -> contextlib.AbstractContextManager[Any]:
     """Only "w" replaces a file. Any other mode must see the old one, to add to it or to refuse."""
-    return file_drafts.draft_of_file(_normalize_path(path), copy=mode not in ("w", "ws"))
+    nodes = (node for data in datasets for node in _nodes_of(data))
+    has_dasks = any(
+        is_dasks(x._data) for node in nodes for x in getattr(node, "variables", {}).values()
+    )
+    return file_drafts.draft_of_file(_normalize_path(path), mode not in ("w", "ws"), has_dasks)
 
 
 class _Postponed:
@@ -195,7 +204,8 @@ class _Postponed:
     def sync(self, compute: bool = True) -> None:
         batch = [file for ref in vars(self._threads).pop("waiting", []) if (file := ref())]
         paths = [file._call["path_or_file"] for file in batch]
-        with _drafts_of(paths, self._call["mode"]) as drafts:
+        datasets = [file._call["dataset"] for file in batch]
+        with _drafts_of(paths, self._call["mode"], datasets) as drafts:
             for file, draft in zip(batch, drafts, strict=True):
                 file._original(**file._call | {"path_or_file": draft, "multifile": False})
 
@@ -204,12 +214,12 @@ class _Postponed:
 
 
 @contextlib.contextmanager
-def _drafts_of(paths: Any, mode: str) -> Iterator[list[Any]]:
+def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
     """No file is replaced until all are whole. One that is named twice has one draft."""
     names = [os.path.realpath(_normalize_path(x)) if file_drafts.is_local(x) else x for x in paths]
     with contextlib.ExitStack() as stack, _past_locks():
         drafts = {
-            name: stack.enter_context(_draft_of(path, mode))
+            name: stack.enter_context(_draft_of(path, mode, datasets))
             for name, path in dict(zip(names, paths, strict=True)).items()
         }
         yield [drafts[name] for name in names]
@@ -230,5 +240,5 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
         for path in local:
             file_drafts.note_template(path)
         return delayed
-    with _drafts_of(paths, call["mode"]) as drafts:
+    with _drafts_of(paths, call["mode"], datasets) as drafts:
         return original(**call | {"paths": drafts})
