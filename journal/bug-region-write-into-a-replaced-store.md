@@ -1,6 +1,6 @@
 # A write to a region goes on into a store that has replaced its own
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -14,11 +14,12 @@ chunks go by name into whichever store is at the path.
 
 ## Fix
 
-None has been tried. A write in place should publish under the same claim as a replacement, and be refused if its array is no longer the one that it opened.
+It needed none of its own. Every Zarr write is now staged under names of its own, and the driver publishes it under a claim (`io/formats/staging.py`).
+The case fails at 212931b, and passes with that change and those merged beside it.
 
 ## Cost
 
-None.
+None beyond that of staging.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Ctrl-C during `to_netcdf` on a busy machine hangs the script
 
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ own code, so the user's handler runs at once, in the middle of xarray's locking.
 
 ## Fix
 
-None has been tried. The frames of `interrupts.py` should not count as our own code there.
+In `net/signals.py`, the frames of that file no longer count as our own code, and one thread sends all the signals that wait.
 
 ## Cost
 

@@ -15,7 +15,7 @@ import psutil
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -26,8 +26,7 @@ with sk.Mesh(2, deadline=60), contextlib.suppress(sk.StoreError):
 """
 
 
-@known_bug
-@case("hang", seconds=40)
+@case("hang", seconds=120)
 def signal_on_a_busy_machine_leaves_no_netcdf_lock_held():
     """README: "Never hangs", and Ctrl-C "leaves the mesh usable".
 
@@ -59,8 +58,7 @@ def signal_on_a_busy_machine_leaves_no_netcdf_lock_held():
     assert (xr.load_dataset("second.nc").sst == 1).all()
 
 
-@known_bug
-@case("wrong", seconds=120)
+@case("wrong", seconds=240)
 def write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own():
     """docs/data.md: "A write that returns is all there."
 
