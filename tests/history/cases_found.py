@@ -15,6 +15,7 @@ import psutil
 import xarray as xr
 
 import skerry as sk
+from tests.history import world
 from tests.support.cases import case, main
 
 DIMS = "time", "x"
@@ -82,8 +83,7 @@ def write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own():
     with sk.Mesh(2), subprocess.Popen(words) as first:
         while first.poll() is None and not has_begun():
             time.sleep(0.002)
-        script = psutil.Process(first.pid)
-        for process in (family := [*script.children(recursive=True), script]):
+        for process in (family := world.family(first.pid) if first.poll() is None else []):
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.suspend()
         with concurrent.futures.ThreadPoolExecutor() as threads:
