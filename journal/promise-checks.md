@@ -1,3 +1,85 @@
 # Checks of the promises, from outside
 
-Every run of `make history` against [the list of promises](../docs/promises.md), the failed ones too.
+Every run of `make history` against [the list of promises](../docs/promises.md), the failed ones too. Add each new run to the table.
+`tests/history/README.md` describes the worlds, the drivers, the episodes and the faults.
+
+## The runs
+
+All were made by someone who wrote none of the library or its fixes. One to five worlds at a time shared four cores of a computer
+with 32, and *load* is that whole computer's average at a run's start and end. None had burners. *Minutes* are those of faults, and an audit follows.
+Drivers and workers are also killed, paused, suspended and interrupted in every run. The harness grew between the runs, and the
+counts are what each printed at its end. One bug may give many violations.
+
+| Seed | Commit | Worlds | Minutes | Load | Requests, and faults of machines | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 4401 | 212931b | `servers`, `standins` | 5 | 14, 13 | The three plain drivers; the faults from before the analysts were added | 2,947 | 77 | P57: 2 |
+| 4402 | 212931b | `folder` | 6 | 11, 38 | Both analysts, every episode | 358 | 82 | P4: 7, P10: 2, P14: 3, P20: 5, P30: 6, P40: 9, P42: 12, P57: 3, P70: 1, P72: 4, P87: 1 |
+| 4403 | 212931b | `servers`, `standins` | 5 | 11, 37 | One plain driver; damaged and full disks, and a replaced voter | 1,317 | 105 | P47: 8, P93: 1 |
+| 4404 | 212931b | `cluster` | 6 | 32, 50 | One plain driver, harmed writes, functions that catch everything; a paused writer, a replaced voter, blank machines first | 542 | 78 | P4: 2, P5: 111, P6: 10, P7: 1, P8: 6, P47: 39, P49: 1, P50: 1, P72: 3 |
+| 4405 | 212931b | `slurm` | 5 | 41, 18 | One plain driver, and work past the time limit | 604 | 29 | P34: 8 |
+| 4406 | 212931b | `folder` | 6 | 38, 23 | Harmed writes, second writers, two results | 353 | 85 | P6: 7, P14: 5, P21: 1, P54: 7, P56: 11, P70: 3, P72: 5 |
+| 4407 | 212931b | `cluster` | 5 | 21, 52 | Long plans, hung files; a paused writer | 26 | 19 | P71: 2 |
+| 4408 | 212931b | `folder` | 4 | 26, 52 | Long plans, and a writer that stops | 41 | 25 | P70: 2, P77: 1 |
+| 4409 | 212931b | `folder` | 3 | 55, 45 | Long plans | 16 | 6 | P6: 1 |
+| 4410 | baaf3af | `folder` | 5 | 50, 45 | Every episode of writing | 325 | 70 | P6: 6, P54: 3, P72: 1 |
+| 4411 | ca4b87e | `cluster` | 6 | 50, 62 | One plain driver; blank machines first, a replaced voter, full and damaged disks | 505 | 47 | None |
+| 4412 | 212931b | `pair` | 1.5 | 42, 120 | One plain driver; replaced voters | 385 | 13 | P5: 59, P47: 98, P49: 1, P50: 1, P57: 1 |
+| 4413 | b8a161a | `servers` | 8 | 46, 61 | All | 2,114 | 156 | P20: 5, P30: 4, P40: 12, P50: 1, P54: 1, P56: 2, P57: 3, P70: 4, P72: 2, P77: 2 |
+| 4414 | c4ec19d | `pair` | 2 | 62, 175 | One plain driver; replaced voters | 234 | 12 | None |
+| 4415 | 7f1c128 | `folder` | 8 | 85, 43 | Both analysts, every episode | 485 | 100 | None |
+| 4416 | 7f1c128 | `cluster` | 8 | 98, 60 | All | 635 | 65 | None |
+| 4417 | d14e408 | `slurm` | 5 | 62, 69 | One plain driver, and work past the time limit | 549 | 28 | P34: 3 |
+| 4418 | d14e408 | `standins` | 6 | 41, 39 | All | 1,571 | 113 | None |
+
+baaf3af had the new protocol for writes, but not yet the fix for a function that catches SIGTERM, and each of its violations followed that signal.
+b8a161a had none of the fixes for writes, functions or `persist`. 7f1c128 is the first with fixes in every subject.
+At d14e408 `chain_of_short_operations_outlives_the_time_limit` was still open, and all three violations were that chain.
+
+## What it catches at 212931b
+
+| Request or fault | Promises | Seed | The known case |
+|---|---|---|---|
+| A dry run of a write, and of a save | P42 | 4402 | `a_dry_run_appends_nothing`, `explain_saves_nothing_from_any_kind_of_dict`, `a_dry_runs_block_does_not_run_the_job_for_real` |
+| A save after `explain`, or beside a dry run | P4 | 4402 | `a_job_that_was_explained_first_really_saves`, `a_dry_run_does_not_swallow_another_threads_save` |
+| NetCDF with `mode="r+"` | P72 | 4402 | `netcdf_mode_r_plus_keeps_the_other_variables` |
+| Two appends; two replacements | P56 | 4406 | `a_write_that_returned_is_not_overwritten_by_a_slower_one`, `two_replacements_at_once_leave_the_one_that_returned` |
+| Two jobs that add variables | P70 | 4406 | `two_jobs_that_add_variables_keep_the_dates_right` |
+| A writer that is killed | P77 | 4408 | `a_script_killed_as_it_replaces_a_store_leaves_one_of_the_two` |
+| A writer that is suspended | P56 | 4406 | **None: [a new bug](bug-region-write-into-a-replaced-store.md)** |
+| A paused machine that wakes | P71 | 4407 | `a_paused_machine_writes_nothing_when_it_wakes` |
+| A signal that raises, in a write of Zarr | P54 | 4406 | `no_worker_goes_on_writing_once_a_timeout_has_been_raised` |
+| The same, of NetCDF | P7 | 4404 | **None: [a new bug](bug-signal-leaves-netcdf-lock-held.md)** |
+| Blank machines that start first | P4, P5, P47, P49, P50 | 4404 | `blank_machines_that_start_first_found_no_second_store`, `blank_head_does_not_say_that_nothing_is_saved` |
+| A replaced voter, of two | P5, P47, P49, P50 | 4412 | `store_that_verifies_outlives_its_next_lost_machine` |
+| A full disk | P47 | 4403 | `one_full_disk_that_is_behind_does_not_stop_every_save` |
+| Damaged records | P93 | 4403 | `verify_fails_for_a_save_whose_record_is_damaged` |
+| A function that catches everything | P6, P8, P54, P72 | 4404, 4406 | `sigterm_to_a_worker_becomes_a_wrong_value` |
+| The same, in `local_map` | P10 | 4402 | `disagreement_fails_the_mesh_though_the_function_catches_it` |
+| A function with two results | P14, P21 | 4402, 4406 | `function_with_two_results_cannot_be_recovered`, `loop_of_a_function_with_two_results_fails_the_mesh` |
+| Settings that change | P40 | 4402 | `two_calls_keep_their_own_class_settings`, `function_sees_a_variable_however_it_reads_it`, `function_sees_a_variable_that_was_unset` |
+| A function that calls `np.seterr` | P20 | 4402 | `a_function_that_calls_seterr_ends_the_mesh_later` |
+| `persist`, and then a removed file | P57 | 4401, 4402 | `persisted_arrays_are_joined_from_memory`, `release_drops_the_only_copy_of_a_persisted_array` |
+| A save, and then a removed file | P30 | 4402 | `a_saved_array_is_recovered_from_its_save_and_not_from_its_file` |
+| A long plan | P6 | 4409 | `long_plan_hides_a_dead_worker` |
+| A hung file | P87 | 4402 | `hung_file_hides_a_dead_worker` |
+| A Slurm job that runs out of time | P34 | 4405 | `chain_of_short_operations_outlives_the_time_limit`, `recovery_late_in_a_job_does_not_make_the_next_job_futile` |
+
+The P50 of seed 4413 has the signs of `verify_does_not_call_lost_a_version_that_nobody_reads`. The matches were made by reading the errors and the files, and not by trial fixes.
+
+## What it did not catch
+
+- **The requests are there, but no run showed the bug:** a write in place over its own source that loses a worker; a failed write that leaves a row
+  neither old nor right; a persisted array that is crowded out; a lock that a signal leaves held in a save or a close. Most need a moment that is rarely hit.
+- Damaged chunks, and a replaced voter among three or four, broke no promise at 212931b.
+- The first forms of two faults missed their bugs. The paused writer was paused before it had written (seed 4404), and the long plan
+  was never reached on so busy a computer (seeds 4402, 4407 and 4408). Both were sharpened, and then caught them.
+- **There are no requests for** `skerry explain` as a command, `compute=False`, `save_mfdataset`, object stores, edited modules, a handler that closes
+  the mesh, damaged or full spill, or the loss of a Slurm node.
+
+## Changes to the rules
+
+No rule is weaker for the three plain drivers. One is stricter: a recovery that was logged before a fault, and had ended, no longer counts as
+news of that fault. With that, the record of seed 4402 also breaks P6 once, in its hung file.
+
+An analyst's call may name beforehand the errors that would be honest answers, such as a refusal of a second writer. The seconds in which an
+analyst asks nothing of its mesh do not count towards the 30 in which it must be told.
