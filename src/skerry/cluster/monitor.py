@@ -53,8 +53,7 @@ class WorkerMonitor:
         has_crashed = running and not (beat or advanced) and is_dumping_core(self.pid)
         alive = not (stopped or has_crashed) and (has_no_work or beat or advanced or running)
         if self._watchdog.expired(alive):
-            how = "has been stopped" if stopped else "has neither computed nor done I/O"
-            how = "has crashed, and has been dumping core" if has_crashed else how
+            how = _silence(stopped, has_crashed)
             return Failed(f"{self.name} {how} for {self._watchdog.limit:g} s", board[Slot.SITE])
         busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
         return Heartbeat(advanced or (running and busy), (self._reading(stopped, memory),))
@@ -122,6 +121,12 @@ class MemoryMonitor:
             greediest.board[Slot.SITE],
             lasting=True,
         )
+
+
+def _silence(stopped: bool, has_crashed: bool) -> str:
+    if has_crashed:
+        return "has crashed, and has been dumping core"
+    return "has been stopped" if stopped else "has neither computed nor done I/O"
 
 
 def _from_kernel(pid: int) -> tuple[str, int, int]:

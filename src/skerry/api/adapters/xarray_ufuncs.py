@@ -1,9 +1,10 @@
 """What `xarray.apply_ufunc(..., dask="parallelized")` needs beyond `sk.apply_gufunc`."""
 
+import contextlib
 import functools
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import CancelledError
 from inspect import unwrap
 from typing import Any
@@ -68,13 +69,19 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
         # Packages often state an integer input's dtype for a result that is a fraction, and Dask
         # gives what the function returns. So a trial's dtype is preferred, if there can be one.
-        try:
+        with _trial_may_fail():
             return apply(runner=_as_dask_would, output_dtypes=None)
-        except (MeshError, CancelledError):  # which say nothing about the trial
-            raise
-        except Exception:
-            pass
     return apply(runner=_as_dask_would)
+
+
+@contextlib.contextmanager
+def _trial_may_fail() -> Iterator[None]:
+    try:
+        yield
+    except (MeshError, CancelledError):  # which say nothing about the trial
+        raise
+    except Exception:
+        pass
 
 
 def _is_interpolation(func: Any) -> bool:
