@@ -3,6 +3,8 @@
 import sys
 from pathlib import Path
 
+is_worker = False  # whether this process is a rank of some mesh
+
 
 def python_command(module: str, *arguments: str) -> list[str]:
     """Run a module's `main` from this very copy of the library, wherever that was found.
@@ -14,6 +16,7 @@ def python_command(module: str, *arguments: str) -> list[str]:
     boot = (
         "import signal as s, sys; s.signal(s.SIGUSR1, s.SIG_IGN); s.signal(s.SIGUSR2, s.SIG_IGN); "
         "s.signal(s.SIGCHLD, s.SIG_DFL); "
+        "import os; os.environ.pop('SKERRY_LOOKING', None); "  # ours serve only real meshes
         f"sys.path.insert(0, sys.argv.pop(1)); from {module} import main; main()"
     )
     return [sys.executable, "-P", "-c", boot, str(Path(__file__).parents[1]), *arguments]

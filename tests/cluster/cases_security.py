@@ -20,7 +20,7 @@ import time
 from importlib.util import find_spec
 from pathlib import Path
 
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 STORE, ANN, BOB, LAB = 62100, 62101, 62102, 62110  # three accounts, and Ann's and Bob's group
 NAMES = {STORE: "store", ANN: "ann", BOB: "bob"}
@@ -207,22 +207,9 @@ def need(module):
 # A folder that a group shares
 
 
-@known_bug
 @case("lost", seconds=60)
 def zarr_write_does_not_empty_what_a_link_leads_to():
-    """README: "Slurm keeps people apart." xarray alone refuses this write, and deletes nothing.
-
-    In a folder of the group's, Bob leaves a link from `out.zarr` to Ann's home. Her
-    `ds.to_zarr("out.zarr", mode="w")` returns, having deleted everything in her home, which is
-    closed to him. A link of her own to any folder does the same, as does one at `group=`.
-
-    Cause (confirmed): `_clear` in io/formats/replacing.py resolves the place, and deletes all that
-    it finds there. `_replace_zarr` in api/adapters/xarray_writers.py does not ask what that is.
-
-    Fix: do not clear through a link, as zarr does not, or only through the user's own link to a
-    Zarr node. Hold the folder by a descriptor from the check to the swap: `sk.to_zarr` checks
-    first and clears by path much later, so a link that arrives in between is followed too.
-    """
+    """Bob leaves a link from `out.zarr` to Ann's home, and her write deletes nothing there."""
     with Lab() as lab:
         group = lab.group_folder("project")
         lab.shell(ANN, "mkdir -m 700 thesis; echo text > thesis/one.tex")
@@ -344,21 +331,9 @@ def write(name, mode, on_mesh):
 """
 
 
-@known_bug
 @case("security", seconds=60)
 def netcdf_write_opens_no_other_file():
-    """README: "Slurm keeps people apart."
-
-    While Ann's `to_netcdf` runs in a folder of the group's, Bob puts a folder of his own in place
-    of the hidden draft's. The write then makes her `.profile`, or any file of hers, writable by
-    everyone. He has the whole length of the write for that. xarray alone changes no permissions.
-
-    Cause (confirmed): `draft_of_file` in io/formats/replacing.py calls `shutil.copymode` and
-    `os.chown` on the draft's path, and both follow links. Bob also supplies the mode.
-
-    Fix: make the draft first, and keep descriptors of it and of its folder. Set permissions,
-    rename and clear away only through those, and never by the path.
-    """
+    """Bob puts a folder of his own in place of the draft's, and gains no access to Ann's files."""
     need("netCDF4")
     with Lab() as lab:
         group = lab.group_folder("project")
@@ -375,19 +350,9 @@ def netcdf_write_opens_no_other_file():
         assert mode == 0o600, f"her .profile now has mode {mode:o}"
 
 
-@known_bug
 @case("security", seconds=60)
 def private_netcdf_file_is_private_while_it_is_written():
-    """README: "Slurm keeps people apart." xarray alone keeps a file of mode 600 closed throughout.
-
-    With a mesh, anyone who can list the folder can read the old contents (`mode="a"`) and the new
-    ones, for the whole write. A script that is killed leaves that open copy for good.
-
-    Cause (confirmed): `draft_of_file` in io/formats/replacing.py makes the draft's folder and the
-    copy under the umask, and copies the old file's mode only at the end.
-
-    Fix: make the draft closed to others, and open it up only when it is renamed.
-    """
+    """Nobody else can read the draft of a file of mode 600."""
     need("netCDF4")
     with Lab() as lab:
         os.chmod("ann", 0o755)
@@ -401,19 +366,9 @@ def private_netcdf_file_is_private_while_it_is_written():
         assert ann.returncode == 0, ann.stdout.read()
 
 
-@known_bug
 @case("security", seconds=60)
 def replaced_netcdf_file_keeps_its_access_list():
-    """README: "Slurm keeps people apart." xarray alone leaves a file's access list as it was.
-
-    Ann's file is closed to her group, and open to one other account by `setfacl`. After a write
-    from a mesh, the whole group can read and change it, and that one account cannot.
-
-    Cause (confirmed): `draft_of_file` in io/formats/replacing.py copies the mode and no extended
-    attributes. So the list is lost, and its mask becomes the group's rights.
-
-    Fix: copy the list with the mode. If it or the group cannot be kept, give no wider rights.
-    """
+    """A file that is closed to its group by an access list stays closed after a write."""
     need("netCDF4")
     with Lab() as lab:
         assert not (said := lab.python(ANN, NETCDF + "write('secret', 'w', False)")), said
@@ -577,6 +532,20 @@ def one_persons_record_does_not_end_everybodys_listing():
 
 
 @case("security", seconds=120)
+def text_from_a_shells_start_up_file_cannot_pose_as_a_pilot():
+    """It comes on the pilots' own standard output, and as whole lines."""
+    with Lab() as lab:
+        lab.with_slurm()
+        Path("profile").write_text("for x in '' ' 0'; do echo skerry-pilot n1 00ff$x; done\n")
+        code = """
+            with sk.Mesh(1, cluster="slurm", job={"output": "log"}):
+                print(int(sk.ones(3).sum()))
+        """
+        assert (said := last(lab.python(ANN, code, BASH_ENV=f"{lab.top}/profile"))) == "3", said
+        assert "skerry-pilot n1 00ff 0" in Path("ann/log").read_text()
+
+
+@case("security", seconds=120)
 def text_in_a_jobs_log_cannot_pose_as_a_pilot():
     """Ann's prologue prints Bob's command line, which ends as a pilot's offer does. Her workers
     must still be her own."""
@@ -615,20 +584,9 @@ def text_in_a_jobs_log_cannot_pose_as_a_pilot():
         assert said == str(ANN), said
 
 
-@known_bug
 @case("wrong", seconds=60)
 def appended_folder_does_not_hide_an_installed_package():
-    """README: "Right". ops/shipping.py: workers "run what the driver has, or refuse".
-
-    A script appends a folder to `sys.path`, which holds an older `physics.py`. The script itself
-    gets the installed one, as Python does. The workers import the other, and give 3 for 2.
-    Likewise, whoever can add a file to that folder can replace any module that workers import late.
-
-    Cause (confirmed): `use_path` in ops/shipping.py puts all the driver's own folders first,
-    wherever they stood in its path.
-
-    Fix: keep the driver's order, with the worker's own installation where the driver's stood.
-    """
+    """A folder that is appended to `sys.path` does not hide an installed package on the workers."""
     import skerry as sk
 
     for folder, factor in ("env/site-packages", 2), ("old-notes", 3):

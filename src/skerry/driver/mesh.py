@@ -17,6 +17,7 @@ from typing import Literal, NamedTuple, Self
 
 import numpy as np
 
+from skerry import booting
 from skerry.cluster import allowance
 from skerry.cluster.messages import Start
 from skerry.cluster.resources import Resources, choose_launcher, default_lease, job_script
@@ -32,9 +33,10 @@ from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.driver.recovery.time_limit import TimeLimit
 from skerry.errors import Cancelled, MeshError
-from skerry.io.store.cluster import choose_store
+from skerry.io.store.cluster import ClusterStore, choose_store
 from skerry.net.threads import in_background
 from skerry.net.watchdog import comes_true
+from skerry.ops.shipping.surroundings import note_variables
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
 from skerry.units import format_bytes, parse_bytes
@@ -174,7 +176,10 @@ class Mesh:
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
         self._store = choose_store(store, cluster, machines, dry_run)
-        self._cleanup = Cleanup(store, cluster, machines)
+        if self._store:
+            self._store.deadline = deadline
+        finder = self._store.finder if isinstance(self._store, ClusterStore) else None
+        self._cleanup = Cleanup(store, cluster, machines, finder)
         self._resources = Resources(
             *(self.size, cluster, machines, workers_per_core, instruction_set),
             *(ledger.limit, job, spares),
@@ -183,8 +188,13 @@ class Mesh:
         if explanation:
             explanation.meshes.append(self)
         if not dry_run:
+            if booting.is_worker:  # Each of its workers could do the same, and so on without end.
+                raise RuntimeError(
+                    "a worker cannot start a mesh of its own. If a module uses one as it is "
+                    'imported, move that into a function, or under `if __name__ == "__main__":`'
+                )
             cells.make_way()
-            self._launcher = choose_launcher(self._resources, queue_timeout)
+            self._launcher = choose_launcher(self._resources, queue_timeout, finder)
             recovers = on_failure == "recover"
             folder = None if spill is False else "" if spill in (None, True) else str(spill)
             awaits_links = recovers and transport == "tcp"
@@ -224,6 +234,7 @@ class Mesh:
     def _new_session(self, start: Start, deadline: float) -> Session:
         launcher, ledger = self._launcher, self._program.ledger
         launcher.memory_needed = ledger.peak
+        note_variables()
         session = Session(start, launcher, deadline, sites.describe, progress.job)
         _log.info("skerry: the workers are ready (%d of them)", self.size)
         if self._store and self._supervisor:  # disks go and come with their machines

@@ -7,16 +7,23 @@ not tell the manager which arrays are new. So the writers are wrapped, for our a
 import contextlib
 import inspect
 import os
+import threading
+import weakref
+from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
 import xarray
+from xarray.backends.common import _normalize_path
+from xarray.backends.zarr import _choose_default_mode
 
 from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.wrapping import Function, array_in, wraps
-from skerry.api.files import refuse_to_clear_a_source
+from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
 from skerry.driver import interrupts
-from skerry.io.formats import groups, replacing, zarrs
+from skerry.driver.data import sinks
+from skerry.io.formats import file_drafts, groups, zarrs
+from skerry.io.formats.base import location_of_file
 
 _WRITERS = "xarray.backends.writers"
 # A Ctrl-C that lands as xarray lets go of a NetCDF lock leaves it held, and closing then hangs.
@@ -59,31 +66,36 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
         return original(data, *args, **kwargs)
     from zarr.api.asynchronous import make_store_path
 
-    from skerry.io.formats.metadata_last import MetadataLast
+    from skerry.io.formats import metadata_last, replacing
 
     call = _by_name(original, data, *args, **kwargs)
-    if call["mode"] == "r+" or (call["mode"] is None and call["region"] is not None):
-        return original(**call)  # which changes no metadata
+    mode = _choose_default_mode(
+        mode=call["mode"], append_dim=call["append_dim"], region=call["region"]
+    )
     where = call["store"]
     if isinstance(where, (str, os.PathLike)):
-        where = xarray.backends.common._normalize_path(where)
+        where = _normalize_path(where)
     place = zarrs.sync(make_store_path(where, storage_options=call["storage_options"]))
     if not zarrs.is_shared(place.store):
         return original(**call)
     target = place / (call["group"] or "")
-    if call["mode"] == "w":
+    sinks.refuse_if_saved(location := zarrs.location(target))
+    replacing.recover(target)
+    store = metadata_last.MetadataLast(place.store, _shared_in(data))
+    call["storage_options"] = None
+    if mode == "w":
         refuse_to_clear_a_source(arrays, target)
-    if not call["compute"]:
-        return original(**call)
-    store, call = MetadataLast(place.store, _shared_in(data)), call | {"storage_options": None}
-    if call["mode"] == "w" and not replacing.is_vacant(target):
+        if not call["compute"] and not replacing.is_vacant(target):
+            refuse_a_template_over_a_source(arrays, location)
         return _replace_zarr(original, call, store, place, target)
+    metadata_last.refuse_if_half_replaced(store.tree, target.path)
     with store.abandoned_on_error():
         result = original(
             **call | {"store": type(place)(store, place.path) if place.path else store}
         )
-        with interrupts.held_back():
-            store.commit()
+        for overwritten in [] if call["compute"] else store.overwritten():
+            refuse_a_template_over_a_source(arrays, overwritten)
+        store.commit(uninterrupted=interrupts.held_back)
     return result
 
 
@@ -91,33 +103,116 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
     """xarray would begin by deleting `target`, so it is given an empty draft in its place."""
     import zarr
 
-    parents = groups.above(target.store, target.path, None)
-    call["zarr_format"] = groups.format_within(parents, call["zarr_format"])
-    store.hide(target.path)
-    with replacing.draft_for(target) as draft, store.abandoned_on_error():
-        elsewhere = {"store": type(draft)(store, draft.path), "group": None, "consolidated": False}
-        result = original(**call | elsewhere | {"mode": "w-"})
-        store.commit(draft.path)
+    from skerry.io.formats import metadata_last, replacing
+
+    call["zarr_format"] = groups.format_within(groups.above(target), call["zarr_format"])
+    parents = groups.above(target) + [x for x in groups.outside(target.store) if _may_write(x)]
+    consolidates, is_root = call["consolidated"] is not False, target.path == root.path
+
+    def finish() -> None:
+        metadata_last.make_parents(target, version)
+        if consolidates and not is_root:
+            metadata_last.consolidate(root, version)
+
+    with replacing.draft_for(target, parents) as new, store.abandoned_on_error():
+        store.write_within(new.draft.path)
+        draft = type(target)(store, new.draft.path)
+        elsewhere = {"store": draft, "group": None, "consolidated": False, "mode": "w-"}
+        result = original(**call | elsewhere)
         version = zarr.Group.open(draft, zarr_format=None).metadata.zarr_format
-    with interrupts.held_back():
-        replacing.swap_in(draft, target, parents)
-        groups.make_parents(target, version)
-        if call["consolidated"] is not False:
-            zarr.consolidate_metadata(root, zarr_format=version)
-    return result and type(result)(zarr.Group.open(target, version), close_store_on_close=False)
+        if consolidates and is_root:
+            zarr.consolidate_metadata(draft, zarr_format=version)
+        store.commit(draft.path)
+        new.swap_in(lambda: None, finish, interrupts.held_back)
+    if not call["compute"]:
+        return result
+    return type(result)(zarr.Group.open(target, version), close_store_on_close=False)
+
+
+def _may_write(group: Any) -> bool:
+    return os.access(zarrs.location(group), os.W_OK)
+
+
+class _StagingWriter:
+    """xarray's own writer puts a NumPy variable in its place at once. This gives it a draft."""
+
+    def __init__(self, writer: Any) -> None:
+        self._writer = writer
+
+    def add(self, source: Any, target: Any, region: Any = None) -> None:
+        if array_in([source]) is None:
+            sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
+            target = target.store.stage(target, tuple(range(size)[side] for size, side in sides))
+        self._writer.add(source, target, region)
+
+
+def staging_writer(store: Any, writer: Any) -> Any:
+    """The writer to use for the variables that xarray puts in a Zarr `store`."""
+    return _StagingWriter(writer) if getattr(store, "is_holding", False) else writer
 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
 @unless_looking
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
-    if not _arrays_of(data):
+    if not (arrays := _arrays_of(data)):
         return original(data, *args, **kwargs)
     call = _by_name(original, data, *args, **kwargs)
     name = "filepath" if "filepath" in call else "path_or_file"
-    if not call["compute"] or call.get("multifile"):
+    if not file_drafts.is_local(call[name]) or call[name] in file_drafts.drafts:
         return original(**call)
-    with replacing.draft_of_file(call[name], copy=call["mode"] == "a") as draft, _past_locks():
+    path = call[name] = _normalize_path(call[name])
+    if not call["compute"]:
+        _check_template(arrays, path)
+        with file_drafts.template_at(path) if call["mode"] == "w" else contextlib.nullcontext():
+            return original(**call)
+    if call.get("multifile"):
+        return (postponed := _Postponed(original, call)), postponed
+    with _draft_of(path, call["mode"]) as draft, _past_locks():
         return original(**call | {name: draft})
+
+
+def _check_template(arrays: list[Any], path: str) -> None:
+    if os.path.exists(destination := file_drafts.destination_of(path)):
+        refuse_a_template_over_a_source(arrays, location_of_file(destination))
+
+
+def _draft_of(path: Any, mode: str) -> contextlib.AbstractContextManager[Any]:
+    """Only "w" replaces a file. Any other mode must see the old one, to add to it or to refuse."""
+    return file_drafts.draft_of_file(_normalize_path(path), copy=mode not in ("w", "ws"))
+
+
+class _Postponed:
+    """It stands for the writer and the store of one file of a `save_mfdataset` that was imported
+    before it could be wrapped. That function opens all its files and then fills each, so all are
+    written together when the first is asked for."""
+
+    _threads = threading.local()
+
+    def __init__(self, original: Function, call: dict[str, Any]) -> None:
+        self._original, self._call = original, call
+        vars(self._threads).setdefault("waiting", []).append(weakref.ref(self))
+
+    def sync(self, compute: bool = True) -> None:
+        batch = [file for ref in vars(self._threads).pop("waiting", []) if (file := ref())]
+        paths = [file._call["path_or_file"] for file in batch]
+        with _drafts_of(paths, self._call["mode"]) as drafts:
+            for file, draft in zip(batch, drafts, strict=True):
+                file._original(**file._call | {"path_or_file": draft, "multifile": False})
+
+    def close(self) -> None:
+        pass
+
+
+@contextlib.contextmanager
+def _drafts_of(paths: Any, mode: str) -> Iterator[list[Any]]:
+    """No file is replaced until all are whole. One that is named twice has one draft."""
+    names = [os.path.realpath(_normalize_path(x)) if file_drafts.is_local(x) else x for x in paths]
+    with contextlib.ExitStack() as stack, _past_locks():
+        drafts = {
+            name: stack.enter_context(_draft_of(path, mode))
+            for name, path in dict(zip(names, paths, strict=True)).items()
+        }
+        yield [drafts[name] for name in names]
 
 
 @wraps(f"{_WRITERS}:save_mfdataset")
@@ -125,10 +220,15 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = _by_name(original, datasets, paths, *args, **kwargs)
     if not call["compute"]:
-        return original(**call)
-    with contextlib.ExitStack() as stack, _past_locks():
-        drafts = {
-            path: stack.enter_context(replacing.draft_of_file(path, copy=call["mode"] == "a"))
-            for path in dict.fromkeys(paths)
-        }
-        return original(**call | {"paths": [drafts[path] for path in paths]})
+        arrays = [
+            x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)
+        ]
+        local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
+        for path in local:  # one may be the source of another
+            _check_template(arrays, path)
+        delayed = original(**call)
+        for path in local:
+            file_drafts.note_template(path)
+        return delayed
+    with _drafts_of(paths, call["mode"]) as drafts:
+        return original(**call | {"paths": drafts})

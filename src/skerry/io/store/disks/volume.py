@@ -175,6 +175,13 @@ class Folder:
         with contextlib.suppress(FileNotFoundError), self._place(key) as (folder, name):
             beneath.remove(folder, name, self._contents(key))
 
+    def set_aside(self, key: str) -> str:
+        """Give an entry another name in its folder, and return that."""
+        with self._entry(key) as (folder, name):
+            new = f"{name[:200]} (copy {secrets.token_hex(4)})"
+            os.rename(name, new, src_dir_fd=folder, dst_dir_fd=folder)
+        return new
+
     def link(self, key: str, target: str | None, among: str) -> None:
         """Make, move or remove a link to an entry of the folder `among`, and nothing else."""
         *names, name = map(beneath.check_name, key.split("/"))
@@ -376,8 +383,8 @@ class Folder:
             # By now a colleague may have given this name to some closed folder of ours.
             with contextlib.suppress(OSError), beneath.opened(parent, name) as fd:
                 status = os.fstat(fd)
-                is_blank = is_new and status.st_uid == os.geteuid() and not os.listdir(fd)
-                if rights.is_unfinished(status) or is_blank:  # Some file servers drop the mark.
+                is_ours = is_new and status.st_uid == os.geteuid()  # A server may drop the mark.
+                if (is_ours or rights.is_unfinished(status)) and not os.listdir(fd):
                     rights.inherit(fd, model)
 
     @contextlib.contextmanager
