@@ -158,3 +158,17 @@ def test_the_timeout_is_only_for_collectives(mesh):
         lambda comm: spin(2 * (comm.rank == 4)) or 1, placements=COPIED, timeout=0.1
     )
     assert int(found) == 1
+
+
+def test_collectives_of_several_rounds_join_uneven_parts():
+    def part(rank):
+        return np.arange(3.0 * (5, 400_000, 700_001)[rank]).reshape(3, -1) + rank
+
+    def model(comm):
+        whole = np.concatenate([part(rank) for rank in range(3)], axis=1)
+        gathered = comm.all_gather(part(comm.rank), dim=1)
+        row = comm.all_to_all(part(comm.rank), split_dim=0, concat_dim=1)
+        return np.array([(gathered == whole).all() and (row == whole[comm.rank]).all()])
+
+    with sk.Mesh(3, machines=2):
+        assert sk.local_map(model, placements=(sk.Shard(0),)).to_numpy().all()

@@ -330,24 +330,10 @@ def last_task_of_a_job_array_can_open_a_mesh():
         assert last == "9.0", f"task {task}: {last}"
 
 
-@known_bug
 @case("crash", seconds=120)
 @isolated
 def long_collective_in_local_map_is_not_taken_for_a_stuck_mesh():
-    """net/watchdog.py: "A deadline limits silence, and never the length of a job."
-    docs/failures.md: "A long operation" is not a failure.
-
-    One `comm.all_gather` needs 35 s on a slow link. Bytes flow all the time, but after 21 s the
-    mesh fails with "no rank has made progress", whatever `timeout` is. `redistribute` moves the
-    same bytes over the same link without complaint. It happens under TCP and under MPI. By
-    arithmetic, 16 workers that share 1 Gbit/s reach this at 170 MB each.
-
-    Cause (confirmed by a trial fix): `Comm._join` in worker/spmd/comm.py makes one transfer of the
-    whole array, and `Worker.transfer` in worker/context.py notes progress only when one ends.
-    Under MPI, `Deadlocks.find` in cluster/deadlocks.py is misled in the same way.
-
-    Fix: have both transports note progress whenever bytes pass.
-    """
+    """One `comm.all_gather` may take 35 s on a slow link, as long as bytes flow."""
     import skerry as sk
 
     with sk.Mesh(2, machines=2) as mesh:
@@ -358,20 +344,11 @@ def long_collective_in_local_map_is_not_taken_for_a_stuck_mesh():
         assert float(total) == 16e6
 
 
-@known_bug
 @case("crash", seconds=120)
 @isolated
 def short_suspension_of_the_job_is_not_a_failure():
-    """docs/failures.md: "A pause shorter than the deadline, however often" is not a failure.
-
-    The job is suspended for 8 s at a time, as gang scheduling does. The mesh comes through three
-    such pauses. In the fourth it fails with "was pre-empted, and suspended", and cancels its job.
-
-    Cause (confirmed by a trial fix): `SlurmJob._follow` in cluster/remote/slurm/job.py asks about
-    the job every 30 s, and `_ending` takes SUSPENDED for an end, however briefly it has lasted.
-
-    Fix: let SUSPENDED only explain a failure that the deadline has already found.
-    """
+    """A job that Slurm suspends for 8 s at a time, as gang scheduling does, never fails its
+    mesh."""
     import skerry as sk
 
     slurm(1)
@@ -478,25 +455,11 @@ def recovery_late_in_a_job_does_not_make_the_next_job_futile():
         assert float(y.sum()) == 8
 
 
-@known_bug
 @case("promise", seconds=120)
 @isolated
 def cut_during_local_map_is_recovered_from():
-    """docs/recovery.md: "With `on_failure="recover"` the program never sees the failure", and the
-    ranks wait for a silent link "up to three more deadlines".
-
-    Two machines are cut apart for 35 s while a function runs. The mesh logs that it is waiting for
-    the link. Then the script gets "local_map timed out ... rank 0 had not reached it", which is
-    false, and is not recovered from. All settings are the defaults. A cut that begins just before
-    the `local_map` is ridden out.
-
-    Cause (confirmed): `on_wait` in `CollectiveCheck.take`, in worker/spmd/collective_check.py,
-    counts all waiting against `timeout`, and raises a `misuse`, which is never recovered from.
-
-    Fix: count only the time for which the missing rank is running and can be reached. The driver
-    knows that, from `Cuts` and the agents' readings, so it should be the one to judge. To stop the
-    clock only on the ranks beside the cut was tried, and is not enough: the others time out.
-    """
+    """A mesh that recovers by itself comes through a cut of 35 s while a `local_map` function
+    runs."""
     import skerry as sk
 
     def share(comm, own):
@@ -513,23 +476,10 @@ def cut_during_local_map_is_recovered_from():
         assert float(sk.local_map(share, x, placements=x.placements).sum()) == 1
 
 
-@known_bug
 @case("promise", seconds=200)
 @isolated
 def machine_that_no_other_can_reach_is_the_one_left_out():
-    """README: "With `on_failure="recover"` the job carries on". docs/slurm.md: `spares=1,
-    on_failure="recover"` will "Outlive a lost node".
-
-    One machine of seven loses its links to all the others, but the driver still reaches it. Each
-    recovery keeps that machine and throws out a sound one, the spare included. After six the error
-    is raised.
-
-    Cause (confirmed): `Cuts.watch` in cluster/cuts.py takes the first reading that has a cut, and
-    suspects the far end. Here the first reading is always the faulty machine's own. `run_rank` in
-    cluster/rank.py also blames the far end, and MPI's `Deadlocks` blame nobody.
-
-    Fix: suspect the machine that has a part in the most cuts, counting those of earlier starts.
-    """
+    """When one machine of seven loses its links to all the others, recovery leaves that one out."""
     import skerry as sk
 
     nodes = slurm(8)

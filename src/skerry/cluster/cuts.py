@@ -5,6 +5,7 @@ carries on from the byte where it stopped, so nothing is loaded or computed a se
 """
 
 import logging
+from collections import Counter
 from collections.abc import Sequence
 
 from skerry.cluster.messages import AgentInfo, Failed, Reading
@@ -20,16 +21,18 @@ class Cuts:
         self._deadline = deadline
         self.healed = 0  # how many links have come back
         self.cause: str | None = None  # the last cut
+        self.present: Failed | None = None  # the cut that is being waited for
         self.held = 0.0  # seconds for which some link has been known to be silent
 
     def watch(self, readings: Sequence[Reading], elapsed: float) -> Failed | None:
         """Called every tick. Gives a cut that has lasted too long."""
-        near = next((reading for reading in readings if reading.cut in self._agent_of), None)
-        if near is None:
+        self.present = None
+        if not (cut_off := [reading for reading in readings if reading.cut in self._agent_of]):
             if self.held:
                 _log.warning("skerry: the link is back, and the job goes on where it had stopped")
                 self.healed, self.held = self.healed + 1, 0.0
             return None
+        near, suspect = self._suspect(cut_off)
         far = self._agent_of[near.cut]
         reason = f"the link from rank {near.rank} to rank {near.cut} on {describe(far)} is cut"
         if not self.held:
@@ -40,6 +43,12 @@ class Cuts:
                 *(self.cause, _HOLD * self._deadline),
             )
         self.held += elapsed
-        if self.held < _HOLD * self._deadline:
-            return None
-        return Failed(f"{reason}, and has not come back", near.site, suspect=far.machine)
+        self.present = Failed(f"{reason}, and has not come back", near.site, suspect=suspect)
+        return self.present if self.held >= _HOLD * self._deadline else None
+
+    def _suspect(self, cut_off: Sequence[Reading]) -> tuple[Reading, int]:
+        """The machine that has a part in the most cuts, and one of those. Of equals, a far end."""
+        ends = [(self._agent_of[x.cut].machine, self._agent_of[x.rank].machine) for x in cut_off]
+        counts = Counter(machine for link in set(map(frozenset, ends)) for machine in link)
+        suspect = max((link[side] for side in (0, 1) for link in ends), key=counts.__getitem__)
+        return next(x for x, link in zip(cut_off, ends, strict=True) if suspect in link), suspect

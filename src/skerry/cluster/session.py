@@ -351,6 +351,9 @@ class Session:
             return
         # A cut or a lost machine comes before the links that broke as ranks gave up because of it.
         cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
+        # A cut makes ranks late for a `local_map`. A real mistake will come again after recovery.
+        if cause.lasting and self.cuts.present:
+            cause = self.cuts.present
         self._firsthand = self._firsthand or Watchdog(_FIRSTHAND_WAIT)
         if not cause.secondhand or self._firsthand.expired():
             site = cause.site or self.last_site

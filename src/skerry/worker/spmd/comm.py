@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike
 from skerry.errors import MeshError, misuse
 from skerry.layout import MONOIDS
 from skerry.layout.layout import peers
+from skerry.net.transport import Message
 from skerry.units import KiB, MiB
 from skerry.worker.context import Worker
 from skerry.worker.loops import trees
@@ -30,6 +31,7 @@ Axis = int | Sequence[int] | None
 
 _TINY = 16 * KiB  # one rank folds all of an array this small, which takes the fewest messages
 _BUFFER = 4 * MiB  # of terms waiting to be folded
+_ROUND, _LEAST_STRETCH = 4 * MiB, 64 * KiB  # sent to all members at a time, and to each
 
 
 def _collective(method: _Method) -> _Method:
@@ -191,10 +193,18 @@ class Comm:
                 buffer = place if place.flags.c_contiguous else np.empty(place.shape, place.dtype)
                 receives.append((member, buffer))
                 copies.append((place, buffer))
-        self._worker.transfer(sends, receives)
+        # Each round counts as progress, so a slow link is not taken for a mesh that is stuck.
+        stretch = max(_LEAST_STRETCH, _ROUND // len(members)) // parts[0].itemsize
+        for start in range(0, max((x.size for _, x in sends + receives), default=0), stretch):
+            self._worker.transfer(*(_stretch_of(x, start, stretch) for x in (sends, receives)))
         for place, data in copies:
             if data is not place:
                 place[...] = data
+
+
+def _stretch_of(messages: list[Message], start: int, length: int) -> list[Message]:
+    stretches = ((peer, data.reshape(-1)[start : start + length]) for peer, data in messages)
+    return [(peer, data) for peer, data in stretches if data.size]
 
 
 def numeric(array: ArrayLike) -> np.ndarray:

@@ -143,7 +143,10 @@ class SlurmJob:
         while not (step.has_ended or self._released.wait(_ASK_SOONEST)):
             if unasked.expired():  # Its limit may have been changed.
                 unasked.feed()
-                if ended := self._ending(status := commands.status_of(self._id)):
+                status = commands.status_of(self._id)
+                # A suspension is a pause like any other, so it is for the deadline to judge.
+                is_paused = status and status.state == "SUSPENDED"
+                if not is_paused and (ended := self._ending(status)):
                     return ended
                 self._note_time_left(status)
         return self._obituary(step) if step.has_ended else Ended("the mesh was closed")
