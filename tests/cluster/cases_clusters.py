@@ -405,25 +405,10 @@ def head_that_wakes_alone_gives_way_to_the_cluster():
 # Other promises
 
 
-@known_bug
 @case("promise", seconds=300)
 @isolated
 def chain_of_short_operations_outlives_the_time_limit():
-    """docs/slurm.md: "give the mesh a `store=`. Shortly before its job ends, it checkpoints its
-    arrays and gives the nodes back", and "It can stop only between your operations".
-
-    The brief's job "chains about 2,000 operations". This one chains 800, none of which takes over
-    a quarter of a second, and reads the result. It runs into the limit with nothing checkpointed,
-    and raises, so the whole job's time is lost. The error asks for a store, which it has. With
-    `mesh.wait()` after every tenth step it finishes, but no step here is long.
-
-    Cause (confirmed): `Program.begin` in driver/program.py lets up to 2,048 calls gather into one
-    batch, whatever they cost. `TimeLimit._act_soon` in driver/recovery/time_limit.py can act only
-    before the next operation, and the script has long since reached its last.
-
-    Fix: when the job has a limit, send a long chain in pieces of bounded time, and let the
-    checkpoint come between two of them, also within a read or a save.
-    """
+    """A chain of 800 short operations, with one read at its end, outlives its job's time limit."""
     import skerry as sk
 
     def step(row):

@@ -31,7 +31,7 @@ from skerry.driver.program import Program
 from skerry.driver.recovery.cleanup import Cleanup
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.driver.recovery.time_limit import TimeLimit
+from skerry.driver.recovery.time_limit import ShortBatches, TimeLimit
 from skerry.errors import Cancelled, MeshError
 from skerry.io.store.cluster import ClusterStore, choose_store
 from skerry.net.threads import in_background
@@ -221,6 +221,8 @@ class Mesh:
         has_room = partial(saving.has_room, program)
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve, has_room)
         self._time_limit = TimeLimit(program, self._supervisor, program.checkpoints, launcher)
+        self._short_batches = ShortBatches(program, launcher)
+        self._shorten_batches()
         program.retrying = self._supervisor.retrying
         program.cancel = self._supervisor.cancel
         in_background(self._send_when_idle)
@@ -420,7 +422,7 @@ class Mesh:
 
     def _send_when_idle(self) -> None:
         """It outlives any error, and one chore that keeps failing does not hold up the others."""
-        chores = self._program.flush_if_idle, self._release_if_wanted, self._time_limit.look
+        chores = self._program.flush_if_idle, self._release_if_wanted, self._look_at_time
         due, said = [0.0] * len(chores), [""] * len(chores)
         while not self._closing.wait(_IDLE):
             for k, chore in enumerate(chores):
@@ -434,6 +436,14 @@ class Mesh:
                     if said[k] != (text := f"{type(error).__name__}: {error}"):
                         said[k] = text
                         _log.warning("skerry: while the mesh was idle, it met %s", text)
+
+    def _look_at_time(self) -> None:
+        self._shorten_batches()  # The limit may not have been known at the start.
+        self._time_limit.look()
+
+    def _shorten_batches(self) -> None:
+        if self._store:
+            self._short_batches.look()
 
     def _release_if_wanted(self) -> None:
         supervisor, lock = self._supervisor, self._program.lock

@@ -6,6 +6,7 @@ import math
 import os
 import pickle
 import threading
+import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -97,6 +98,10 @@ class Program:
         self.cancel: Callable[[], None] = lambda: None
         self.settle: Callable[[], None] | None = None
         self.fill_gaps: Callable[[list[Node], list[Node]], list[Node]] | None = None
+        # For `recovery.time_limit`: the calls that may wait to be sent, and what is told how long
+        # each piece of a long program had to wait for the workers.
+        self.most_fresh = math.inf
+        self.on_cut: Callable[[float], None] = lambda seconds: None
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
         self.callbacks: deque[Callable[[], None]] = deque()  # from finalisers, in any thread
         self.lock = threading.RLock()
@@ -127,7 +132,8 @@ class Program:
             self._run_errands()
         if self.callbacks:
             self._run_callbacks()
-        if len(self.graph.fresh) * self._haste >= BATCH_LENGTH:
+        count = len(self.graph.fresh)
+        if count * self._haste >= BATCH_LENGTH or count >= self.most_fresh:
             self._send_older_half()
         self._began = next_serial()
 
@@ -394,10 +400,12 @@ class Program:
         graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
         sizes = (x.nbytes for x in graph.fresh if len(x.step.results) == 1)
         self._haste = _HASTE if max(sizes, default=0) <= _SMALL_WORK else 1
-        if len(graph.fresh) * self._haste >= BATCH_LENGTH // 2:
+        count, began = len(graph.fresh), time.monotonic()
+        if count * self._haste >= BATCH_LENGTH // 2 or 2 * count >= self.most_fresh:
             cut = quietest_cut(graph.fresh)
             older, graph.fresh = graph.fresh[:cut], graph.fresh[cut:]
             self._flush([], older)
+            self.on_cut(time.monotonic() - began)
 
     def _flush(
         self,

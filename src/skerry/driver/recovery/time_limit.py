@@ -6,7 +6,7 @@ import time
 
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.session import Session
-from skerry.driver.program import Program
+from skerry.driver.program import BATCH_LENGTH, Program
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.units import MiB
@@ -16,6 +16,8 @@ _LEAST_MARGIN = 15.0  # seconds
 _SHARE = 0.02  # of the job, in case the machines slow down
 _SLOW_STORE = 10 * MiB  # bytes a second for each worker, when all write to one file system
 _BATCHES = 3  # the two that may be in flight, and one that is about to leave
+_FEWEST_CALLS = 32
+_BATCH_SHARE, _SHORT_BATCH = 0.05, 2.0  # of the time that is left, and seconds that always do
 _BUSY = 0.8  # share of a job: if more than that is at risk, a replay would fill the next one too
 _log = logging.getLogger("skerry")
 
@@ -91,3 +93,27 @@ class TimeLimit:
                 "They need a store= that has room for them",
                 left,
             )
+
+
+class ShortBatches:
+    """Nothing can be checkpointed within a batch, and nothing says how long one will take. So a
+    job with a limit begins with short ones, which grow for as long as they are quick."""
+
+    def __init__(self, program: Program, launcher: Launcher) -> None:
+        self._program, self._launcher = program, launcher
+        self._quick = 0  # batches in a row
+
+    def look(self) -> None:
+        launcher, program = self._launcher, self._program
+        if launcher.ends < math.inf and launcher.can_renew and math.isinf(program.most_fresh):
+            program.most_fresh, program.on_cut = _FEWEST_CALLS, self._pace
+
+    def _pace(self, waited: float) -> None:
+        """Once the window is full, each batch waits for about as long as one takes to run."""
+        program = self._program
+        wanted = max(_SHORT_BATCH, _BATCH_SHARE * (self._launcher.ends - time.monotonic()))
+        self._quick = self._quick + 1 if waited < wanted / 2 else 0
+        if waited > wanted:
+            program.most_fresh = max(_FEWEST_CALLS, program.most_fresh * wanted // waited)
+        elif self._quick >= _BATCHES:
+            program.most_fresh, self._quick = min(BATCH_LENGTH, 2 * program.most_fresh), 0
