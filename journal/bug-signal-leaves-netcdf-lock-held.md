@@ -1,6 +1,6 @@
 # Ctrl-C during `to_netcdf` on a busy machine hangs the script
 
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 ## How it showed
 
@@ -15,7 +15,8 @@ own code, so the user's handler runs at once, in the middle of xarray's locking.
 
 ## Fix
 
-None has been tried. The frames of `interrupts.py` should not count as our own code there.
+The handler's own frames no longer count as our code, and one thread sends the signal again for the whole block, so a
+nested try starts no other. See `net/signals.py`.
 
 ## Cost
 

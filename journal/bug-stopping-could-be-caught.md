@@ -32,3 +32,5 @@ tests/driver/recovery/cases_hangs.py: `sigterm_to_a_worker_becomes_a_wrong_value
 tests/cluster/cases_clusters.py: `disagreement_fails_the_mesh_though_the_function_catches_it`.
 tests/driver/recovery/test_caught_failures.py: the first four.
 Still open, in tests/driver/recovery/cases_signals.py: `caught_cancellation_stays_in_a_modules_cache`.
+
+The case on Ctrl-C is a race. It also passed six times in six without the fix, on a quiet machine, so it does not prove it.

@@ -26,7 +26,6 @@ with sk.Mesh(2, deadline=60), contextlib.suppress(sk.StoreError):
 """
 
 
-@known_bug
 @case("hang", seconds=40)
 def signal_on_a_busy_machine_leaves_no_netcdf_lock_held():
     """README: "Never hangs", and Ctrl-C "leaves the mesh usable".
