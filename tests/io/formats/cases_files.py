@@ -29,7 +29,7 @@ import zarr
 from xarray import save_mfdataset  # before xarray has met one of Skerry's arrays
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 DIMS = ("time", "x")
@@ -678,6 +678,23 @@ def an_enormous_length_in_a_header_is_a_store_error():
         raise AssertionError("it opened")
 
 
+@known_bug
+@case("security", seconds=60)
+def a_planted_group_learns_nothing_of_a_private_store():
+    """A colleague makes a shared folder look like a consolidated Zarr group. A write of ours in
+    that folder must not copy the attributes of a closed store beside it into that metadata."""
+    if os.geteuid():
+        raise Skipped("it needs root, to make another person's files")
+    zarr.consolidate_metadata(zarr.create_group("project").store)
+    for path in "project", "project/zarr.json":
+        os.chown(path, 54321, 54321)
+    zarr.create_group(Path("project/private.zarr"), attributes={"site": "a secret"})
+    os.chmod("project/private.zarr", 0o700)
+    with sk.Mesh((1,)), contextlib.suppress(*REFUSALS):
+        sk.to_zarr(sk.ones(3), "project/out.zarr")
+    assert "a secret" not in Path("project/zarr.json").read_text()
+
+
 # A target that hangs
 
 
@@ -695,6 +712,27 @@ def a_write_to_a_silent_object_store_raises_within_30_s():
             raise AssertionError("the write had neither returned nor raised after 32 s") from None
         finally:
             server.send_signal(signal.SIGCONT)
+
+
+@known_bug
+@case("crash", seconds=60)
+def a_damaged_index_does_not_end_the_mesh_with_another_engine():
+    """A damaged index of chunks costs only its array, also with `engine="h5netcdf"`.
+
+    Cause: api/adapters/xarray_files.py `Wrapped` calls xarray's backend in the worker itself, where
+    `NetcdfFile` uses the sandbox. Fix: read it in a child process too, which must import xarray.
+    """
+    encoding = {"sst": {"chunksizes": (4, 200), "fletcher32": True}}
+    dataset(sst=noise(12, 600)).to_netcdf("ocean.nc", encoding=encoding)
+    content = bytearray(Path("ocean.nc").read_bytes())
+    first_size = content.index(b"TREE\1") + 24
+    content[first_size : first_size + 4] = bytes(4)
+    Path("ocean.nc").write_bytes(content)
+    with sk.Mesh((2,)):
+        other = sk.arange(10).persist()
+        with contextlib.suppress(sk.StoreError):
+            float(xr.open_dataset("ocean.nc", engine="h5netcdf", chunks={}, **SKERRY).sst.sum())
+        assert int(other.sum()) == 45
 
 
 if __name__ == "__main__":
