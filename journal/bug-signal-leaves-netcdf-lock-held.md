@@ -15,7 +15,8 @@ own code, so the user's handler runs at once, in the middle of xarray's locking.
 
 ## Fix
 
-In `net/signals.py`, the frames of that file no longer count as our own code, and one thread sends all the signals that wait.
+The handler's own frames no longer count as our code, and one thread sends the signal again for the whole block, so a
+nested try starts no other. See `net/signals.py`.
 
 ## Cost
 
