@@ -28,3 +28,4 @@ A machine's second disk has no vote.
 
 `tests/io/store/cases_store.py`: `two_servers_on_one_machine_do_not_hold_both_copies`.
 `tests/io/store/test_risks.py`: `test_copies_that_share_a_machine_are_reported_and_moved_apart`.
+`tests/io/store/test_protocol_model.py` has a save beside the end of a machine's second vote.

@@ -23,3 +23,4 @@ Two changes of the roster every 30 s while such a disk is there.
 ## Tests
 
 `tests/io/store/cases_store.py`: `one_full_disk_that_is_behind_does_not_stop_every_save`.
+`tests/io/store/test_protocol_model.py` has two scenarios with a disk that refuses writes.

@@ -17,8 +17,14 @@ Ray gets twice as long. Our own watchdogs notice a lost machine as soon as befor
 
 ## Cost
 
-Ray counts a machine that has lost power for about 40 s in place of 20, and may hold up new meshes
-meanwhile.
+Ray counts a machine that has lost power for about 40 s in place of 20. No error waits for that. On three
+machines in network namespaces, with one cut off for good, measured once on each side of the change:
+
+| Seconds from the cut until | Before | After |
+|---|---|---|
+| The script has its `MeshError` | 16.9 | 17.0 |
+| `mesh.recover()` and a sum have returned | 24.4 | 24.3 |
+| A new mesh, asked for at once, is open on the other two (twice) | 6.7, 6.3 | 7.3, 6.8 |
 
 ## Tests
 

@@ -5,7 +5,8 @@ is a crash, and in every state a load is tried with each disk that may be missin
 
 - each round may lose its message to any one disk, or that disk's answer;
 - once, one disk forgets everything, or goes back to how it was at any earlier moment. From then on
-  it is the only one that may fail to answer, which is promise 3's "one at a time".
+  it is the only one that may fail to answer, which is promise 3's "one at a time". A scenario
+  may also have that disk refuse some writes all along, as one that is full does.
 
 Clocks stand still, and later savers draw lower nonces, so neither helps.
 """
@@ -34,6 +35,7 @@ class Scenario(NamedTuple):
     in_turn: bool = False  # each actor starts at any moment, and the one before it dies then
     snapshots: bool = False  # a disk may go back to any earlier moment, and not only to the start
     always_loads: bool = True  # with a disk missing, too
+    refused: tuple[str, ...] = ()  # the methods that the first disk has no room for
 
 
 class History(NamedTuple):
@@ -108,6 +110,17 @@ def changer(disks: str, members: str, nonce: str) -> Actor:
     return act
 
 
+def chooser(disks: str, nonce: str, unfit: str = "", together: str = "") -> Actor:
+    """It chooses the members as a save does. The disks in `together` are on one machine."""
+
+    def act() -> Generator[Any, Any, None]:
+        view = yield from membership.survey(disks)
+        members = view.wanted((), unfit, lambda disk: together if disk in together else disk)
+        yield from membership.change(view, members, nonce)
+
+    return act
+
+
 def roster_of(members: str) -> Roster:
     return Roster("s", 1, tuple(members))
 
@@ -178,6 +191,8 @@ def _messages(
     for disk in sorted(set(request.disks) - dict(process.answers).keys()):
         index = scenario.disks.index(disk)
         after, answer = _deliver(state.disks[index], request.method, _text(request.arguments))
+        if not index and request.method in scenario.refused:
+            after, answer = state.disks[0], None
         outcomes = [("", after, answer, None)]
         if answer is not None and not process.lost and state.forgot in (None, disk):
             outcomes += [

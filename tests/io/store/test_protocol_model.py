@@ -35,6 +35,11 @@ def changing(disks, members, *wanted):
     return Scenario(disks, members, (*actors, saver(disks, "9"))[:2], always_loads=False)
 
 
+def choosing(members, refused=(), **facts):
+    actors = model.chooser("ABC", "x", **facts), saver("ABC", "9")
+    return Scenario("ABC", members, actors, always_loads=False, refused=refused)
+
+
 SMALL = {
     "a save after a crash, on 2": lambda: two_savers("AB", in_turn=True, snapshots=True),
     "a save after a crash, on 3": lambda: two_savers("ABC", in_turn=True),
@@ -59,6 +64,9 @@ LARGE = {
     "a save and a newcomer": lambda: changing("ABC", "AB", "ABC"),
     "a save and an eviction": lambda: changing("ABC", "ABC", "AB"),
     "a save and the stale disk's eviction": lambda: changing("ABC", "ABC", "BC"),
+    "a save and a full disk's eviction": lambda: choosing("ABC", tuple(Voter.WRITES), unfit="A"),
+    "a save and a newcomer with no room for the records": lambda: choosing("BC", ("install",)),
+    "a save and the end of a machine's second vote": lambda: choosing("ABC", together="BC"),
     "two evictions at once": lambda: changing("ABC", "ABC", "AB", "BC"),
 }
 

@@ -64,7 +64,9 @@ def test_a_name_with_no_sound_record_is_shown_and_can_be_removed(tmp_path, capsy
     with pytest.raises(sk.StoreError, match="damaged"):
         load(open_store(tmp_path, idle=True))
     assert chunk_files(tmp_path)
-    assert main(["store", "rm", "--force", str(tmp_path), "x"]) == 0
+    assert (
+        main(["store", "rm", "--force", str(tmp_path), "x" if machines > 1 else key_of("x")]) == 0
+    )
     assert main(["store", "verify", str(tmp_path)]) == 0 and not chunk_files(tmp_path)
 
 

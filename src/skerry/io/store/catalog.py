@@ -267,11 +267,25 @@ class Catalog:
 
     def remove(self, name: str) -> None:
         doing = f"remove {name!r}"
-        target = self.person.parse(name)
-        if not (self.person.overrules and self._is_ruined(doing, target)):
-            target, _ = self._resolve(doing, name)
-            self._claim(doing, target)
+        if self.person.overrules:
+            self.versions()
+            for key in self.unreadable.keys() & {name, self.person.parse(name).key}:
+                self._write_off(doing, key)
+                return
+        target, _ = self._resolve(doing, name)
+        self._claim(doing, target)
         self._commit(doing, target, {"version": self._reserve(doing, target), "arrays": None})
+
+    def _write_off(self, doing: str, key: str) -> None:
+        """Remove a save whose record cannot be read, and so may be known only by its key."""
+
+        def attempt() -> None:
+            roster = self.ready()
+            stamp = self.fleet.run(records.reserve(roster, key, time.time_ns(), nonce()))
+            record = {"name": key, "version": stamp, "arrays": None}
+            self.clear_replaced(key, self.fleet.run(records.commit(roster, key, record)))
+
+        self.persist(doing, attempt)
 
     def share(self, name: str, readers: Sequence[str]) -> None:
         """Say who else may read a name, now and when it is saved over.

@@ -77,12 +77,12 @@ def make_plain(root: str) -> None:
 def make_stand_ins(root: str, names: Collection[str]) -> None:
     if check(root, Kind.STAND_INS) and stand_ins(root):
         return
-    (folder := Folder(root)).make_folder("")
+    Folder(root).make_folder("")
     with contextlib.suppress(FileExistsError):
         os.close(os.open(f"{root}/{INSIDE}", os.O_CREAT | os.O_EXCL, 0o600))
     check(root, Kind.STAND_INS)
     for name in names:
-        folder.make_folder(name)
+        Folder(f"{root}/{name}").make_folder("")
     with contextlib.suppress(OSError):
         os.unlink(f"{root}/{INSIDE}")
 
