@@ -10,13 +10,14 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import CancelledError, ThreadPoolExecutor
+from concurrent.futures import CancelledError
 from functools import partial
 from importlib import import_module
 from typing import Literal, NamedTuple, Self
 
 import numpy as np
 
+from skerry import booting
 from skerry.cluster import allowance
 from skerry.cluster.messages import Start
 from skerry.cluster.resources import Resources, choose_launcher, default_lease, job_script
@@ -35,6 +36,7 @@ from skerry.errors import Cancelled, MeshError
 from skerry.io.store.cluster import ClusterStore, choose_store
 from skerry.net.threads import in_background
 from skerry.net.watchdog import comes_true
+from skerry.ops.shipping.surroundings import note_variables
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
 from skerry.units import format_bytes, parse_bytes
@@ -186,6 +188,11 @@ class Mesh:
         if explanation:
             explanation.meshes.append(self)
         if not dry_run:
+            if booting.is_worker:  # Each of its workers could do the same, and so on without end.
+                raise RuntimeError(
+                    "a worker cannot start a mesh of its own. If a module uses one as it is "
+                    'imported, move that into a function, or under `if __name__ == "__main__":`'
+                )
             cells.make_way()
             self._launcher = choose_launcher(self._resources, queue_timeout, finder)
             recovers = on_failure == "recover"
@@ -206,9 +213,10 @@ class Mesh:
         launcher.preload += (saving.__name__,) if store else ()
         if "zarr" in sys.modules or "xarray" in sys.modules:  # so files are likely to be read
             launcher.preload += ("zarr", "skerry.io.formats.blocks", "skerry.io.formats.writers")
-        with ThreadPoolExecutor(1) as meanwhile:
-            meanwhile.map(import_module, [saving.DRIVERS_MODULE] if store else ())
-            program.session = self._supervisor = Supervisor(program, start, recovers)
+        importing = store and in_background(_import_early, saving.DRIVERS_MODULE)
+        program.session = self._supervisor = Supervisor(program, start, recovers)
+        if importing:
+            importing.join()
         shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
         has_room = partial(saving.has_room, program)
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve, has_room)
@@ -226,6 +234,7 @@ class Mesh:
     def _new_session(self, start: Start, deadline: float) -> Session:
         launcher, ledger = self._launcher, self._program.ledger
         launcher.memory_needed = ledger.peak
+        note_variables()
         session = Session(start, launcher, deadline, sites.describe, progress.job)
         _log.info("skerry: the workers are ready (%d of them)", self.size)
         if self._store and self._supervisor:  # disks go and come with their machines
@@ -437,6 +446,11 @@ class Mesh:
                 self.release()
             finally:
                 lock.release()
+
+
+def _import_early(module: str) -> None:
+    with contextlib.suppress(Exception):  # Its first use will raise it again.
+        import_module(module)
 
 
 _starting = threading.Lock()

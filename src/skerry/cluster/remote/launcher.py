@@ -396,6 +396,8 @@ class RemoteLauncher(Launcher):
                 preload=self.preload,
                 memory=offer.memory,
                 cores=offer.cores // len(ranks),
+                hash_seed=numerics.HASH_SEED,
+                source=numerics.SOURCE,
             )
             for machine, (offer, ranks) in enumerate(shares)
         ]

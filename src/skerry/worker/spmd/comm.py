@@ -17,7 +17,13 @@ from skerry.layout.layout import peers
 from skerry.units import KiB, MiB
 from skerry.worker.context import Worker
 from skerry.worker.loops import trees
-from skerry.worker.spmd.collective_check import Call, Calls, CollectiveCheck, require_same
+from skerry.worker.spmd.collective_check import (
+    Call,
+    Calls,
+    CollectiveCheck,
+    OrderCheck,
+    require_same,
+)
 
 _Method = TypeVar("_Method", bound=Callable[..., np.ndarray])
 Axis = int | Sequence[int] | None
@@ -67,7 +73,7 @@ class Comm:
             CollectiveCheck(worker),
             timeout,
         )
-        self._count, self._last = 0, Call("")
+        self._count, self._last, self._order = 0, Call(""), OrderCheck()
         self._has_ended = False
 
     @_collective
@@ -130,7 +136,8 @@ class Comm:
         ndim, frame = len(self.mesh_shape), sys._getframe(3)
         axes = tuple(sorted(normalize_axis_tuple(range(ndim) if axis is None else axis, ndim)))
         place = f"{frame.f_code.co_filename}:{frame.f_lineno}"
-        self._last = Call(name, axes, options, str(data.dtype), data.shape, place)
+        stack = self._order.stack_of(frame)
+        self._last = Call(name, axes, options, str(data.dtype), data.shape, place, stack)
         members = peers(self.mesh_shape, axes, self.rank)
         calls = self._meet(self._last, self._timeout)
         by_rank = {rank: call for call, ranks in calls.items() for rank in ranks}
@@ -142,6 +149,7 @@ class Comm:
             lambda call: call.shape if free is None else _resized(call.shape, free, 0),
             f"on the shape in collective number {self._count}",
         )
+        self._order.note(self._count, self._last, ours)
         return members, [by_rank[member].shape for member in members]
 
     def _meet(self, call: Call, timeout: float) -> Calls:
