@@ -50,29 +50,10 @@ def forget_peaks(mesh):
         Path(f"/proc/{worker.pid}/clear_refs").write_text("5")
 
 
-@known_bug
 @case("promise", seconds=240, measured=True, long=True)
 def a_sound_disk_is_not_given_up_because_many_workers_call_it():
-    """The brief: a saved array "can be restored exactly after any one machine is lost, including
-    onto a mesh of a different shape". docs/failures.md: "many workers to a core" is not a failure.
-
-    A field of 2 MB is loaded onto 16 x 32 workers, after one of its two disks is lost. The load
-    raises "the store has stopped answering: no answer for 8 s", though the other disk is sound and
-    is answering all the while. It failed so on 23 idle cores, and the case takes 4 to be sure. A
-    `save` from 16 x 32 workers on `machines=2` fails in the same way when the cores are busy.
-
-    Cause: every worker opens up to two links to the disk at the same moment. One thread does all
-    of their TLS handshakes in turn (`Acceptor.attend` in net/connections.py), and shares the GIL
-    with a thread for each link that is already being served. A server says `Working` only once a
-    call has begun. But `rpc.Client._borrow` gives `connect` the same `SILENCE` of 8 s in all, and
-    `dial` never feeds that watchdog. So those at the back of the queue take the disk for lost. In
-    one run 110 handshakes timed out, while no call took even 2 s. A node's disk has the same code.
-
-    Confirmed: with a longer limit for `connect` alone, the case passes. That would also slow the
-    noticing of a paused disk, so it is better to shorten the queue and to count its progress as
-    life. Read a block that many ranks need once for each machine or mesh, and pass it on; and
-    greet callers at once, with a sign of life each tick until their turn comes.
-    """
+    """A field is loaded onto 16 x 32 workers from the one disk that is left, though all of them
+    call that disk at once."""
     field = save_and_lose_a_machine()
     keep_to_cores(4)
     with sk.Mesh((16, 32), store="store"):

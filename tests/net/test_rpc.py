@@ -208,3 +208,15 @@ def test_a_handshake_that_is_slow_but_keeps_moving_is_waited_for():
     with listen("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
         pool.submit(answer_slowly)
         assert dial(listener.getsockname(), handshake, patience=4) == b"." * 12
+
+
+def test_a_caller_at_the_back_of_a_crowd_waits_to_be_greeted(monkeypatch):
+    monkeypatch.setattr(rpc, "SILENCE", 3.0)
+    listener = listen("127.0.0.1")
+    client = rpc.Client(listener.getsockname(), tls.issue(SECRET, "alice"), "disk n1", crowd=512)
+    with contextlib.closing(client), ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(client.call, "who")
+        time.sleep(4)
+        server = rpc.Server(listener, tls.issue(SECRET, "disk n1"), lambda caller, _: caller)
+        with contextlib.closing(server):
+            assert answer.result() == "alice"

@@ -27,6 +27,7 @@ from skerry.net.wire import Bytes, Garbled, frame, parse
 
 SILENCE = 8.0  # seconds, after which a client gives a server up
 _LONGEST_IDLE = 300.0  # and a server a client, who will call again if it needs to
+_GREETING, _LONGEST_QUEUE = 0.03, 16.0  # seconds for a busy server to admit one client, and a crowd
 _OBJECT = 80  # bytes of memory, for what a message can say in as little as one
 _ASCII = bytes(range(128))  # in MessagePack, none of these starts an object of its own
 
@@ -55,9 +56,16 @@ _FROM_A_SERVER = Working | Answer | Refusal
 
 
 class Client:
-    """Calls may come from several threads. Each borrows a connection."""
+    """Calls may come from several threads. Each borrows a connection.
 
-    def __init__(self, address: Address, credentials: Credentials, name: str) -> None:
+    `crowd` is how many clients may call the server at the same moment. It greets them in turn, and
+    those at the back of the queue hear nothing until then, so they allow for that.
+    """
+
+    def __init__(
+        self, address: Address, credentials: Credentials, name: str, crowd: int = 0
+    ) -> None:
+        self._queueing = min(crowd * _GREETING, _LONGEST_QUEUE)
         self._address, self._credentials, self._name = address, credentials, name
         self._idle: deque[Channel] = deque()
 
@@ -92,7 +100,9 @@ class Client:
             try:
                 channel = self._idle.pop()
             except IndexError:
-                return connect(self._address, self._credentials, self._name, SILENCE)
+                return connect(
+                    self._address, self._credentials, self._name, SILENCE + self._queueing
+                )
             if not is_readable(channel.sock, 0):
                 return channel
             channel.close()  # the server has hung up since

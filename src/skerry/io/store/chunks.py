@@ -35,6 +35,7 @@ class Disks(NamedTuple):
     own: Mapping[int, str]  # the disk of each rank's machine, if it has one
     operation: str = ""  # tells one save or load from the next
     absent: frozenset[str] = frozenset()  # these did not answer the driver
+    crowd: int = 0  # the workers who may all call one disk at once
 
 
 class Source(NamedTuple):
@@ -112,7 +113,7 @@ def write(
         if errors or overdue:
             written.strays[saved.folder][index] = [*errors, *overdue]
 
-    courier = courier_for(disks.addresses, disks.own.get(worker.rank), "put")
+    courier = courier_for(disks.addresses, disks.own.get(worker.rank), "put", disks.crowd)
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(dict), [])
     tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
     for shard, target in zip(shards, targets, strict=True):
@@ -236,7 +237,8 @@ def _backlog(worker: Worker) -> str:
 
 
 def _courier(disks: Disks, rank: int | None) -> Courier:
-    return courier_for(disks.addresses, None if rank is None else disks.own.get(rank), "get")
+    own = None if rank is None else disks.own.get(rank)
+    return courier_for(disks.addresses, own, "get", disks.crowd)
 
 
 class _Reader:

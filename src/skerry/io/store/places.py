@@ -111,7 +111,8 @@ class Store:
         from skerry.io.store import chunks
 
         addresses = tuple(self._known[name] for name in sorted(self._known))
-        disks = chunks.Disks(addresses, self._own_disks(machines), nonce(), self._absent)
+        own = self._own_disks(machines)
+        disks = chunks.Disks(addresses, own, nonce(), self._absent, crowd=len(machines))
         source = chunks.Source(version.arrays[label], disks, version.ticket)
         small = sum(x.nbytes for x in version.arrays.values() if x.nbytes <= _SMALL)
         if len(machines) > _CROWD and source.saved.nbytes <= _SMALL and small <= _MOST_CARRIED:

@@ -66,7 +66,8 @@ def attempt(
         draft = Draft(catalog, version, {disk: room.get(disk, 0) for disk in catalog.answering()})
         draft.begin(specs, own)
         addresses = tuple(catalog.fleet.addresses[disk] for disk in sorted(draft.room))
-        disks = Disks(addresses, own, nonce())
+        ranks = max((math.prod(spec.layout.mesh) for spec in specs.values()), default=0)
+        disks = Disks(addresses, own, nonce(), crowd=ranks)
         for labels in batches(specs):
             draft.note(labels, list(write(labels, (disks, [draft.targets[x] for x in labels]))))
         draft.finish()
