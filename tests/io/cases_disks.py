@@ -22,7 +22,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 warnings.simplefilter("ignore")
 
@@ -104,23 +104,9 @@ def spill_files(mesh):
 # Checkpoints
 
 
-@known_bug
 @case("lost", seconds=90)
 def clearing_checkpoints_spares_a_released_mesh():
-    """Someone clears old checkpoints, as the page tells them to, and an idle notebook's arrays go.
-
-    docs/recovery.md: a released mesh "restores the arrays and carries on, with the same bits", and
-    of a dead job's checkpoints: "`skerry store ls` shows them, and `skerry store rm` removes them".
-    `ls` prints a live mesh's checkpoint exactly as it prints a dead one's, under a random name, and
-    `rm` takes it without a word. The mesh has no workers and has cut its lineage, so the array has
-    gone for good. On Ray a mesh releases itself after 15 idle minutes if another is queueing.
-
-    Cause, from reading: `shelve` in src/skerry/driver/data/saving.py takes no pin on a checkpoint,
-    and `is_safe` in src/skerry/driver/recovery/policy.py counts it as one that nobody can take.
-
-    Fix: pin a checkpoint as a load is pinned, and keep that pin for as long as its driver may be
-    alive. Have `ls` say which are in use.
-    """
+    """`skerry store rm` of a released mesh's checkpoints does not take its arrays."""
     with sk.Mesh(2, machines=2, store="store") as mesh:
         total = float((x := costly()).sum())
         mesh.release()
@@ -130,22 +116,9 @@ def clearing_checkpoints_spares_a_released_mesh():
         assert can_read(x, total), "`skerry store rm` took the only copy of a live array"
 
 
-@known_bug
 @case("lost", seconds=90)
 def release_keeps_an_array_whose_checkpoint_is_damaged():
-    """The workers hold a sound array. `release()` ends them, and trusts a checkpoint that is bad.
-
-    docs/recovery.md: "If the arrays cannot all be kept ... the mesh keeps its workers". An array
-    that has been checkpointed once is never written or looked at again, however long ago that
-    was. If a chunk has since been damaged, or purged from a scratch folder, the next release throws
-    away the one good copy. A pin does not help with this.
-
-    Cause, confirmed by the control, which has no damage: `CheckpointPolicy.secure` in
-    src/skerry/driver/recovery/policy.py asks `is_safe`, which looks only at the driver's own notes.
-
-    Fix: before a release, verify the checkpoints and pinned versions that it did not just write,
-    and checkpoint again whatever fails.
-    """
+    """`release()` does not trust an old checkpoint that has been damaged since it was written."""
     for is_damaged in False, True:
         with sk.Mesh(2, store=f"store-{is_damaged}") as mesh:
             total = float((x := costly()).sum())
@@ -231,21 +204,9 @@ def zarr_overwrite_goes_where_the_system_says():
     assert zarr.open_array("sst.zarr")[0] == 1, "an array in another folder was replaced"
 
 
-@known_bug
 @case("lost")
 def saving_a_dataset_keeps_its_coordinates_or_is_refused():
-    """`sk.save(ds, name)` returns, and the dates, latitudes, dimensions and units are nowhere.
-
-    The brief: "A saved array can be restored exactly". docs/data.md sends people from `to_zarr` to
-    `sk.save` "for data that must outlive a power cut", and no page says that a Dataset is taken in
-    part. Coordinates that were computed on the mesh go too. A mask or a unit, which would be lost
-    in the same way, is refused.
-
-    Cause, confirmed by a trial fix: `save` in src/skerry/api/storage.py tests for a `Mapping`,
-    which a Dataset is, of its data variables alone. `value_of` then makes a NumPy array of each.
-
-    Fix: raise `TypeError` for a Dataset, and say what to write instead; or save its coordinates.
-    """
+    """`sk.save(ds, name)` does not drop a dataset's coordinates in silence."""
     with sk.Mesh(2, store="store"):
         depth = ("x", sk.arange(4.0) * 10)
         ds = xr.Dataset({"sst": ("x", sk.ones(4))}, {"x": [5.0, 6, 7, 8], "depth": depth})
@@ -295,23 +256,9 @@ def adding_a_variable_does_not_undo_another_jobs_attributes():
 # Wrong answers
 
 
-@known_bug
 @case("wrong", seconds=90)
 def spill_that_is_damaged_as_it_is_written_is_noticed():
-    """The start of a spill file is damaged while its end is being computed. No error ever comes.
-
-    docs/memory.md: "Each 64 KiB has a checksum ... A damaged array, and all that is computed from
-    it, raises `StoreError`". The checksums are taken only once the whole operation has ended, by
-    reading the file back. For an array that is larger than the cache, which is what spill is for,
-    that read comes from the disk. So whatever the disk did to the data on the way there is sealed
-    in as the truth. Here a write through /proc stands in for the disk. The same damage just after
-    the operation raises, which is the control.
-
-    Cause, from reading and the control: `Executor._onto_disk` in src/skerry/worker/executor.py
-    calls `Spill.seal` after the step, while `Spill.trim` has been letting go of pages all along.
-
-    Fix: take each run's checksum when its tile has been written, and before its pages are dropped.
-    """
+    """Damage to the start of a spill file, while its end is being computed, is not sealed in."""
 
     def damage(mesh, is_early):
         def files():
@@ -366,23 +313,9 @@ sys.stdin.read()
 """
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_chunk_that_is_away_for_a_moment_is_not_the_fill_value():
-    """An array in S3 is replaced while it is read, and an unchanged chunk reads as zeros.
-
-    docs/data.md: if a chunk "has been rewritten, added or deleted since ... whatever was computed
-    from it raises `StoreError`". A replacement deletes each chunk and copies the new one in, and a
-    chunk with the same bytes has the same ETag. A worker that gets nothing, and then asks for the
-    ETag after the copy, takes all to be well. The window is short, so the imitation of S3 deletes
-    the chunk as it is first asked for, and puts it back once the worker has missed it twice.
-
-    Cause, from reading and the server's log: `PlainZarr.read_into` in
-    src/skerry/io/formats/plain.py finds no chunk, drops the stamp that says so, and leaves it to
-    zarr, which gives the fill value. `verify` in archives.py beside it then asks for a new stamp.
-
-    Fix: a chunk that was there at opening, and is not found by a read, is an error at once.
-    """
+    """A chunk in S3 that a read does not find is an error, though it is put back at once."""
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen([sys.executable, "-c", _S3_WITH_A_SWAP], **pipes) as server:
         if not (port := server.stdout.readline().strip()):
@@ -401,24 +334,9 @@ def a_chunk_that_is_away_for_a_moment_is_not_the_fill_value():
                 assert not wrong, f"{wrong} elements are the fill value"
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_job_that_is_run_again_has_the_bits_of_one_that_never_stopped():
-    """The recipe for a requeued job gives results that depend on when Slurm's warning came.
-
-    docs/slurm.md says that the bits are those of a run that never stopped "if the state has the
-    placements that `load` gives it; if yours does not, pass them to `load`". The README: the same
-    bits "whatever the timing". This state is a moving window, `concat([x[40:], new])`. It has the
-    very placements that `load` gives, and they are passed too, but its cuts are uneven and those of
-    a load are even. Cuts decide the order of a sum. The differences are of rounding alone.
-
-    Cause, confirmed by the control, which cuts the state evenly after each step: a save does not
-    record an array's cuts, so `load` in src/skerry/driver/data/saving.py cannot give them back.
-    src/skerry/driver/recovery/checkpoints.py keeps them, for just this reason.
-
-    Fix: record the layout in the manifest, and have `load` restore it on a mesh of the same shape,
-    unless other placements are asked for.
-    """
+    """A state with uneven cuts is loaded with those cuts, so the job's later sums round alike."""
 
     def run(stop, is_even):
         x = sk.load("inputs")

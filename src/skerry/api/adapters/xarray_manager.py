@@ -19,10 +19,11 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 from skerry.api import adapters, times, tracebacks
 from skerry.api.adapters import dask_client, writing, xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import is_dasks, sk
-from skerry.api.array import Array
+from skerry.api.array import Array, caller
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
+from skerry.api.lazy import marked
 from skerry.api.wrappers import is_wrapper
 
 _MOST_TIMES = 2**20
@@ -52,13 +53,17 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh` and `placements`."""
         adapters.for_xarray.turn_on(for_good=True)
+        array = self._from_array(data, chunks, kwargs)
+        return marked(array) if isinstance(array, Array) else array
+
+    def _from_array(self, data: Any, chunks: Any, kwargs: dict[str, Any]) -> Any:
         lazy = type(data).__name__ == "ImplicitToExplicitIndexingAdapter"
         kind = getattr(data.dtype, "kind", "O")
         # Names stay on the driver, and so does a file's time axis, with its bounds.
         in_memory = isinstance(xarray_files.innermost(data), (np.ndarray, pd.Index))
         small = not in_memory and math.prod(data.shape) < _MOST_TIMES
         if kind not in "biufcmM" or (kind in "mM" and small):
-            return data.array if lazy else data
+            return xarray_files.left_on_driver(data) if lazy else data
         if lazy and dask_client.opens_for_a_client():
             return dask_client.Selection(dask_client.File(data, chunks, kwargs))
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
@@ -95,7 +100,14 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 
     def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        return tuple(_inside(x, methodcaller("persist")) for x in data)
+        """xarray passes only the chunked variables, but the others must outlast their file too."""
+        if (frame := caller()).f_code.co_name == "_persist_inplace":
+            xarray_files.persist_on_driver(frame.f_locals["self"])
+
+        def persisted(x: Any) -> Any:  # as Dask's is, a lazy one's result is an array of its own
+            return x.persist().rechunk(None) if getattr(x, "_is_lazy", False) else x.persist()
+
+        return tuple(_inside(x, persisted) for x in data)
 
     @property
     def array_api(self) -> Any:

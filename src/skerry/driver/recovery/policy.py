@@ -4,6 +4,7 @@ import contextlib
 import logging
 import math
 import time
+import traceback
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
@@ -14,9 +15,9 @@ from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery import copies, lineage
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
-from skerry.driver.recovery.lineage import Lineage, Source, is_safe
+from skerry.driver.recovery.lineage import Lineage, Source, is_safe, reads_files
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.errors import MeshError, NotSavedError, StoreError
+from skerry.errors import MeshError, NotSavedError, PlanError, StoreError
 from skerry.units import MiB
 from skerry.worker.shards import CHECK
 
@@ -76,6 +77,18 @@ class CheckpointPolicy:
 
         return self.restartable(attempt)
 
+    def persisting(self, node: Node) -> None:
+        """The user may now delete the files that this came from."""
+
+        def attempt() -> None:
+            # The job's own save must still fit beside the checkpoint.
+            large = bool(self._shelve) and (
+                is_small(node.spec) or self._has_room(2 * node.spec.nbytes)
+            )
+            self._checkpoint([node] if node.name is not None else [], large)
+
+        self.restartable(attempt)
+
     def saving(self, name: str, values: list[Value], save: Callable[[bool], list[Source]]) -> None:
         """Do a save, and make it the point from which the job is redone.
 
@@ -116,6 +129,7 @@ class CheckpointPolicy:
 
     def release(self) -> bool:
         """End the workers, if every live value can then be had again."""
+        self.restartable(self._forget_unreadable)
         if ready := self.secure():
             self._supervisor.release()
         return ready
@@ -136,8 +150,33 @@ class CheckpointPolicy:
             self._supervisor.current.note_secured()
         return is_secure
 
+    def _forget_unreadable(self) -> None:
+        """Read back what the store holds of the live values, while the workers have them too. It
+        may have been damaged or purged since it was written, and must then be written again."""
+        program = self._program
+
+        def can_read(fetch: Callable[[Program], Value]) -> bool:
+            try:
+                with program.aside():
+                    _check(fetch, program)
+            except MeshError:
+                raise
+            except Exception as error:
+                traceback.clear_frames(error.__traceback__)  # or the bad copy would stay live
+                _log.warning("skerry: an array's copy in the store cannot be read back: %s", error)
+                return False
+            return True
+
+        for node in self.lineage.stored():
+            node.sources = tuple(x for x in node.sources if not x.pin or can_read(x.fetch))
+            if node.rereadable and not is_safe(node):
+                loads = (x for x in ancestors([node], lambda _: False) if x.renew)
+                node.is_loaded = all(can_read(partial(_loaded_again, x)) for x in loads)
+
     def _is_faulty(self, node: Node, error: Exception) -> bool:
         """Whether a checkpoint failed only for an error that the value carries, and would again."""
+        if node.is_cut or (isinstance(error, PlanError) and reads_files(node)):
+            return False  # It has no lineage, or one whose files may have gone.
         if not isinstance(error, OSError) or isinstance(error, StoreError):
             return not isinstance(error, OSError)
         try:  # A user's function may have raised it, or else the driver's own machine.
@@ -275,6 +314,15 @@ class CheckpointPolicy:
             pass
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
+
+
+def _check(fetch: Callable[[Program], Value], program: Program) -> None:
+    program.ask(CHECK, [fetch(program)])
+
+
+def _loaded_again(load: Node, program: Program) -> Value:
+    assert load.renew
+    return program.emit(load.renew(program))[0]
 
 
 def _size(node: Node) -> int:
