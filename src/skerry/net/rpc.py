@@ -59,13 +59,20 @@ class Client:
     """Calls may come from several threads. Each borrows a connection.
 
     `crowd` is how many clients may call the server at the same moment. It greets them in turn, and
-    those at the back of the queue hear nothing until then, so they allow for that.
+    those at the back of the queue hear nothing until then, so they allow for that. `patience` is
+    for a server that cannot be done without, and counts if it is longer than `SILENCE`.
     """
 
     def __init__(
-        self, address: Address, credentials: Credentials, name: str, crowd: int = 0
+        self,
+        address: Address,
+        credentials: Credentials,
+        name: str,
+        crowd: int = 0,
+        patience: float = 0.0,
     ) -> None:
-        self._queueing = min(crowd * _GREETING, _LONGEST_QUEUE)
+        self._silence = max(SILENCE, patience)
+        self._greeting = max(SILENCE + min(crowd * _GREETING, _LONGEST_QUEUE), patience)
         self._address, self._credentials, self._name = address, credentials, name
         self._idle: deque[Channel] = deque()
 
@@ -77,12 +84,12 @@ class Client:
         request = Request(method, plain, None if attachment is None else len(attachment))
         channel = self._borrow()
         try:
-            channel.put_frame(frame(request), SILENCE, attachment or b"", listening=True)
-            while isinstance(reply := channel.take(_FROM_A_SERVER, SILENCE), Working):
+            channel.put_frame(frame(request), self._silence, attachment or b"", listening=True)
+            while isinstance(reply := channel.take(_FROM_A_SERVER, self._silence), Working):
                 pass
             if isinstance(reply, Answer) and reply.attached is not None:
                 size = _checked(reply.attached, Limits().attachment)
-                reply = Answer(_attachment(channel, size, SILENCE, into))
+                reply = Answer(_attachment(channel, size, self._silence, into))
         except BaseException:
             channel.close()
             raise
@@ -100,9 +107,7 @@ class Client:
             try:
                 channel = self._idle.pop()
             except IndexError:
-                return connect(
-                    self._address, self._credentials, self._name, SILENCE + self._queueing
-                )
+                return connect(self._address, self._credentials, self._name, self._greeting)
             if not is_readable(channel.sock, 0):
                 return channel
             channel.close()  # the server has hung up since

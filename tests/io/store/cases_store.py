@@ -590,5 +590,47 @@ def names_and_keys_may_be_numpys_strings():
         assert list(sk.load("runs")) == list(keys)
 
 
+@case("promise", seconds=180)
+def pauses_while_chunks_are_written_fail_no_save():
+    """In a store of two machines, one pauses for 10 s each time that the workers begin to write."""
+    from skerry.io.store.saving import Draft
+
+    def begin_and_pause(*arguments, real=Draft.begin):
+        real(*arguments)
+        (server := servers.running["b"]).send_signal(signal.SIGSTOP)
+        threading.Timer(10, server.send_signal, [signal.SIGCONT]).start()
+
+    with Servers(repair_after=600, a=1, b=2) as servers:
+        servers.start("ab")
+        with sk.Mesh(2, store=servers.url("a"), deadline=60):
+            Draft.begin = begin_and_pause
+            sk.save(sk.zeros(3), "x")
+            assert float(sk.load("x").sum()) == 0
+
+
+@case("hang", measured=True)
+def save_is_refused_in_time_if_one_of_two_disks_stays_silent():
+    """Waiting for a disk that may only have paused does not put the error off beyond 30 s."""
+    from skerry.io.store.saving import Draft
+
+    def begin_and_pause(*arguments, real=Draft.begin):
+        real(*arguments)
+        servers.running["b"].send_signal(signal.SIGSTOP)
+
+    with Servers(repair_after=600, a=1, b=2) as servers:
+        servers.start("ab")
+        with sk.Mesh(2, store=servers.url("a")):
+            sk.save(sk.ones(3), "x")
+            Draft.begin = begin_and_pause
+            for _ in "during", "before":
+                began = time.monotonic()
+                with contextlib.suppress(sk.StoreError):
+                    sk.save(sk.zeros(3), "x")
+                    raise AssertionError("it was saved on one disk")
+                assert (took := time.monotonic() - began) < 30, f"it took {took:.0f} s"
+            servers.running["b"].send_signal(signal.SIGCONT)
+            assert float(sk.load("x").sum()) == 3
+
+
 if __name__ == "__main__":
     main()

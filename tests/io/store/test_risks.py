@@ -70,6 +70,17 @@ def test_a_name_with_no_sound_record_is_shown_and_can_be_removed(tmp_path, capsy
     assert main(["store", "verify", str(tmp_path)]) == 0 and not chunk_files(tmp_path)
 
 
+def test_a_save_whose_record_has_been_deleted_is_not_taken_for_one_never_made(tmp_path, capsys):
+    saved_in(tmp_path, 1)
+    (tmp_path / ".skerry/records" / key_of("x")).unlink()
+    with pytest.raises(sk.StoreError, match="record is missing"):
+        load(open_store(tmp_path))
+    assert main(["store", "repair", str(tmp_path)]) == 1 and chunk_files(tmp_path)
+    assert "x\t?\t?\tLOST: its record is missing" in capsys.readouterr().out
+    save(open_store(tmp_path), 2)
+    assert main(["store", "verify", str(tmp_path)]) == 0
+
+
 def test_chunks_on_disks_that_do_not_answer_are_not_called_lost(tmp_path, capsys):
     saved_in(tmp_path, 2)
     shutil.rmtree(tmp_path / "machine-0/versions")

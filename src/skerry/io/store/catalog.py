@@ -210,6 +210,21 @@ class Catalog:
         self.unreadable = dict.fromkeys(census.ruined, "its record is damaged")
         return self._listed((key, entry["record"]) for key, entry in census.entries.items())
 
+    def unrecorded(self, among: Container[str] | None = None) -> set[str]:
+        """The keys that have chunks and no entry. Every save makes its entry first, so theirs
+        have been lost, as when a scratch file system removes old files."""
+        held = self.fleet.ask(self.answering(), "versions")
+        keys = {split_version(folder)[0] for folders in held.values() for folder in folders}
+        keys = {key for key in keys if among is None or key in among}
+        census = self._read("list the store", records.look_up_all) if keys else None
+        return keys - census.entries.keys() if census else set()
+
+    def ruins(self) -> dict[str, str]:
+        """The keys that can be loaded no more, for want of a record, each with the reason."""
+        missing = dict.fromkeys(self.unrecorded(), "its record is missing")
+        self.versions()
+        return missing | self.unreadable
+
     def name_in_chunks(self, key: str) -> str | None:
         """What a save was called, by the Zarr metadata beside its chunks."""
         for disk, folders in self.fleet.ask(self.answering(), "versions").items():
@@ -268,8 +283,7 @@ class Catalog:
     def remove(self, name: str) -> None:
         doing = f"remove {name!r}"
         if self.person.overrules:
-            self.versions()
-            for key in self.unreadable.keys() & {name, self.person.parse(name).key}:
+            for key in self.ruins().keys() & {name, self.person.parse(name).key}:
                 self._write_off(doing, key)
                 return
         target, _ = self._resolve(doing, name)
@@ -463,6 +477,11 @@ class Catalog:
         is_anothers = record["arrays"] is not None and name.space != self.person.name
         if is_anothers and (readers := self._readers(doing, name)) is not None:
             record = record | {"readers": readers}
+        if not record["version"] and self.unrecorded({self.person.parse(text).key, name.key}):
+            raise StoreError(
+                f"cannot {doing}: the disks have chunks that were saved under that name, but its "
+                f"record is missing. `skerry store verify` says more"
+            )
         if record["arrays"] is None or not self.person.may_read(name, record):
             unless = ", or it is not shared with you" * (name.space not in ("", self.person.name))
             raise NotSavedError(f"nothing is saved as {text!r} in this store{unless}")

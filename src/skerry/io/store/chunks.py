@@ -36,6 +36,7 @@ class Disks(NamedTuple):
     operation: str = ""  # tells one save or load from the next
     absent: frozenset[str] = frozenset()  # these did not answer the driver
     crowd: int = 0  # the workers who may all call one disk at once
+    patience: float = 0.0  # seconds for which a save waits for a disk, if it has none to spare
 
 
 class Source(NamedTuple):
@@ -113,7 +114,8 @@ def write(
         if errors or overdue:
             written.strays[saved.folder][index] = [*errors, *overdue]
 
-    courier = courier_for(disks.addresses, disks.own.get(worker.rank), "put", disks.crowd)
+    own = disks.own.get(worker.rank)
+    courier = courier_for(disks.addresses, own, "put", disks.crowd, disks.patience)
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(dict), [])
     tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
     for shard, target in zip(shards, targets, strict=True):

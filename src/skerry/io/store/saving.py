@@ -20,7 +20,7 @@ from skerry.io.store.format.grids import grid_for
 from skerry.io.store.format.manifest import Index, Saved, file_name
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.layout import Spec
-from skerry.net.watchdog import Watchdog
+from skerry.net.watchdog import TICK, Watchdog
 from skerry.units import MiB, format_bytes
 
 Order = tuple[Disks, list[Target]]  # the last arguments of `chunks.write`
@@ -65,10 +65,12 @@ def attempt(
     room = _make_room(catalog, name, sum(map(_stored_size, specs.values())))
     with catalog.saving(name) as version:
         draft = Draft(catalog, version, {disk: room.get(disk, 0) for disk in catalog.answering()})
+        if catalog.patience and 1 < catalog.copies == catalog.fleet.count_machines(draft.room):
+            catalog.fleet.depend_on_all(catalog.patience + TICK)
         draft.begin(specs, own)
         addresses = tuple(catalog.fleet.addresses[disk] for disk in sorted(draft.room))
         ranks = max((math.prod(spec.layout.mesh) for spec in specs.values()), default=0)
-        disks = Disks(addresses, own, nonce(), crowd=ranks)
+        disks = Disks(addresses, own, nonce(), crowd=ranks, patience=catalog.fleet.patience)
         for labels in batches(specs):
             draft.note(labels, list(write(labels, (disks, [draft.targets[x] for x in labels]))))
         draft.finish()
@@ -159,7 +161,8 @@ class Draft:
         fleet.silent.update(disk for disk, error in causes if isinstance(error, TimeoutError))
         lines = "".join(sorted({f"\n  {disk}: {error}" for disk, error in causes})[:8])
         is_lasting = any(error.errno in _LASTING for _, error in causes)
-        is_stuck = fleet.silent.issuperset(fleet.addresses)
+        has_waited = fleet.patience and any(isinstance(x, TimeoutError) for _, x in causes)
+        is_stuck = has_waited or fleet.silent.issuperset(fleet.addresses)
         kind = StoreError if is_lasting or is_stuck else Interrupted
         return kind(f"cannot save {self.version.name!r}; any earlier version is unharmed{lines}")
 

@@ -185,7 +185,7 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
         states.append(state)
 
     versions = [catalog.find(name) for name in names] or catalog.versions()
-    unreadable = catalog.unreadable.copy()
+    unreadable = {} if names else catalog.ruins()
     if not (versions or unreadable):
         print("nothing is saved in this store", file=sys.stderr)
     for version in versions:

@@ -47,9 +47,16 @@ class Courier:
     """Any number of threads may use it. `own` is the disk that is used without its server."""
 
     def __init__(
-        self, addresses: Iterable[DiskAddress], own: str | None, slack: float, crowd: int = 0
+        self,
+        addresses: Iterable[DiskAddress],
+        own: str | None,
+        slack: float,
+        crowd: int = 0,
+        patience: float = 0.0,
     ) -> None:
-        self.links = {x.name: x.open(own=x.name == own, crowd=crowd) for x in addresses}
+        self.links = {
+            x.name: x.open(own=x.name == own, crowd=crowd, patience=patience) for x in addresses
+        }
         self.own, self._lock = own, threading.Lock()
         self._overdue, self._most_slack = set[_Request](), slack
         self._slack = dict.fromkeys(self.links, slack)
@@ -170,7 +177,11 @@ class Courier:
 
 @lru_cache(maxsize=4)
 def courier_for(
-    addresses: tuple[DiskAddress, ...], own: str | None, purpose: str, crowd: int = 0
+    addresses: tuple[DiskAddress, ...],
+    own: str | None,
+    purpose: str,
+    crowd: int = 0,
+    patience: float = 0.0,
 ) -> Courier:
     """It keeps its connections, and what it has learnt. Reads and writes go at different paces."""
-    return Courier(addresses, own, _SLACK[purpose], crowd)
+    return Courier(addresses, own, _SLACK[purpose], crowd, patience)

@@ -26,6 +26,8 @@ class Fleet:
         self.check = check  # may raise, to end a wait for `each`
         self.errors: dict[str, OSError] = {}  # each disk's latest
         self._open: dict[str, Any] = {}
+        self._retired: list[Any] = []  # links that another thread may still be using
+        self.patience = 0.0
         self.silent = set[str]()
         # Since when, and in which method. A stuck disk may still answer the others.
         self._silences: dict[str, tuple[float, str]] = {}
@@ -65,6 +67,11 @@ class Fleet:
         self.silent -= disks
         return bool(disks)
 
+    def depend_on_all(self, patience: float) -> None:
+        """From now on no disk can be spared, so each call waits this long for one that pauses."""
+        self.patience = patience
+        self._retired, self._open = [*self._retired, *self._open.values()], {}
+
     def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:
             raise ConnectionError("it is not among the machines")
@@ -72,9 +79,10 @@ class Fleet:
             raise TimeoutError("it does not answer")
         began = time.monotonic()
         try:
-            if disk not in self._open:
-                self._open.setdefault(disk, self.addresses[disk].open())
-            result = self._open[disk].call(method, *arguments, into=into)
+            if (link := self._open.get(disk)) is None:
+                link = self.addresses[disk].open(patience=self.patience)
+                link = self._open.setdefault(disk, link)
+            result = link.call(method, *arguments, into=into)
         except OSError as error:
             self.errors[disk] = error.with_traceback(None)
             if isinstance(error, TimeoutError):
@@ -108,5 +116,5 @@ class Fleet:
         return "".join(f"\n  {disk}: {error}" for disk, error in sorted(self.errors.items())[:8])
 
     def close(self) -> None:
-        for disk in list(self._open.values()):
+        for disk in [*self._retired, *self._open.values()]:
             disk.close()

@@ -18,11 +18,13 @@ class DiskAddress(NamedTuple):
     secret: bytes | tls.Credentials = b""  # the store's own, or what one person was given
     is_private: bool = False  # `where` is a node's `--data`; see `Folder`
 
-    def open(self, *, own: bool = False, crowd: int = 0) -> Disk | rpc.Client:
+    def open(
+        self, *, own: bool = False, crowd: int = 0, patience: float = 0.0
+    ) -> Disk | rpc.Client:
         if (own and self.where) or self.server is None:
             return Disk(self.where, self.is_private)
         proof = tls.issue(self.secret, TRUSTED) if isinstance(self.secret, bytes) else self.secret
-        return rpc.Client(self.server, proof, link_name(self.name), crowd)
+        return rpc.Client(self.server, proof, link_name(self.name), crowd, patience)
 
     def __repr__(self) -> str:
         return self.name
