@@ -16,7 +16,6 @@ from skerry.api.adapters.wrapping import Function, sk
 from skerry.api.array import Array
 from skerry.api.black_boxes import by_chunks, has_chunks, place_by_place, sees_one_place
 from skerry.api.calls import running
-from skerry.api.chunks import labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
@@ -79,6 +78,11 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
     if options.get("vectorize") or _ignores_chunks(func, call.kwargs, whole, args[0]):
         call.dtypes = stated if options.get("vectorize") else None
         return apply()
+    return _on_chunks(apply, stated)
+
+
+def _on_chunks(apply: Function, stated: Any) -> Any:
+    """Apply a function to the chunks that were asked for. `stated` are its results' dtypes."""
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
         # Packages often state an integer input's dtype for a result that is a fraction, and Dask
         # gives what the function returns. So a trial's dtype is preferred, if there can be one.
@@ -150,9 +154,7 @@ def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dty
         maps, places = +sk.moveaxis(x, -1, 0)[needed], needed.searchsorted(above)
         low, high, column = maps[places - 1], maps[places], (-1, *[1] * (x.ndim - 1))
         between = (high - low) / width.reshape(column) * offset.reshape(column) + low
-        result = sk.moveaxis(between.astype(dtype), 0, -1)
-        labels = labels_of(x)
-        return set_labels(result, (*labels[:-1], (len(wanted),) if any(labels) else None))
+        return sk.moveaxis(between.astype(dtype), 0, -1)
 
     def interp(lines: np.ndarray) -> np.ndarray:
         low, high = lines.take(above - 1, -1), lines.take(above, -1)
