@@ -4,6 +4,7 @@ A worker has one set of the arguments that go to every block. If the function ch
 the next block would see that, so each call gets copies.
 """
 
+import copy
 import functools
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -12,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from skerry.ops.captured import Restored, WithConstants, name_of
+from skerry.ops.shipping.namespaces import OrderedSet
 from skerry.units import MiB
 
 _LARGEST = 16 * MiB  # A larger table is made read-only, as copying it could take most of the time.
@@ -23,6 +25,8 @@ def own_copy(x: Any) -> Any:
         return functools.partial(x.func, *own_copy(x.args), **own_copy(x.keywords))
     if type(x) in (list, tuple, set):
         return type(x)(map(own_copy, x))
+    if type(x) is OrderedSet:  # This is how a set of the driver's arrives.
+        return copy.copy(x)
     if type(x) is dict:
         return {key: own_copy(item) for key, item in x.items()}
     if isinstance(x, np.ndarray):
