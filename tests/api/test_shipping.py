@@ -474,3 +474,15 @@ def test_an_installed_package_may_import_the_users_plug_in(mesh, module, tmp_pat
     module("FACTOR = 2", "plug_in")
     text = "def scale(a): return a * __import__('PLUG_IN'.lower()).FACTOR"
     assert mapped(module(text, "host", "site-packages").scale) == 2
+
+
+def test_options_are_set_as_a_worker_first_imports_their_package():
+    import xarray
+
+    def is_outer(a):
+        package = __builtins__["__imp" + "ORT__".lower()]("XARRAY".lower())
+        return a * (package.get_options()["arithmetic_join"] == "outer")
+
+    with sk.Mesh(1), xarray.set_options(arithmetic_join="outer"):
+        assert mapped(lambda a: a * ("XARRAY".lower() in sys.modules)) == 0
+        assert mapped(is_outer) == 1

@@ -114,7 +114,7 @@ class Digester:
         self._assigned: set[str] = set()
         # What it has met on the way.
         self.names: set[str] = set()
-        self.modules: set[str] = set()
+        self.modules: dict[str, set[str]] = {}  # and the names in the functions that use each
         self.sources: list[Any] = []  # see `is_drawn_from`
 
     def digest(self, x: Any) -> bytes:
@@ -174,7 +174,6 @@ class Digester:
         if kind is np.ndarray and not x.dtype.hasobject:
             return str(x.dtype), x.shape, hashlib.sha256(x.ravel().view(np.uint8).data).digest()
         if issubclass(kind, ModuleType):
-            self.modules.add(x.__name__)
             return x.__name__
         if is_drawn_from(x):  # Its state does not matter, since no draw is allowed.
             return self.sources.append(x)
@@ -196,6 +195,7 @@ class Digester:
             return self._each(x.__bases__, own)
         if kind is FunctionType:
             if x.__globals__.get("__name__") in self._users:
+                self._note_modules(x)
                 parts = x.__code__, x.__defaults__, x.__kwdefaults__, closure_of(x)
                 return self._each(*parts, vars(x))
             # A decorator's wrapper has the user's function, or a registry of them, as attributes.
@@ -206,6 +206,12 @@ class Digester:
         if kind in _HOLDERS or hasattr(kind, "cache_info"):
             return self._each(*(getattr(x, name, None) for name in _HELD))
         return None
+
+    def _note_modules(self, function: FunctionType) -> None:
+        mentions = mentions_of(function.__code__)
+        held = (function.__globals__.get(name) for name in mentions.globals)
+        for module in (*(x.__name__ for x in held if type(x) is ModuleType), *mentions.imports):
+            self.modules.setdefault(module, set()).update(mentions.names)
 
     def _object(self, x: Any) -> Any:
         if type(x) is GeneratorType:

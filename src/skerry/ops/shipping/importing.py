@@ -6,7 +6,7 @@ once more, so that is kept `harmless`, and the outcome must be what the driver h
 
 import pickle
 import sys
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any
@@ -15,6 +15,7 @@ from skerry.ops.shipping import harmless
 from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
 from skerry.ops.shipping.owners import is_users_file
 from skerry.ops.shipping.refusals import refuse
+from skerry.ops.shipping.surroundings import PACKAGES_WITH_OPTIONS
 
 _latest: dict[str, ModuleType] = {}  # what was last imported, which the next function may use too
 
@@ -22,7 +23,10 @@ _latest: dict[str, ModuleType] = {}  # what was last imported, which the next fu
 class Importer:
     """One snapshot's finder for `sys.meta_path`. It passes over all that is installed."""
 
-    def __init__(self, users: Collection[str], fingerprints: Fingerprints) -> None:
+    def __init__(
+        self, users: Collection[str], fingerprints: Fingerprints, set_options: Callable[[str], None]
+    ) -> None:
+        self._set_options = set_options
         self.users, self.fingerprints = {*users, "__main__"}, fingerprints
         self.names = set(users)  # with those that only the function has imported
         self.sources: list[tuple[Any, bytes]] = []  # what must not be drawn from, and its state
@@ -39,7 +43,9 @@ class Importer:
             )
         if spec and spec.origin and (name in self.users or is_users_file(name, spec.origin)):
             self.names.add(name)
-            spec.loader = _Loader(name, spec.origin, self)
+            spec.loader = _Loader(name, spec.origin, self.run)
+        elif spec and spec.origin and name in PACKAGES_WITH_OPTIONS:
+            spec.loader = _Loader(name, spec.origin, self._run_and_set_options)
         return spec
 
     def reuse(self) -> None:
@@ -66,6 +72,13 @@ class Importer:
             # Until the outermost import ends, one module could still change another's settings.
             if not harmless.is_importing():
                 self._check()
+
+    def _run_and_set_options(self, loader: SourceFileLoader, module: ModuleType) -> None:
+        module.__loader__ = SourceFileLoader(loader.name, loader.path)  # It outlives this snapshot.
+        if module.__spec__:
+            module.__spec__.loader = module.__loader__
+        SourceFileLoader.exec_module(loader, module)
+        self._set_options(module.__name__)
 
     def remember(self) -> None:
         """For a snapshot with no stand-ins, to which its modules could otherwise refer."""
@@ -106,9 +119,11 @@ class Importer:
 
 
 class _Loader(SourceFileLoader):
-    def __init__(self, name: str, path: str, importer: Importer) -> None:
+    def __init__(
+        self, name: str, path: str, run: Callable[[SourceFileLoader, ModuleType], None]
+    ) -> None:
         super().__init__(name, path)
-        self._importer = importer
+        self._run = run
 
     def exec_module(self, module: ModuleType) -> None:
-        self._importer.run(self, module)
+        self._run(self, module)

@@ -41,7 +41,7 @@ from skerry.ops.shipping.owners import (
     serves_others,
     users_modules,
 )
-from skerry.ops.shipping.settings import is_plain, settings_of
+from skerry.ops.shipping.settings import is_plain, settings_of, settings_of_class
 from skerry.ops.shipping.snapshots import Closing, Opening
 from skerry.ops.shipping.surroundings import Surroundings
 
@@ -121,11 +121,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         digester = Digester({*self._users, "__main__"})
         if self._may_import or not _UNFORESEEABLE.isdisjoint(self._names | self._words):
             fingerprints = digester.fingerprints(self._users, self._names)
+        settings = settings_of(self._by_name, self._names, self._functions)
+        settings += (x for cls in self._hosts for x in settings_of_class(cls, self._names))
         # The code of the modules that workers import counts too.
-        met, names = (set(), set()) if self._by_value else (digester.modules, digester.names)
-        modules = self._by_name | met | {x.__module__ for x in self._hosts}
-        names |= self._names | {x.__name__ for x in self._hosts}
-        settings = settings_of(modules, names, self._functions)
+        met = {} if self._by_value else digester.modules
+        settings += (x for module in sorted(met) for x in settings_of({module}, met[module], []))
         packages = {*self._packages(), *(x.module for x in settings if x.module in self._by_name)}
         packages |= self._by_name.intersection(self._users)
         script = self._modules.get(sys.modules["__main__"])
@@ -136,7 +136,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             sorted(packages),
             settings,
             self.sources,
-            "random" in self._by_name | met,
+            "random" in self._by_name or "random" in met,
             np.geterr() if self._has_users_code else {},
         )
         self.dump(closing)

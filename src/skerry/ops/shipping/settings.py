@@ -40,7 +40,8 @@ def settings_of(modules: set[str], names: set[str], functions: list[Any]) -> lis
             elif type(value) is FunctionType:
                 functions.append(value)
             elif isinstance(value, ModuleType):
-                left += [value.__name__] if package_of(value.__name__) == package_of(module) else []
+                is_part = package_of(value.__name__) == package_of(module)
+                left += [value.__name__] if is_part and _is_public(name) else []
             elif package_of(module) not in SHARED:
                 places |= {(module, (name, x)): y for x, y in _fields(value, names)}
     reached = [x for function in functions for x in _reached_from(function)]
@@ -48,6 +49,12 @@ def settings_of(modules: set[str], names: set[str], functions: list[Any]) -> lis
     for function in reached:
         places |= {(m, (name,)): x for m, name, x in _read_by(function) if name not in assigned}
     return [Setting(*place, places[place]) for place in sorted(places)]
+
+
+def settings_of_class(cls: type, names: set[str]) -> list[Setting]:
+    fields = sorted(_fields(cls, names)) if _is_compared(cls.__module__) else []
+    is_global = attributes_of(cls.__module__).get(cls.__name__) is cls
+    return [Setting(cls.__module__, (cls.__name__, x), y) for x, y in fields if is_global]
 
 
 def _is_compared(module: str) -> bool:

@@ -58,7 +58,8 @@ class Snapshot:
         file = io.BytesIO(blob)
         opening: Opening = pickle.load(file)
         self._surroundings = opening.surroundings
-        self._importer = importer = Importer(opening.users, opening.fingerprints)
+        set_options = functools.partial(opening.surroundings.set_options, _undo)
+        self._importer = importer = Importer(opening.users, opening.fingerprints, set_options)
         self._modules: dict[str, ModuleType] = {}
         self._patches: list[Attribute] = []
         self._attributes: list[Attribute] = []  # Nothing else may keep a subclass alive.

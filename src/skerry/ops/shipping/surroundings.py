@@ -29,6 +29,7 @@ _MACHINES_OWN = re.compile(
 )
 _CREDENTIAL = re.compile(r".*(ACCESS_KEY|API_?KEY|TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIAL).*")
 _XARRAY_OPTIONS, _PANDAS_OPTIONS = "xarray.core.options", "pandas._config.config"
+PACKAGES_WITH_OPTIONS = "xarray", "pandas"
 _ever_set = set(_BOOT_VARIABLES)
 
 
@@ -61,13 +62,19 @@ class Surroundings(NamedTuple):
         undo.callback(_set_variables, {name: os.environ.get(name) for name in changes})
         _set_variables(changes)
         undo.enter_context(decimal.localcontext(self.decimals))
-        if self.xarray_options or _XARRAY_OPTIONS in sys.modules:
+        for package in PACKAGES_WITH_OPTIONS:
+            if package in sys.modules:
+                self.set_options(undo, package)
+
+    def set_options(self, undo: contextlib.ExitStack, package: str) -> None:
+        """For one that has been imported. No worker imports a package just to set its options."""
+        if package == "xarray":
             # All are set, as an earlier function may have changed any of them.
             options = importlib.import_module(_XARRAY_OPTIONS).OPTIONS
             options.update(_xarray_defaults() | self.xarray_options)
-        if self.pandas_options:
+        elif self.pandas_options:
             pairs = (x for pair in self.pandas_options.items() for x in pair)
-            undo.enter_context(importlib.import_module("pandas").option_context(*pairs))
+            undo.enter_context(sys.modules[package].option_context(*pairs))
 
 
 def note_variables() -> None:
