@@ -27,7 +27,9 @@ Each snapshot has its own classes, whose hooks are set last. A set that is sent 
 
 For a function of one line, pickling takes 0.46 ms where it took 0.07, and each block 0.115 ms where it took 0.10.
 Applying it to a tiny replicated array and reading that takes 5.5 ms where it took 2.1, with the comparison of
-replicas. `vectorize=True` over 200,000 lines is unchanged. A changed setting that used to be ignored is refused.
+replicas. `vectorize=True` over 200,000 lines is unchanged. Where workers may have to import, each application also
+digests all the user's modules, which for the 287 of our own tests takes seconds.
+A changed setting that used to be ignored is refused.
 
 ## Tests
 

@@ -222,7 +222,7 @@ class Digester:
         is_users = type(x).__module__ in self._users
         try:
             if not is_users:  # What cannot be pickled is full of addresses and descriptors.
-                cloudpickle.dump(x, io.BytesIO(), 5, lambda _: None)
+                _DataPickler(io.BytesIO(), 5, lambda _: None).dump(x)
             reduced = x.__reduce_ex__(4)
             if isinstance(reduced, str):
                 return reduced
@@ -232,6 +232,13 @@ class Digester:
                 return self._each(getattr(x, "__dict__", {}))
             name = getattr(x, "name", None) if isinstance(x, io.IOBase) else None
             return name if isinstance(name, str) else None
+
+
+class _DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """It tells whether an object's data can be pickled. Code always can, but slowly."""
+
+    def persistent_id(self, obj: Any) -> int | None:
+        return 0 if issubclass(type(obj), (FunctionType, type, ModuleType)) else None
 
 
 def _hashed(outline: Any) -> bytes:
