@@ -8,6 +8,8 @@ import pytest
 import skerry as sk
 from skerry import Shard
 from skerry.api.grouping import reduce_groups
+from skerry.ops.grouping import GroupReduce
+from skerry.plan.kernel import ShapeDtype
 
 ROWS = (Shard(0), Shard(0))
 
@@ -57,7 +59,10 @@ def test_a_long_matrix_of_singles_has_numpys_singular_values(mesh, dtype, turned
     np.testing.assert_allclose(((u * s) @ vh).to_numpy(), data, atol=1e-4)
     r = np.linalg.qr(x.T if turned else x, "r")
     assert r.dtype == dtype and float(abs(r[-1, -1])) < 1e-10
-    assert float(abs(np.linalg.qr(x if turned else x.T, "r")[-1]).max()) < 1e-10
+    wide = x if turned else x.T
+    q, r = np.linalg.qr(wide * (1j if dtype == "c8" else 1))
+    assert q.dtype == r.dtype == dtype and float(abs(r[-1]).max()) < 1e-10
+    assert float(abs(q @ r - wide * (1j if dtype == "c8" else 1)).max()) < 1e-5
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
@@ -69,13 +74,13 @@ def test_pinv_of_a_long_matrix_tells_rounding_from_a_small_column(mesh, dtype):
     assert abs(float((np.linalg.pinv(sk.asarray(scaled)) @ scaled)[1, 1]) - 1) < 1e-3
 
 
-def test_a_complex_product_by_group_has_the_same_bits_at_any_width(mesh):
-    z = np.exp(1j * np.random.default_rng(0).normal(size=(40, 1200)))
-    whole, codes = (sk.Replicate(),) * 2, np.arange(40) % 2
+def test_a_complex_product_by_group_has_the_same_bits_in_a_tile_of_any_width():
+    z, codes = np.exp(1j * np.random.default_rng(0).normal(size=(40, 1200))), np.arange(40) % 2
     wide, narrow = (
-        reduce_groups(sk.asarray(x, placements=whole).T, codes, 2, "prod") for x in (z, z[:, :3])
+        GroupReduce("prod", 0, 1, 2)([x, codes], [ShapeDtype((2, x.shape[1]), x.dtype)])[0]
+        for x in (z, z[:, :300].copy())
     )
-    assert np.array_equal(wide.to_numpy()[:3], narrow.to_numpy())
+    assert np.array_equal(wide[:, :300], narrow)
 
 
 @pytest.mark.parametrize("columns", [1, 300])
@@ -133,10 +138,11 @@ def test_sparse_weights_skip_nan_however_they_are_contracted(mesh):
 @pytest.mark.parametrize("write", ["whole", "part", "view", "partial"])
 def test_a_views_layout_does_not_show_whether_its_base_was_collected(mesh, write):
     def layout(collect):
-        cycle = [sk.ones((30, 61, 60), placements=ROWS)]
-        cycle[0] = cycle[0].sum(0) if write == "partial" else cycle[0][0].copy()
+        cycle = [sk.ones((601, 600), placements=ROWS)]
+        if write == "partial":
+            cycle = [sk.ones((6, 601, 600), placements=ROWS).sum(0)]
         cycle.append(cycle)
-        view, new = cycle[0][1:], sk.ones((60, 60), placements=(Shard(1), Shard(1)))
+        view, new = cycle[0][1:], sk.ones((600, 600), placements=(Shard(1), Shard(1)))
         del cycle
         if collect:
             gc.collect()
@@ -185,6 +191,17 @@ def test_complex_nans_are_numpys(mesh, equal_nan):
         )
     long = np.r_[z, np.arange(600_000.0)]
     assert complex(np.median(sk.asarray(long))).imag == np.median(long).imag == 5
+
+
+def test_explain_goes_on_past_every_call_that_waits(mesh):
+    def work(a):
+        counts = sk.zeros(3, np.int16)
+        counts[0] = (a > 0).sum()
+        np.maximum.at(counts, [0, 0], sk.arange(2))
+        factor = np.linalg.solve(np.linalg.cholesky(a), np.linalg.inv(a))
+        return counts, np.einsum("ij,jk,kl->il", a, factor, a)
+
+    assert sk.explain(work, sk.eye(3)).peak_bytes
 
 
 def test_where_rounds_a_huge_integer_once(mesh):

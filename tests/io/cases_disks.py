@@ -70,7 +70,10 @@ def drive(options=""):
             os.fsync(log.fileno())
             fcntl.ioctl(log, _SHUTDOWN, _WITHOUT_FLUSHING)
         gc.collect()
-        assert not run("umount drive && mount -o loop image drive"), "the case was not set up"
+        # A namespace that another test has made meanwhile keeps the dead file system alive, and
+        # mounting the same image would give that one again.
+        again = "umount drive && cp --sparse=always image copy && mount -o loop copy drive"
+        assert not run(again), "the case was not set up"
 
     os.mkdir("drive")
     if run(f"truncate -s 200M image && mkfs.ext4 -qF image && mount -o loop{options} image drive"):
@@ -382,6 +385,27 @@ def a_save_does_not_undo_a_revocation():
             with contextlib.suppress(FileNotFoundError):
                 sk.load("~ann/thesis")
                 raise AssertionError(f"Bob can still read it; in a race: {is_racing}")
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_while_it_is_written_over_is_noticed():
+    """The end of a spilled array is damaged while a step writes its result over the start."""
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        x = sk.cumsum(sk.ones((2**11, 2**10)), axis=1).persist()
+        (path,) = map(str, spill_files(mesh))
+
+        def damage_the_end(block):
+            if block.size > 1:
+                with open(path, "r+b") as file:
+                    file.seek(-8, os.SEEK_END)
+                    file.write(bytes(8))
+            return block
+
+        with contextlib.suppress(sk.StoreError):
+            y = sk.apply_gufunc(damage_the_end, "()->()", x, output_dtypes=float)
+            del x
+            least = float(y.persist().min())
+            assert least == 1, f"the least of numbers from 1 up is {least}"
 
 
 if __name__ == "__main__":
