@@ -114,7 +114,7 @@ class Digester:
         self._assigned: set[str] = set()
         # What it has met on the way.
         self.names: set[str] = set()
-        self.modules: set[str] = set()
+        self.modules: dict[str, set[str]] = {}  # and the names in the functions that use each
         self.sources: list[Any] = []  # see `is_drawn_from`
 
     def digest(self, x: Any) -> bytes:
@@ -174,7 +174,6 @@ class Digester:
         if kind is np.ndarray and not x.dtype.hasobject:
             return str(x.dtype), x.shape, hashlib.sha256(x.ravel().view(np.uint8).data).digest()
         if issubclass(kind, ModuleType):
-            self.modules.add(x.__name__)
             return x.__name__
         if is_drawn_from(x):  # Its state does not matter, since no draw is allowed.
             return self.sources.append(x)
@@ -196,6 +195,7 @@ class Digester:
             return self._each(x.__bases__, own)
         if kind is FunctionType:
             if x.__globals__.get("__name__") in self._users:
+                self._note_modules(x)
                 parts = x.__code__, x.__defaults__, x.__kwdefaults__, closure_of(x)
                 return self._each(*parts, vars(x))
             # A decorator's wrapper has the user's function, or a registry of them, as attributes.
@@ -207,6 +207,12 @@ class Digester:
             return self._each(*(getattr(x, name, None) for name in _HELD))
         return None
 
+    def _note_modules(self, function: FunctionType) -> None:
+        mentions = mentions_of(function.__code__)
+        held = (function.__globals__.get(name) for name in mentions.globals)
+        for module in (*(x.__name__ for x in held if type(x) is ModuleType), *mentions.imports):
+            self.modules.setdefault(module, set()).update(mentions.names)
+
     def _object(self, x: Any) -> Any:
         if type(x) is GeneratorType:
             frame = x.gi_frame
@@ -216,7 +222,7 @@ class Digester:
         is_users = type(x).__module__ in self._users
         try:
             if not is_users:  # What cannot be pickled is full of addresses and descriptors.
-                cloudpickle.dump(x, io.BytesIO(), 5, lambda _: None)
+                _DataPickler(io.BytesIO(), 5, lambda _: None).dump(x)
             reduced = x.__reduce_ex__(4)
             if isinstance(reduced, str):
                 return reduced
@@ -226,6 +232,13 @@ class Digester:
                 return self._each(getattr(x, "__dict__", {}))
             name = getattr(x, "name", None) if isinstance(x, io.IOBase) else None
             return name if isinstance(name, str) else None
+
+
+class _DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """It tells whether an object's data can be pickled. Code always can, but slowly."""
+
+    def persistent_id(self, obj: Any) -> int | None:
+        return 0 if issubclass(type(obj), (FunctionType, type, ModuleType)) else None
 
 
 def _hashed(outline: Any) -> bytes:
