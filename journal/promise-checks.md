@@ -5,7 +5,7 @@ Every run of `make history` against [the list of promises](../docs/promises.md),
 
 ## The runs
 
-All were made by someone who wrote none of the library or its fixes. One to five worlds at a time shared four cores of a computer
+All in this table were made by people who wrote none of the library or its fixes. One to five worlds at a time shared three or four cores of a computer
 with 32, and *load* is that whole computer's average at a run's start and end. None had burners. *Minutes* are those of faults, and an audit follows.
 Drivers and workers are also killed, paused, suspended and interrupted in every run. The harness grew between the runs, and the
 counts are what each printed at its end. One bug may give many violations.
@@ -30,10 +30,42 @@ counts are what each printed at its end. One bug may give many violations.
 | 4416 | 7f1c128 | `cluster` | 8 | 98, 60 | All | 635 | 65 | None |
 | 4417 | d14e408 | `slurm` | 5 | 62, 69 | One plain driver, and work past the time limit | 549 | 28 | P34: 3 |
 | 4418 | d14e408 | `standins` | 6 | 41, 39 | All | 1,571 | 113 | None |
+| 4501 | 479f4a4 | `servers` | 8 | 23, 31 | All | 3,276 | 198 | None |
+| 4502 | 479f4a4 | `slurm` | 5 | 23, 26 | One plain driver and both analysts, with work past the time limit | 984 | 28 | None |
+| 4503 | 479f4a4 | `folder` | 6 | 26, 37 | Harmed writes, second writers, and a writer that stops | 417 | 114 | None |
+| 4504 | 479f4a4 | `cluster` | 6 | 31, 84 | One plain driver and one analyst; a paused writer, blank machines first, a replaced voter, full and damaged disks | 933 | 82 | None |
+| 4505 | 479f4a4 | `pair` | 2 | 37, 86 | One plain driver; replaced voters | 332 | 13 | None |
+| 4507 | 479f4a4 | `folder` | 8 | 86, 183 | All | 3,460 | 164 | None |
 
 baaf3af had the new protocol for writes, but not yet the fix for a function that catches SIGTERM, and each of its violations followed that signal.
 b8a161a had none of the fixes for writes, functions or `persist`. 7f1c128 is the first with fixes in every subject.
 At d14e408 `chain_of_short_operations_outlives_the_time_limit` was still open, and all three violations were that chain.
+479f4a4 has its fix, and seed 4502 ran that chain six times.
+
+Seed 4505 says little about saving: 62 saves were refused and 8 acknowledged. Each refusal came while one of the two voters was gone, or from a
+driver whose address still named it. Saves went on after each of the four `repair --forget`.
+
+## The campaign
+
+`make chaos` was cut down to four cores: one lane each of `local`, `mpi`, `s3`, `cluster`, `files` and `spill`, and none of `slurm` or `cluster-mpi`.
+
+| Seed | Commit | Minutes | Load | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 4506 | 479f4a4 | 6 | 84, 109 | 2,813 | 50 | `failed_is_silent` (P22): 1, `unreached`: 1 |
+
+- **`failed_is_silent` is the library's fault:** [a mesh said that it had failed, and then carried on](bug-failed-mesh-carries-on-after-a-cancel.md). The values were right.
+- **`unreached` comes of so short a campaign.** A plain `write_file xarray new consolidated` was drawn only once, and Ctrl-C struck it.
+  The same write was finished twice on disks with little room. The campaign was not run again.
+
+## Runs by the authors of fixes
+
+These are as their authors reported them, and do not count as checks from outside.
+
+| Seed | Code | Worlds | Outcome |
+|---|---|---|---|
+| 39 | The changes to the store | `cluster` | No violation |
+| 39 | The changes to the store | `pair` | P21: 22, because the source was edited during the run |
+| Not reported | The new protocol for writes | `folder`, for 3 minutes | 169 writes, 51 faults, no violation |
 
 ## What it catches at 212931b
 

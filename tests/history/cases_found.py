@@ -16,7 +16,7 @@ import xarray as xr
 
 import skerry as sk
 from tests.history import world
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -93,6 +93,39 @@ def write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own():
         first.wait()
     found = np.unique(xr.open_zarr("ocean.zarr", chunks=None).sst.values)
     assert found.tolist() in ([1], [2]), f"the store holds {found}"
+
+
+@known_bug
+@case("promise", seconds=120)
+def mesh_that_has_said_it_failed_returns_no_array():
+    """failures.md: "The failed mesh returns no array until it has recovered."
+
+    A worker dies just after Ctrl-C. The mesh may replace its workers and carry on, or it may fail.
+    It must not raise the worker's death as its failure, and then carry on all the same.
+    """
+    mesh = sk.Mesh(2)
+    with contextlib.closing(mesh):
+        with mesh.as_default():
+            x = sk.asarray(np.arange(100.0))
+            mesh.wait()
+        worker, program = psutil.Process(mesh.workers[0].pid), mesh._program
+        with program.lock:  # This keeps the background thread from settling the cancellation first.
+            worker.suspend()
+            program.cancel()  # This is what Ctrl-C does.
+            worker.kill()
+            while program.session.failure is None:
+                time.sleep(0.01)
+            try:
+                with mesh.as_default():
+                    has_failed = False
+            except sk.MeshError:
+                has_failed = True
+        try:
+            values = np.asarray(x)
+        except sk.MeshError:
+            return
+        assert not has_failed, "the mesh raised its failure, and then returned an array"
+        assert (values == np.arange(100.0)).all()
 
 
 if __name__ == "__main__":
