@@ -36,14 +36,15 @@ counts are what each printed at its end. One bug may give many violations.
 | 4504 | 479f4a4 | `cluster` | 6 | 31, 84 | One plain driver and one analyst; a paused writer, blank machines first, a replaced voter, full and damaged disks | 933 | 82 | None |
 | 4505 | 479f4a4 | `pair` | 2 | 37, 86 | One plain driver; replaced voters | 332 | 13 | None |
 | 4507 | 479f4a4 | `folder` | 8 | 86, 183 | All | 3,460 | 164 | None |
+| 4508 | 479f4a4 | `standins` | 8 | 183, 47 | All | 2,146 | 154 | None |
 
 baaf3af had the new protocol for writes, but not yet the fix for a function that catches SIGTERM, and each of its violations followed that signal.
 b8a161a had none of the fixes for writes, functions or `persist`. 7f1c128 is the first with fixes in every subject.
 At d14e408 `chain_of_short_operations_outlives_the_time_limit` was still open, and all three violations were that chain.
 479f4a4 has its fix, and seed 4502 ran that chain six times.
 
-Seed 4505 says little about saving: 62 saves were refused and 8 acknowledged. Each refusal came while one of the two voters was gone, or from a
-driver whose address still named it. Saves went on after each of the four `repair --forget`.
+Seed 4505 says little about saving: 62 saves were refused and 8 acknowledged. Each refusal came while one of the two voters was gone and not yet
+forgotten. Saves went on after each of the four `repair --forget`.
 
 ## The campaign
 
