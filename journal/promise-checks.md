@@ -37,6 +37,7 @@ counts are what each printed at its end. One bug may give many violations.
 | 4505 | 479f4a4 | `pair` | 2 | 37, 86 | One plain driver; replaced voters | 332 | 13 | None |
 | 4507 | 479f4a4 | `folder` | 8 | 86, 183 | All | 3,460 | 164 | None |
 | 4508 | 479f4a4 | `standins` | 8 | 183, 47 | All | 2,146 | 154 | None |
+| 4509 | 479f4a4 | `cluster` | 7 | 94, 22 | All | 1,434 | 106 | None |
 
 baaf3af had the new protocol for writes, but not yet the fix for a function that catches SIGTERM, and each of its violations followed that signal.
 b8a161a had none of the fixes for writes, functions or `persist`. 7f1c128 is the first with fixes in every subject.
