@@ -191,22 +191,9 @@ def a_full_spill_disk_lets_workers_grow_without_bound():
     assert growth <= 64 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 64"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def unique_and_isin_are_refused_where_they_should_spill():
-    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can", and "every
-    operation works on it there". `unique` is refused whenever a shard is larger than about the
-    limit, even if it has five distinct values. So are `isin` with such a table, `union1d` and the
-    other set functions. Their buffers, a third of a shard, are within the limit here, and `sort`
-    of the same array, which has the same buffers, runs.
-
-    Cause, confirmed by a trial fix: `_distinct` in src/skerry/api/functions/sorting.py reads the
-    counts alone, so the other result of that step is unread in its batch. `Account._whole` in
-    src/skerry/driver/passes/liveness.py counts such a result, but `Account.lives` leaves it out, so
-    it can never be chosen for spill. With room to spare, the whole sort runs twice for that reason.
-
-    Fix: let every result of a step be spilled, read or not, and keep both results here.
-    """
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can"."""
     with sk.Mesh((2, 2), memory_limit=64 * MiB):
         flags = (noise((8000, 8000)) * 5).astype(np.int64)
         assert sk.unique(flags).to_numpy().tolist() == [0, 1, 2, 3, 4]
@@ -400,21 +387,9 @@ def refused_under(limits, program, workers, **options):
     return refused
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def more_room_misses_the_lean_schedule():
-    """docs/memory.md: "More room should never make a program fail". With `spill=False` this runs
-    under 9 to 12 MiB, and is refused under 13. It is seed 24400212, and the "other cause, which we
-    have not found". The writer's slab, which the journal suspects, has no part in it.
-
-    Cause, confirmed by printing each schedule: `fit_without_spill` in
-    src/skerry/driver/passes/fitting.py tries the limit, half of the room and a quarter of it. The
-    lean schedule appears only when that pretended limit is below the size of one temporary
-    (`rematerialisation.mark`). A quarter of the room is below it under 12 MiB, and not under 13.
-
-    Fix: end the ladder with a rung that does not depend on the room, such as a limit just below
-    each size of stored value in turn.
-    """
+    """docs/memory.md: "More room should never make a program fail". This is seed 24400212."""
 
     def program(mesh):
         shutil.rmtree("slope", ignore_errors=True)

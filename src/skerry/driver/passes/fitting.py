@@ -14,10 +14,12 @@ from skerry.driver.passes.panels import columns, stretches
 from skerry.driver.passes.schedule import schedule
 from skerry.driver.passes.spilling import SLACK
 from skerry.layout import Spec
+from skerry.units import MiB
 
 FEW_PASSES = 1.5  # over its files, which a batch may take without panels being tried
 _FEW_CALLS = 256
 _RELIEFS = 2  # computing a value again keeps its operands alive, so once may not be enough
+_LEANEST = 1 * MiB  # under this limit, nothing large is stored that could be computed again
 
 Planned = tuple[Batch, Schedule]
 
@@ -39,9 +41,11 @@ def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
 
 def fit_without_spill(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
     """The limit decides what is stored and how wide panels are, so the schedule for a smaller one
-    may fit where this one's does not."""
-    ways = []
-    for limit in (batch.limit, *(x for x in (room // 2, room // 4) if x > 0)):
+    may fit where this one's does not. The last that is tried is the same whatever the room."""
+    ways, smaller = [], [x for x in (room // 2, room // 4) if x > 0]
+    if room // 4 > _LEANEST and not batch.may_spill:  # Only a refusal is worth one more plan.
+        smaller.append(_LEANEST)
+    for limit in (batch.limit, *smaller):
         ways.append(fit(batch._replace(may_spill=False, limit=limit), room, rereadable))
         if ways[-1][1].peak <= room:
             break
