@@ -15,7 +15,7 @@ Only additions since the import were sent, only to code that named `environ`, an
 
 The whole environment goes with each function, removals too, and holds only while it runs. Left out are the
 variables that pin a worker's bits, those that describe its machine, and credentials that the code does not
-name.
+name. Those are told by a name such as `CDSAPI_KEY`, in either case, or by a value such as a URL with a password.
 
 ## Cost
 
@@ -23,6 +23,7 @@ Each function's pickle is larger by the size of the environment, which a cluster
 
 ## Tests
 
+`tests/api/test_shipping.py`: `test_credentials_go_only_to_a_function_that_names_them`.
 `tests/api/cases_values.py`: `function_sees_a_variable_however_it_reads_it`.
 `tests/driver/recovery/cases_hangs.py`: `function_sees_a_variable_that_was_unset`.
 `tests/cluster/cases_clusters.py`: `function_on_a_cluster_sees_a_variable_set_before_the_import`.

@@ -17,6 +17,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.ops.shipping import surroundings
 
 
 @pytest.fixture
@@ -112,6 +113,22 @@ def test_what_cannot_be_sent_is_imported_and_compared(mesh, module, tmp_path):
 def test_a_change_to_the_environment_is_seen(mesh, monkeypatch):
     monkeypatch.setenv("SALINITY", "35")
     assert mapped(lambda a: a * float(os.environ.get("SALINITY", "0"))) == 35
+
+
+@pytest.mark.parametrize(
+    "name, value",
+    [
+        *((name, "hunter2") for name in ("CDSAPI_KEY", "MYSQL_PWD", "GH_PAT", "earthdata_token")),
+        ("https_proxy", "http://ann:hunter2@proxy:3128"),
+        ("ARCHIVE", "https://archive/sst?sv=1&sig=hunter2"),
+    ],
+)
+def test_credentials_go_only_to_a_function_that_names_them(monkeypatch, name, value):
+    """On a Ray cluster, every member can read what a worker is sent."""
+    monkeypatch.setenv(name, value)
+    monkeypatch.setitem(surroundings._BOOT_VARIABLES, name, value)
+    assert name not in surroundings.Surroundings.of_driver(()).variables
+    assert surroundings.Surroundings.of_driver([name]).variables[name] == value
 
 
 @pytest.mark.parametrize("name, folder", [("FACTOR", "site-packages"), ("__version__", "target")])

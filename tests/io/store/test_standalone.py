@@ -16,7 +16,7 @@ import skerry as sk
 from skerry.io.store import standalone
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.disks.keys import key_of, pin_name, split_version
+from skerry.io.store.disks.keys import key_of, pin_name, readers_key, split_version
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.manifest import Saved
@@ -140,6 +140,32 @@ def test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal(servers, m
         bob._store.remove("x")
         sk.save(sk.ones(3, device=bob), "x")
         assert not is_shown_to_ann()
+
+
+def test_a_disk_that_missed_a_revocation_gives_no_ticket_for_a_later_save(servers):
+    """It has missed it by the time of the save, and then also all that the save did to tell it."""
+
+    def tickets_for_ann():
+        with ann._store.catalog() as catalog:
+            roster, disks = catalog.view().roster, catalog.answering()
+            replies = catalog.fleet.ask(disks, "read", roster, key).values()
+            assert len(replies) == 3
+            return [x for x in replies if "ticket" in x["entry"]["record"]]
+
+    servers.start(0, 1, 2)
+    key = key_of("x", "bob")
+    with servers.mesh("bob") as bob, servers.mesh("ann") as ann:
+        sk.save(sk.ones(3, device=bob), "x")
+        sk.share("x", "ann", device=bob)
+        assert len(tickets_for_ann()) == 3
+        record = servers.root / "disks/machine-2/records" / readers_key(key)
+        as_it_was = record.read_bytes()
+        sk.share("x", [], device=bob)
+        record.write_bytes(as_it_was)
+        sk.save(sk.zeros(3, device=bob), "x")
+        assert not tickets_for_ann()
+        record.write_bytes(as_it_was)
+        assert not tickets_for_ann()
 
 
 def test_no_request_of_one_person_touches_anothers_save(servers):

@@ -20,8 +20,9 @@ from typing import Any
 from skerry.errors import StoreError
 from skerry.io.formats import folders
 from skerry.io.formats.folders import OLD, closing
+from skerry.io.store.disks import rights
 
-_ACCESS_LISTS = "system.posix_acl_access", "system.nfs4_acl"
+_POSIX_LIST, _NFS_LIST = "system.posix_acl_access", "system.nfs4_acl"
 _MOST_LINKS = 40
 
 
@@ -37,18 +38,18 @@ drafts: dict[str, Draft] = {}  # those that are being written, by the paths that
 @contextlib.contextmanager
 def draft_of_file(path: Any, copy: bool) -> Iterator[Any]:
     """A path for the block to write, which starts as a `copy` of the old file if that is wanted.
-    What is not an ordinary file that may be replaced is given back, to be written or refused."""
+    What is not an ordinary file, such as /dev/null, is given back, to be written or refused."""
     if not is_local(path) or path in drafts:
         yield path
         return
     final = destination_of(path)
-    if os.path.exists(final) and not (os.path.isfile(final) and os.access(final, os.W_OK)):
+    if os.path.exists(final) and not _may_be_replaced(final):
         yield path
         return
     (above, name), hidden = os.path.split(final), folders.temporary_name("draft")
     own = os.path.basename(path)  # the draft keeps this name, from which the format is chosen
     with contextlib.ExitStack() as stack:
-        parent = stack.enter_context(closing(os.open(above, os.O_PATH | os.O_DIRECTORY)))
+        parent = stack.enter_context(closing(folders.reach_folder(above)))
         folder = stack.enter_context(_closed_folder(parent, hidden))
         before, given = _version(parent, name), folders.path_of(folder, own)
         if copy and before:
@@ -76,7 +77,7 @@ class Template:
 
     def __init__(self, final: str) -> None:
         above, self._name = os.path.split(final)
-        self._parent, aside = os.open(above, os.O_PATH | os.O_DIRECTORY), OLD + secrets.token_hex(4)
+        self._parent, aside = folders.reach_folder(above), OLD + secrets.token_hex(4)
         self._kept = contextlib.ExitStack()
         self._kept.enter_context(closing(self._parent))
         self._folder = self._kept.enter_context(_closed_folder(self._parent, aside))
@@ -139,7 +140,7 @@ _kept_for_good: list[Template] = []
 def template_at(path: str) -> Iterator[None]:
     """For a block in which xarray empties the file at `path`, and writes all but its data."""
     final = destination_of(path)
-    if not (os.path.isfile(final) and os.access(final, os.W_OK)):
+    if not (os.path.exists(final) and _may_be_replaced(final)):
         yield
         return
     template = templates[path] = _unfilled[path] = Template(final)
@@ -158,6 +159,16 @@ def note_template(path: str) -> None:
         template.note_version()
 
 
+def _may_be_replaced(final: str) -> bool:
+    """What is another person's is refused here, as by the time it is opened it may be a link."""
+    status = os.lstat(final)
+    if stat.S_ISREG(status.st_mode) and os.access(final, os.W_OK):
+        return True
+    if rights.is_anothers(status):
+        raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), final)
+    return False
+
+
 def is_local(path: Any) -> bool:
     return isinstance(path, (str, os.PathLike)) and "://" not in os.fspath(path)
 
@@ -171,13 +182,13 @@ def destination_of(path: Any) -> str:
             break
         with closing(os.open(path, os.O_PATH | os.O_NOFOLLOW)) as link:
             owner, text = os.fstat(link), os.readlink("", dir_fd=link)
-        next_path = os.path.join(os.path.dirname(path), text)
-        if folders.is_planted(owner, os.lstat(next_path) if os.path.lexists(next_path) else None):
+        if folders.is_planted(owner, os.path.dirname(path), text, os.W_OK):
             raise folders.planted_link(path)
-        path = next_path
+        path = os.path.join(os.path.dirname(path), text)
     else:
         raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), path)
-    return os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path))
+    with closing(folders.reach_folder(os.path.dirname(path))) as above:
+        return os.path.join(os.readlink(f"/proc/self/fd/{above}"), os.path.basename(path))
 
 
 @contextlib.contextmanager
@@ -230,30 +241,36 @@ def _version(parent: int, name: str) -> tuple[int, ...] | None:
 
 
 def _copy_permissions(parent: int, name: str, new: int) -> None:
-    """If the group or the access list cannot be kept, the group gets only what everyone had."""
     try:
-        old = os.lstat(name, dir_fd=parent)
+        old = os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)
     except FileNotFoundError:
         return
-    if not stat.S_ISREG(old.st_mode):
-        raise StoreError(f"{name} was replaced by another program meanwhile; write it again")
+    with closing(old):
+        if not stat.S_ISREG(os.fstat(old).st_mode):
+            raise StoreError(f"{name} was replaced by another program meanwhile; write it again")
+        _make_like(old, new)
+
+
+def _make_like(model: int, new: int) -> None:
+    """If the group or the access list cannot be kept, the group gets only what everyone had."""
+    old = os.fstat(model)
     for owner in -1, old.st_uid:  # only root can keep another person's file theirs
         with contextlib.suppress(OSError):
             os.fchown(new, owner, old.st_gid)
     mode, is_kept = stat.S_IMODE(old.st_mode) & 0o777, os.fstat(new).st_gid == old.st_gid
     with contextlib.suppress(OSError):  # which the folder may have handed down
-        os.removexattr(new, _ACCESS_LISTS[0])
+        os.removexattr(new, _POSIX_LIST)
     with contextlib.suppress(OSError):  # some file systems have no modes
         os.fchmod(new, mode & (0o707 | (mode & 0o7) << 3))
-    path, attributes = folders.path_of(parent, name), []
+    path, attributes = f"/proc/self/fd/{model}", []
     with contextlib.suppress(OSError):
-        attributes = os.listxattr(path, follow_symlinks=False)
+        attributes = os.listxattr(path)
     for attribute in attributes:
-        if attribute.startswith("user.") or (is_kept and attribute in _ACCESS_LISTS):
-            try:
-                os.setxattr(new, attribute, os.getxattr(path, attribute, follow_symlinks=False))
-            except OSError:
-                is_kept &= attribute not in _ACCESS_LISTS
-    if is_kept and not set(attributes) & set(_ACCESS_LISTS):  # a list brings its own mode
+        with contextlib.suppress(OSError):
+            if attribute == _POSIX_LIST:
+                rights.copy_access_list(model, new)
+            elif attribute.startswith("user.") or (is_kept and attribute == _NFS_LIST):
+                os.setxattr(new, attribute, os.getxattr(path, attribute))
+    if is_kept and {_POSIX_LIST, _NFS_LIST}.isdisjoint(attributes):  # a list brings its own mode
         with contextlib.suppress(OSError):
             os.fchmod(new, mode)

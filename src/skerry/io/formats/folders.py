@@ -5,13 +5,13 @@ import errno
 import fcntl
 import os
 import secrets
-import stat
 import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from skerry.errors import StoreError
+from skerry.io.store.disks import beneath, rights
 
 OURS = ".skerry-"  # how the names of our temporary files and folders start
 CLAIM = f"{OURS}claim"
@@ -44,10 +44,13 @@ def path_of(folder: int, name: str = "") -> str:
     return f"/proc/self/fd/{folder}/{name}"
 
 
-def is_planted(link: os.stat_result, destination: os.stat_result | None) -> bool:
-    """Whether a link is another person's, and leads to something that is not theirs."""
-    is_trusted = link.st_uid in (0, os.geteuid())
-    return not is_trusted and (destination is None or destination.st_uid != link.st_uid)
+def is_planted(link: os.stat_result, folder: str, text: str, wanted: int) -> bool:
+    """Whether a link in `folder` is another person's, who could not use what its `text` leads to
+    as `wanted`."""
+    if not rights.is_anothers(link):
+        return False
+    end = os.path.join(folder, text)
+    return not (os.path.exists(end) and rights.is_open_to(link.st_uid, end, wanted, folder))
 
 
 def planted_link(path: str) -> StoreError:
@@ -57,32 +60,45 @@ def planted_link(path: str) -> StoreError:
     )
 
 
+@contextlib.contextmanager
+def _cursor_at(path: str) -> Iterator[beneath.Cursor]:
+    try:
+        with contextlib.closing(beneath.Cursor(Path(path))) as cursor:
+            yield cursor
+    except beneath.PlantedLink as error:
+        raise StoreError(f"nothing was written: {error}") from None
+
+
+def reach_folder(path: str) -> int:
+    """A descriptor that only says where a folder is. No planted link is followed on the way."""
+    with _cursor_at(path) as cursor:
+        return os.dup(cursor.fd)
+
+
 def refuse_planted_folders(path: str) -> None:
-    """People link to each other's folders, so of the links on the way to `path`, it refuses only
-    another person's that leads to a folder of our own."""
-    for folder in Path(path).parents:
-        if folder.is_symlink() and folder.exists():
-            destination = folder.stat()
-            if is_planted(folder.lstat(), destination) and destination.st_uid == os.geteuid():
-                raise planted_link(str(folder))
+    """Of those on the way to `path` that exist."""
+    if nearest := next(filter(os.path.isdir, Path(path).parents), None):
+        os.close(reach_folder(str(nearest)))
 
 
-def open_folder(name: str, parent: int | None = None, *, make: bool = False) -> int:
-    """It follows no planted link at the end of `name`."""
+def refuse_anothers_link(path: str) -> None:
+    """For a folder that is to be emptied. Whoever may change it may still not change all that is
+    in it, so here a person's link must lead to a folder of their own."""
+    with _cursor_at(os.path.dirname(path)) as cursor:
+        if cursor.follow(Path(os.path.basename(path))) - {os.fstat(cursor.fd).st_uid}:
+            raise planted_link(path)
+
+
+def open_folder(name: str, parent: int, *, make: bool = False, follows: bool = True) -> int:
+    """It follows no planted link, and unless it `follows`, no link at all."""
     if make:
         with contextlib.suppress(FileExistsError):
             os.mkdir(name, dir_fd=parent)
-    with contextlib.suppress(NotADirectoryError):
+    with contextlib.suppress(*[NotADirectoryError] * follows):
         return os.open(name, _FOLDER | os.O_NOFOLLOW, dir_fd=parent)
-    with closing(os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)) as link:
-        if not stat.S_ISLNK((status := os.fstat(link)).st_mode):
-            raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), name)
-        destination = os.path.join(os.path.dirname(name), os.readlink("", dir_fd=link))
-    folder = os.open(destination, _FOLDER, dir_fd=parent)
-    if is_planted(status, os.fstat(folder)):
-        os.close(folder)
-        raise planted_link(name)
-    return folder
+    with _cursor_at(os.readlink(f"/proc/self/fd/{parent}")) as cursor:
+        cursor.follow(Path(name))
+        return os.open(".", _FOLDER, dir_fd=cursor.fd)
 
 
 def sync(descriptor: int) -> None:

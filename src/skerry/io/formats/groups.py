@@ -1,12 +1,16 @@
 """The Zarr groups that an array is written into, which must still tell the truth afterwards."""
 
 import contextlib
+import itertools
 import os
 from collections.abc import Iterable, Iterator, Sequence
-from pathlib import PurePosixPath
+from pathlib import Path, PurePosixPath
 from typing import Any
 
-from skerry.io.formats.zarrs import Options, answered, local_root, store_at, sync
+from skerry.errors import StoreError
+from skerry.io.formats.folders import NEW, OLD, OURS
+from skerry.io.formats.zarrs import Options, answered, local_root, location, store_at, sync
+from skerry.io.store.disks import rights
 
 _OF_GROUPS = "zarr.json", ".zgroup"
 
@@ -33,6 +37,39 @@ def outside(store: Any, where: Any = None, options: Options = None) -> list[Any]
                 break
             found.append(group)
     return found
+
+
+def refuse_to_disclose(place: Any, parents: Sequence[Any]) -> None:
+    """A colleague can make a group of any folder that they may write to. If we then brought its
+    consolidated metadata up to date, they could read that of our closed stores in it."""
+    for group in parents:
+        top = local_root(group.store)
+        if group.store is place.store or not top or not rights.others_may_write(os.stat(top)):
+            continue
+        node = group_at(group)
+        is_copied = node and node.metadata.consolidated_metadata is not None and ~_umask() & 0o044
+        if is_copied and (closed := next(_closed_members(top, location(place)), None)):
+            raise StoreError(
+                f"{closed} is closed to others, but its metadata would be copied to that of the "
+                f"Zarr group {top}, so nothing was written. Open it, or move it out of that group"
+            )
+
+
+def _closed_members(folder: str, written: str) -> Iterator[str]:
+    """`written` is the location of one that may have no metadata yet."""
+    names = (name for name in sorted(os.listdir(folder)) if not name.startswith((OURS, NEW, OLD)))
+    for path in (os.path.join(folder, name) for name in names):
+        with contextlib.suppress(OSError):
+            if written.startswith(f"{path}/") or has_metadata(os.listdir(path)):
+                if not os.stat(path).st_mode & 0o011:
+                    yield path
+                elif not os.path.islink(path):
+                    yield from _closed_members(path, written)
+
+
+def _umask() -> int:
+    """`os.umask` could tell only by changing it, for every thread."""
+    return int(Path("/proc/self/status").read_text().partition("Umask:")[2].split()[0], 8)
 
 
 def format_within(groups: Sequence[Any], asked: int | None) -> int | None:
@@ -64,10 +101,18 @@ def _is_group(place: Any) -> bool:
     return group_at(place) is not None
 
 
+def _may_be_a_group(folder: str) -> bool:
+    """In a folder like /tmp, anybody can leave a group's metadata, which we could not replace."""
+    paths = filter(os.path.lexists, (os.path.join(folder, name) for name in _OF_GROUPS))
+    is_public = os.stat(folder).st_mode & 0o1002 == 0o1002
+    return not is_public or all(os.lstat(path).st_uid == os.geteuid() for path in paths)
+
+
 def _folders_above(store: Any, where: Any) -> Iterator[str]:
     """Through a link, an array is a member of the group that it really lies in."""
     if (root := local_root(store)) is not None:
-        yield from map(str, PurePosixPath(os.path.realpath(root)).parents[:-1])
+        folders = map(str, PurePosixPath(os.path.realpath(root)).parents[:-1])
+        yield from itertools.takewhile(_may_be_a_group, folders)
     elif isinstance(where, str):
         scheme, mark, path = where.rpartition("://")
         yield from (f"{scheme}{mark}{own}" for own in PurePosixPath(path).parents if own.name)

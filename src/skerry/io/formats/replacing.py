@@ -43,6 +43,7 @@ class Replacement:
         self.draft = StorePath(place.store, draft)
         self.held: int | None = None  # the place's folder, on a file system
         self.litter = [posixpath.basename(draft)]  # what to remove from the place afterwards
+        self.has_replaced = False
 
     def swap_in(
         self, check: Callable[[], None], finish: Callable[[], None], uninterrupted: Guard
@@ -61,6 +62,7 @@ class Replacement:
                     self._copy_in(finish)
                 else:
                     self._move_in(self.held, finish)
+                self.has_replaced = True
 
     def _copy_in(self, finish: Callable[[], None]) -> None:
         tree, folder, draft = self.tree, self.place.path, self.draft.path
@@ -138,6 +140,7 @@ class Replacement:
 def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
     """The block makes a whole array or group in the draft, and then swaps it in."""
     tree = trees.tree_of(place.store)
+    groups.refuse_to_disclose(place, parents)
     with contextlib.ExitStack() as stack:
         held = None
         if isinstance(tree, Disk):
@@ -149,7 +152,7 @@ def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
         def remove_litter() -> None:
             for name in replacement.litter:
                 with contextlib.suppress(OSError):
-                    tree.remove(join(place.path, name))
+                    tree.remove(join(place.path, name), wholly=replacement.has_replaced)
             if place.path:
                 tree.remove_if_empty(place.path)
 
@@ -162,6 +165,7 @@ def recover(place: Any, parents: Sequence[Any] = ()) -> None:
     tree = trees.tree_of(place.store)
     for folder in trees.chain_to(place.path):
         if isinstance(tree, Disk) and _tokens_of_swaps(tree.names(folder)):
+            groups.refuse_to_disclose(place, parents)
             with trees.claimed(tree, [folder], groups.outside(place.store)):
                 with tree.opened(folder) as top:
                     litter = _put_back_if_cut_off(top)
@@ -207,6 +211,7 @@ def _is_link_to_nothing(tree: Tree, place: Any, key: str) -> bool:
 
 def _refuse_a_link_to_other_files(path: str, folder: int) -> None:
     if not os.path.samestat(os.lstat(path or "/"), os.fstat(folder)):
+        folders.refuse_anothers_link(path)
         names = os.listdir(folder)
         if not (groups.has_metadata(names) or all(map(is_ours, names))):
             raise FileExistsError(f"{path} is a link to a folder that is not Zarr, so it is kept")

@@ -7,7 +7,7 @@ there, so one that is slow, or wakes after it was given up, can spoil nothing.
 import asyncio
 import contextlib
 import itertools
-import os
+import posixpath
 import re
 import time
 from bisect import bisect_left
@@ -21,7 +21,7 @@ from skerry.errors import StoreError
 from skerry.io.formats import folders, zarrs
 from skerry.io.formats.base import span
 from skerry.io.formats.folders import NEW
-from skerry.io.formats.trees import UNTOUCHED, Tree, buffer_of, join
+from skerry.io.formats.trees import UNTOUCHED, Disk, Tree, buffer_of, join
 
 Region = tuple[range, ...]
 Index = tuple[int, ...]
@@ -29,7 +29,6 @@ Index = tuple[int, ...]
 # In a draft: its chunks, an empty file for each chunk that is to be deleted, and a file that says
 # that publishing has begun.
 _CHUNKS, _ABSENT, _WHOLE = "chunks", "absent", "whole"
-_UNFINISHED = re.compile(r"\.partial$|#\d+$")  # as zarr and obstore name a file that they write
 
 
 class SyncedStore(WrapperStore[Any]):
@@ -55,17 +54,21 @@ class SyncedStore(WrapperStore[Any]):
             if self._root is None:
                 await self._store.set(key, value)
                 return
-            path = os.path.join(self._root, key)
-            if not isinstance(zarrs.Stamps(self._store).store, zarr.storage.LocalStore):
-                os.makedirs(os.path.dirname(path), exist_ok=True)
-            await self._store.set(key, value)
-            if len(value):
-                await asyncio.to_thread(folders.sync_path, path)
+            with contextlib.ExitStack() as stack:
+                entry = Disk(self._store, self._root).entry(key)
+                store, name, folder = await asyncio.to_thread(stack.enter_context, entry)
+                await store.set(name, value)
+                if len(value):
+                    await asyncio.to_thread(folders.sync_path, posixpath.basename(key), folder)
         finally:
             self._writing -= 1
 
     async def delete(self, key: str) -> None:
-        await zarrs.delete_key(self._store, key)
+        if self._root is None:
+            await zarrs.delete_key(self._store, key)
+        else:
+            above, name = posixpath.split(key)
+            await asyncio.to_thread(Disk(self._store, self._root).delete, above, [name])
 
     def abandon(self) -> None:
         """This process writes no more through it."""
@@ -129,6 +132,12 @@ class ChunkDraft:
     def _version(self, index: Index) -> object:
         return self._tree.version(join(self._folder, self.array.metadata.encode_chunk_key(index)))
 
+    def _index_of(self, key: str) -> Index | None:
+        """None unless the key is a chunk's."""
+        index = tuple(map(int, re.findall(r"\d+", key)))[: self.array.ndim]
+        is_whole = len(index) == self.array.ndim
+        return index if is_whole and self.array.metadata.encode_chunk_key(index) == key else None
+
     def _box(self, index: Index, shape: Sequence[int]) -> Region:
         sides = zip(index, self._grain, shape, strict=True)
         return tuple(range(k * side, min((k + 1) * side, size)) for k, side, size in sides)
@@ -169,8 +178,7 @@ class ChunkDraft:
         """Stage the fill value wherever a write that failed may have left values beyond the end."""
         array, blank = self.array, zarrs.placed_at(self.array, StorePath(MemoryStore()))
         for key in self._tree.keys(self._folder):
-            index = tuple(map(int, re.findall(r"\d+", key)))[: array.ndim]
-            if len(index) != array.ndim or array.metadata.encode_chunk_key(index) != key:
+            if (index := self._index_of(key)) is None:
                 continue
             box = self._box(index, array.shape)
             if old_shape is None or any(side.start >= end for side, end in zip(box, old_shape)):
@@ -198,17 +206,20 @@ class ChunkDraft:
         self._is_only_copy = self.overwrites
 
     def check_is_whole(self) -> None:
-        """A listing may be short, or somebody may have begun to delete the draft as litter."""
-        self._chunks, self._absent = (
-            {key for key in self._tree.keys(join(self.key, part)) if not _UNFINISHED.search(key)}
-            for part in (_CHUNKS, _ABSENT)
-        )
+        """A listing may be short, or somebody may have begun to delete the draft as litter. And
+        what is not a chunk may be a file that a colleague has moved there, to have it published."""
+        listed = [set(self._tree.keys(join(self.key, part))) for part in (_CHUNKS, _ABSENT)]
+        wanted = set[str]()
         for region in self.regions:
             for index in itertools.product(*map(_chunks_of, region, self._grain)):
-                key = self.array.metadata.encode_chunk_key(index)
-                if key not in self._chunks and key not in self._absent:
+                wanted.add(key := self.array.metadata.encode_chunk_key(index))
+                if not any(key in keys for keys in listed):
                     draft = self._tree.name_of(self.key)
                     raise StoreError(f"{key} is missing from {draft}, so nothing was written")
+        self._chunks, self._absent = (
+            {key for key in keys if key in wanted or self._index_of(key) is not None}
+            for keys in listed
+        )
 
     def publish(self) -> None:
         """Of what `check_is_whole` has found."""

@@ -26,6 +26,7 @@ from skerry.errors import StoreError
 from skerry.io.formats import folders, zarrs
 from skerry.io.formats.folders import CLAIM, NEW, OLD, OURS, PATIENCE, UNDO, closing
 from skerry.io.formats.zarrs import answered
+from skerry.io.store.disks import rights
 from skerry.units import GiB, MiB
 
 DRAFT = f"{OURS}draft-"
@@ -133,8 +134,8 @@ class Tree(ABC):
     def delete(self, folder: str, keys: Iterable[str]) -> None: ...
 
     @abstractmethod
-    def remove(self, folder: str) -> None:
-        """With all that is in it."""
+    def remove(self, folder: str, wholly: bool = False) -> None:
+        """With what is in it. Unless `wholly`, that is only what a write could have made there."""
 
     @abstractmethod
     def claimed(self, folder: str) -> contextlib.AbstractContextManager[None]:
@@ -165,18 +166,39 @@ class Disk(Tree):
         self.root = root
 
     def opened(self, folder: str, make: bool = False) -> closing:
-        folders.refuse_planted_folders(self.root)
-        if make:
-            os.makedirs(os.path.dirname(self.root), exist_ok=True)
-        with closing(folders.open_folder(self.root, make=make)) as root:
-            return _opened_within(root, folder, make)
+        above, name = os.path.split(self.root)
+        if make and not os.path.isdir(above):
+            folders.refuse_planted_folders(self.root)
+            os.makedirs(above, exist_ok=True)
+        with closing(folders.reach_folder(above)) as top:
+            return _opened_within(top, join(name or "..", folder), make)  # "/" has no name
+
+    @contextlib.contextmanager
+    def entry(self, key: str) -> Iterator[tuple[Any, str, int]]:
+        """A store and a key by which a file of a draft is written, and the folder that it is in.
+
+        Zarr's own store is pointed at the open folder, where nobody can lead it astray. Any other
+        must be given the whole key, so its way is only checked beforehand.
+        """
+        from zarr.storage import LocalStore
+
+        above, name = posixpath.split(key)
+        with self.opened(above, make=True) as folder:
+            if type(self.store) is LocalStore:
+                yield (
+                    LocalStore(folders.path_of(folder), read_only=self.store.read_only),
+                    name,
+                    folder,
+                )
+            else:
+                yield self.store, key, folder
 
     def wait(self, coroutine: Any) -> Any:
         return zarrs.sync(coroutine)
 
     def write(self, key: str, content: bytes) -> None:
-        with self.opened(posixpath.dirname(key), make=True) as folder:
-            super().write(key, content)
+        with self.entry(key) as (store, name, folder):
+            self.wait(store.set(name, buffer_of(content)))
             if content:
                 folders.sync_path(posixpath.basename(key), folder)
 
@@ -209,7 +231,7 @@ class Disk(Tree):
 
             def move(folder: str) -> None:
                 with (
-                    _opened_within(drafts, folder) as old,
+                    _opened_within(drafts, folder, follows=False) as old,
                     _opened_within(places, folder, True) as new,
                 ):
                     for name in by_folder[folder]:
@@ -225,22 +247,25 @@ class Disk(Tree):
                     self._progress += len(found)
                     folders.sync(top)
 
-    def remove(self, folder: str) -> None:
+    def remove(self, folder: str, wholly: bool = False) -> None:
         above, name = posixpath.split(folder)
         with contextlib.suppress(FileNotFoundError), self.opened(above) as parent:
-            self.remove_within(parent, name)
+            self._remove_within(parent, name, wholly, is_top=True)
 
-    def remove_within(self, parent: int, name: str) -> None:
-        """It follows no link at all."""
+    def _remove_within(self, parent: int, name: str, wholly: bool, is_top: bool = False) -> None:
+        """It follows no link at all. A colleague can bring a closed folder here only within an
+        open one."""
         try:
             folder = os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
         except NotADirectoryError:
             os.unlink(name, dir_fd=parent)
         else:
             with closing(folder):
-                for inner in sorted(os.listdir(folder), key=lambda inner: inner != UNTOUCHED):
+                is_ours = wholly or is_top or rights.could_be_made_in(folder, parent)
+                names = os.listdir(folder) if is_ours else []
+                for inner in sorted(names, key=lambda inner: inner != UNTOUCHED):
                     with contextlib.suppress(OSError):  # as much as can be is removed
-                        self.remove_within(folder, inner)
+                        self._remove_within(folder, inner, wholly)
             os.rmdir(name, dir_fd=parent)
         self._progress += 1
 
@@ -262,8 +287,8 @@ class Disk(Tree):
 
     def has_planted_link(self, key: str) -> bool:
         with contextlib.suppress(OSError):
-            path = join(self.root, key)
-            return os.path.islink(path) and folders.is_planted(os.lstat(path), os.stat(path))
+            text = os.readlink(path := join(self.root, key))
+            return folders.is_planted(os.lstat(path), os.path.dirname(path), text, os.R_OK)
         return False
 
     def _draft_name(self, may_be_kept: bool) -> str:
@@ -366,7 +391,7 @@ class Objects(Tree):
         await answered(zarrs.delete_key(self.store, key), self.store)
         self._progress += 1
 
-    def remove(self, folder: str) -> None:
+    def remove(self, folder: str, wholly: bool = False) -> None:
         self.delete(folder, [UNTOUCHED])
         self.delete(folder, self.keys(folder))
 
@@ -499,11 +524,13 @@ def sync_folders(top: int, names: Iterable[str]) -> None:
     _in_threads(lambda name: folders.sync_path(name or ".", top), names)
 
 
-def _opened_within(top: int, folder: str, make: bool = False) -> closing:
+def _opened_within(top: int, folder: str, make: bool = False, follows: bool = True) -> closing:
+    """We put no link in a folder of our own, so one that is there was moved there."""
     current = os.dup(top)
     for name in PurePosixPath(folder).parts:
+        follows &= not name.startswith(OURS)
         with closing(current) as above:
-            current = folders.open_folder(name, above, make=make)
+            current = folders.open_folder(name, above, make=make, follows=follows)
     return closing(current)
 
 

@@ -277,7 +277,7 @@ class Catalog:
         """Say who else may read a name, now and when it is saved over.
 
         The readers have a record of their own, which no running save can overwrite. The save's
-        record keeps a copy, which counts only where that one is missing, as in an older store.
+        record keeps a copy, for an older store, and for a disk that has missed a change.
         """
         doing, target = f"share {name!r}", self.person.parse(name)
         if not target.space:
@@ -314,7 +314,8 @@ class Catalog:
         with self._leased(folder):
             try:
                 yield version
-                readers = self._claim(doing, target).get("readers", [])  # as they are by now
+                copied = self._claim(doing, target).get("readers", [])  # as they are by now
+                readers = copied if (own := self._readers(doing, target)) is None else own
             except BaseException as error:
                 self._clear_up(disks, folder)  # never offered, so it cannot win
                 if isinstance(error, StoreError) and self._is_replaced(target, stamp):

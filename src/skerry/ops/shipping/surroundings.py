@@ -27,7 +27,15 @@ _MACHINES_OWN = re.compile(
     r"(SLURMD?(?!_ARRAY)|SRUN|RAY|PMIX?|OMPI|UCX|XDG|SSH|LD|CONDA)_.*|PYTHON.*|PATH|VIRTUAL_ENV"
     r"|HOST(NAME)?|TE?MP(DIR)?|DISPLAY|CUDA_VISIBLE_DEVICES"
 )
-_CREDENTIAL = re.compile(r".*(ACCESS_KEY|API_?KEY|TOKEN|SECRET|PASSWORD|PASSWD|CREDENTIAL).*")
+_CREDENTIAL = re.compile(
+    r".*(ACCESS_?KEY|API_?KEY|TOKEN|SECRET|PASSWORD|PASSWD|PASSPHRASE|CREDENTIAL|WEBHOOK).*"
+    r"|.*_(KEY|PASS|PWD|PAT|AUTH|JWT|COOKIE|DSN|CONNECTION_STRING)",
+    re.IGNORECASE,
+)
+# A password or a signature within a URL, or a private key, whatever the variable is called.
+_HOLDS_CREDENTIAL = re.compile(
+    r"://[^/\s]+@|[?&;](sig|signature|token|password)=|PRIVATE KEY-----", re.IGNORECASE
+)
 _XARRAY_OPTIONS, _PANDAS_OPTIONS = "xarray.core.options", "pandas._config.config"
 _ever_set = set(_BOOT_VARIABLES)
 
@@ -84,7 +92,8 @@ def _variables(words: Collection[str]) -> dict[str, str | None]:
     for name in sorted(x for x in _ever_set if not _PINNED.fullmatch(x)):
         value = os.environ.get(name)
         is_as_at_boot = value is not None and value == _BOOT_VARIABLES.get(name)
-        is_secret = _CREDENTIAL.fullmatch(name) and name not in words
+        looks_secret = _CREDENTIAL.fullmatch(name) or _HOLDS_CREDENTIAL.search(value or "")
+        is_secret = looks_secret and name not in words
         if not (is_as_at_boot and (is_secret or _MACHINES_OWN.fullmatch(name))):
             variables[name] = value
     return variables

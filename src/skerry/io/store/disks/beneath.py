@@ -18,8 +18,10 @@ from skerry.io.store.disks.stalls import advance
 
 _FOLDER = os.O_PATH | os.O_DIRECTORY
 _MOST_LINKS = 40  # as in the kernel
-# A link of root's seems to be this account's inside a user namespace, and on some file servers.
-_NOBODY = 65534
+
+
+class PlantedLink(PermissionError):
+    """Another person's link would have us change what they cannot."""
 
 
 class Cursor:
@@ -27,7 +29,7 @@ class Cursor:
 
     def __init__(self, path: Path) -> None:
         """The way there is the user's own choice, so it may have links; see `follow`."""
-        self.fd, self.path = os.open(path, _FOLDER), path
+        self.fd, self.path, self._links = os.open(path, _FOLDER), path, 0
         try:
             if os.readlink(f"/proc/self/fd/{self.fd}") != str(path):
                 self._move(os.open("/", _FOLDER), Path("/"))
@@ -63,41 +65,39 @@ class Cursor:
         self.fd, self.path, former = fd, path, self.fd
         os.close(former)
 
-    def follow(self, path: Path) -> None:
+    def follow(self, path: Path) -> set[int]:
         """Go along a path and its links. Another person's link must not lead to a folder that we
-        can change and they cannot."""
-        names, links = list(path.parts), 0
-        authors: dict[int, Path] = {}  # the other people whose links were followed
-        shut_out = set[int]()  # those of them who cannot have come this way themselves
-        while names:
-            name = names.pop(0)
+        can change and they cannot. It returns the other people whose links lead to the very end."""
+        authors = set[int]()
+        for name in path.parts:
             try:
-                self._move(
-                    os.open(name, _FOLDER | os.O_NOFOLLOW, dir_fd=self.fd),
-                    Path(os.path.normpath(self.path / name)),
-                )
-                here = os.fstat(self.fd)
-                shut_out |= {x for x in authors if here.st_uid != x and not here.st_mode & 0o011}
-                continue
+                inner = os.open(name, _FOLDER | os.O_NOFOLLOW, dir_fd=self.fd)
             except NotADirectoryError:
-                with opened(self.fd, name, os.O_PATH) as link:
-                    if not stat.S_ISLNK((status := os.fstat(link)).st_mode):
-                        raise
-                    names[:0] = Path(os.readlink("", dir_fd=link)).parts
-            if (links := links + 1) > _MOST_LINKS:
-                raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), str(path))
-            if status.st_uid not in (0, _NOBODY, os.geteuid()):
-                authors[status.st_uid] = self.path / name
-        here = os.fstat(self.fd)
-        for author, where in authors.items():
-            is_theirs_too = here.st_uid == author or rights.others_may_write(here)
-            if (author in shut_out or not is_theirs_too) and os.access(
-                ".", os.W_OK, dir_fd=self.fd
-            ):
-                raise PermissionError(
-                    f"{where} is another person's symbolic link to {self.path}, which they may not "
-                    f"change. If you mean that folder, give its own path"
-                )
+                authors = self._follow_link(name)
+            else:
+                self._move(inner, Path(os.path.normpath(self.path / name)))
+                authors = set()
+        return authors
+
+    def _follow_link(self, name: str) -> set[int]:
+        where, self._links = self.path / name, self._links + 1
+        if self._links > _MOST_LINKS:
+            raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), str(where))
+        with opened(self.fd, name, os.O_PATH) as link:
+            if not stat.S_ISLNK((status := os.fstat(link)).st_mode):
+                raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), str(where))
+            text = os.readlink("", dir_fd=link)
+        authors = self.follow(Path(text))
+        if not rights.is_anothers(status):
+            return authors
+        here = f"/proc/self/fd/{self.fd}"
+        is_theirs_too = rights.is_open_to(status.st_uid, here, os.W_OK, where.parent)
+        if os.access(here, os.W_OK) and not is_theirs_too:
+            raise PlantedLink(
+                f"{where} is another person's symbolic link to {self.path}, which they may not "
+                f"change. If you mean that folder, give its own path"
+            )
+        return authors | {status.st_uid}
 
 
 def check_name(name: str) -> str:

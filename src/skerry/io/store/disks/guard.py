@@ -98,13 +98,16 @@ class Guard:
     def _shown(self, key: str, entry: Document, sharing: Document | None) -> Document:
         """A record that is not shared looks removed. Its stamp stays, to outrank older ones.
 
-        `sharing` is the entry that has the name's readers; see `Catalog.share`.
+        `sharing` is the entry that has the name's readers; see `Catalog.share`. If the save began
+        later, this disk may have missed a change in between, so the save's copy must agree.
         """
         record = entry["record"]
         if record is None or self._owns(key) or _is_common(key):
             return entry
-        readers = ((sharing and sharing["record"]) or record).get("readers", ())
-        if {self._person, EVERYONE}.isdisjoint(readers):
+        sources = [record]
+        if sharing and sharing["record"]:
+            sources = [sharing["record"], *sources * (sharing["stamp"] < record["version"])]
+        if any({self._person, EVERYONE}.isdisjoint(x.get("readers", ())) for x in sources):
             return entry | {"record": NOTHING}
         ticket = self._ticket(version_folder(key, record["version"]))
         return entry | {"record": record | {"ticket": ticket}}

@@ -5,11 +5,13 @@ is made closed and then opened through its descriptor, so nothing else can be op
 """
 
 import contextlib
+import functools
 import grp
 import os
 import pwd
 import stat
 import struct
+from pathlib import Path
 
 # The mode of a folder that has been made, and is yet to be opened. Nobody gives it to one of their
 # own, since the sticky bit means nothing where only the owner can write.
@@ -18,6 +20,8 @@ UNFINISHED = 0o700 | stat.S_ISVTX
 # An access control list, as the kernel keeps it: a header, and rows of a tag, rights and an id.
 _LIST, _HEADER, _ROW = "system.posix_acl_access", 4, struct.Struct("<HHI")
 _OWNER, _USER, _OWN_GROUP, _GROUP, _NO_ID = 1, 2, 4, 8, 2**32 - 1
+# A link of root's seems to be this account's inside a user namespace, and on some file servers.
+_NOBODY = 65534
 
 
 def is_shared(folder: os.stat_result) -> bool:
@@ -32,6 +36,42 @@ def others_may_write(folder: os.stat_result) -> bool:
             group = grp.getgrgid(folder.st_gid)
             return bool(group.gr_mem) or group.gr_name != pwd.getpwuid(folder.st_uid).pw_name
     return bool(folder.st_mode & 0o022)
+
+
+def is_anothers(link: os.stat_result) -> bool:
+    return link.st_uid not in (0, _NOBODY, os.geteuid())
+
+
+def is_open_to(person: int, path: str, wanted: int, start: str | Path) -> bool:
+    """Whether another account, which has been in the folder `start`, could go to `path` and use
+    it. `wanted` is as for `os.access`."""
+    origin, above = Path(os.path.realpath(start)), Path(os.path.realpath(path)).parents
+    way = (str(folder) for folder in above if not origin.is_relative_to(folder))
+    return _allows(person, path, wanted) and all(_allows(person, x, os.X_OK) for x in way)
+
+
+def _allows(person: int, path: str, wanted: int) -> bool:
+    status = os.stat(path)
+    if person == status.st_uid or status.st_mode & wanted == wanted:
+        return True
+    mask = status.st_mode >> 3
+    rows = _access_list(path) or {(_OWN_GROUP, _NO_ID): mask}
+    groups = {who: granted for (tag, who), granted in rows.items() if tag == _GROUP}
+    groups[status.st_gid] = groups.get(status.st_gid, 0) | rows[_OWN_GROUP, _NO_ID]
+    grants = [granted for group, granted in groups.items() if _is_in(person, group, status.st_uid)]
+    if (_USER, person) in rows:
+        grants = [rows[_USER, person]]
+    return any(granted & mask & wanted == wanted for granted in grants)
+
+
+@functools.lru_cache(maxsize=256)
+def _is_in(person: int, group: int, owner: int) -> bool:
+    """A machine may know neither, and then only the owner's own group is taken to be closed."""
+    try:
+        account = pwd.getpwuid(person)
+        return grp.getgrgid(group).gr_gid in os.getgrouplist(account.pw_name, account.pw_gid)
+    except KeyError:
+        return group not in (0, owner)
 
 
 def is_settled(entry: os.stat_result, folder: os.stat_result) -> bool:
@@ -80,19 +120,26 @@ def inherit(entry: int, model: int) -> None:
         mode |= stat.S_ISGID
     with contextlib.suppress(OSError):
         os.fchmod(entry, mode)
-        if rows:
-            if actual.st_uid != wanted.st_uid:
-                rows[_USER, wanted.st_uid] = rows[_OWNER, _NO_ID]
-            if actual.st_gid != wanted.st_gid:
-                rows[_GROUP, wanted.st_gid] = rows[_OWN_GROUP, _NO_ID]
-                rows[_OWN_GROUP, _NO_ID] = 0
-            packed = (_ROW.pack(tag, rows[tag, who] & allowed, who) for tag, who in sorted(rows))
-            os.setxattr(entry, _LIST, (2).to_bytes(_HEADER, "little") + b"".join(packed))
+        copy_access_list(model, entry, allowed)
 
 
-def _access_list(folder: int) -> dict[tuple[int, int], int]:
+def copy_access_list(model: int, entry: int, allowed: int = 7) -> None:
+    """If `model` has one. Its owner and its group keep their rights, where `entry` has others."""
+    if rows := _access_list(model):
+        wanted, actual = os.fstat(model), os.fstat(entry)
+        if actual.st_uid != wanted.st_uid:
+            rows[_USER, wanted.st_uid] = rows[_OWNER, _NO_ID]
+        if actual.st_gid != wanted.st_gid:
+            named = rows.get((_GROUP, wanted.st_gid), 0)
+            rows[_GROUP, wanted.st_gid] = named | rows[_OWN_GROUP, _NO_ID]
+            rows[_OWN_GROUP, _NO_ID] = 0
+        packed = (_ROW.pack(tag, rows[tag, who] & allowed, who) for tag, who in sorted(rows))
+        os.setxattr(entry, _LIST, (2).to_bytes(_HEADER, "little") + b"".join(packed))
+
+
+def _access_list(entry: int | str) -> dict[tuple[int, int], int]:
     try:  # The call takes no descriptor that was opened with O_PATH.
-        packed = os.getxattr(f"/proc/self/fd/{folder}", _LIST)
+        packed = os.getxattr(entry if isinstance(entry, str) else f"/proc/self/fd/{entry}", _LIST)
     except OSError:
         return {}
     return {(tag, who): granted for tag, granted, who in _ROW.iter_unpack(packed[_HEADER:])}
