@@ -18,9 +18,13 @@ The readers have a record of their own, under the owner's name `skerry-readers/<
 any other is. It has no arrays, so it passes for a removed name. Servers and clients go by it wherever it
 exists, and otherwise by the save's record, as in an older store. The first save after a removal empties it.
 
+At first a disk that had missed a revocation went by its old readers even for later saves, and gave out their tickets
+until a repair. Now a save copies the readers from their own record, and a disk whose readers are older than the save
+gives a ticket only if that copy agrees.
+
 ## Cost
 
-One more read of the voters for a name's first save and for a load of another's, and two more rounds for
+One more read of the voters for each save (two for a name's first) and for a load of another's, and two more rounds for
 `share`. No format or message has changed, but older releases do not know what the record means. Once a name
 has been shared by this release, the servers
 refuse an older client's `share` of it. A `skerry node` cluster cannot tell, so its clients must be upgraded with it.
@@ -28,4 +32,5 @@ refuse an older client's `share` of it. A `skerry node` cluster cannot tell, so 
 ## Tests
 
 `tests/io/cases_disks.py`: `a_save_does_not_undo_a_revocation`. `tests/io/store/test_standalone.py`:
-`test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal`.
+`test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal`,
+`test_a_disk_that_missed_a_revocation_gives_no_ticket_for_a_later_save`.
