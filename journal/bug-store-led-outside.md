@@ -32,7 +32,8 @@ Every path goes through `Folder._descending`, which takes one checked step at a 
   to be empty, and marked or ours.
 
 The path that the user gives is still theirs to choose: a colleague who can rename its folders, or the user's
-own links in it, can have it lead to another of those.
+own links in it, can have it lead to another of those. A link is judged by where it leads, and not by where the
+whole path ends; see [colleagues' links](bug-colleagues-links-refused.md).
 
 ## Cost
 

@@ -15,7 +15,7 @@ used.
 
 ## Fix
 
-The driver opens each folder from the one above, through no link of another person's that leads to what is not theirs,
+The driver opens each folder from the one above, through no link of another person's that leads to what they may not change,
 and swaps through the descriptor that it checked. A link is replaced through only if it leads to Zarr. `..` is resolved
 as the system does, `#` and `?` are quoted, and the groups above an array are found from where it really lies.
 

@@ -206,9 +206,10 @@ def planted_group_is_told_nothing_of_a_closed_store():
     writes that store, and then another beside it."""
     with Lab() as lab:
         folder_of(ANN, (group := lab.group_folder("project")) / "closed.zarr", 0o700)
-        secret = "data(1, {}).assign_attrs(site='Atlantis').to_zarr('closed.zarr', mode='w')"
+        secret = "data(1, {}).assign_attrs(site='Atlantis').to_zarr('closed.zarr', mode={!r})"
         plant_a_group(lab, group)
-        code = f"sk.Mesh(1); attempt(lambda: {secret.format('sk')}); {secret.format('np')}\n"
+        code = f"sk.Mesh(1); attempt(lambda: {secret.format('sk', 'w')})\n"
+        code += secret.format("np", "a") + "\n"
         code += "attempt(lambda: data(1).to_zarr('open.zarr', mode='w'))\n"
         ann(lab, code + "attempt(lambda: sk.to_zarr(sk.ones(3), 'more.zarr'))", cwd=group)
         assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
