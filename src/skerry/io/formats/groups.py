@@ -46,9 +46,9 @@ def refuse_to_disclose(place: Any, parents: Sequence[Any]) -> None:
         top = local_root(group.store)
         if group.store is place.store or not top or not rights.others_may_write(os.stat(top)):
             continue
-        node = group_at(group)
-        is_copied = node and node.metadata.consolidated_metadata is not None and ~_umask() & 0o044
-        if is_copied and (closed := next(_closed_members(top, location(place)), None)):
+        if (node := group_at(group)) is None or node.metadata.consolidated_metadata is None:
+            continue
+        if ~_umask() & 0o044 and (closed := next(_closed_members(top, location(place)), None)):
             raise StoreError(
                 f"{closed} is closed to others, but its metadata would be copied to that of the "
                 f"Zarr group {top}, so nothing was written. Open it, or move it out of that group"
