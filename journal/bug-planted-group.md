@@ -18,6 +18,7 @@ such a group, it has a member that is closed to all but its owner, and the umask
 that member out instead would hide a variable from its owner.
 
 It is checked once, before the write. A member that is open to some other group, or is moved in later, is still copied.
+To refuse by the group alone would also refuse folders that are shared by access lists, whose members' groups differ.
 
 ## Cost
 
@@ -26,4 +27,5 @@ That refusal, which says to open the member or move it.
 ## Tests
 
 `tests/cluster/cases_links.py`: `planted_group_is_told_nothing_of_a_closed_store`,
-`group_that_is_left_in_a_folder_like_tmp_stops_nobody`.
+`group_that_is_left_in_a_folder_like_tmp_stops_nobody`. Still failing:
+`planted_group_is_told_nothing_of_a_store_that_is_open_to_another_group`.

@@ -25,7 +25,7 @@ Every path goes through `Folder._descending`, which takes one checked step at a 
 - A link at `.skerry` or `machine-<k>` is followed only if nobody else can have put it there.
 - On the way to a store, another person's link may not lead to a folder that we can change and they cannot.
 - Removal takes only the store's own names, at their own depths. Nothing is removed or replaced in a folder
-  that is less open than the store would have made it.
+  that is less open than the store would have made it, by its mode or by its access list's row for the group.
 - A name's link is not made among somebody's own files, where it could pass for a module.
 - A file that exists is never written to, but unlinked and made anew.
 - A new folder is made with a mark in its mode, and is opened to the group only if its descriptor shows it

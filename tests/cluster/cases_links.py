@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from tests.cluster.cases_security import ANN, BOB, LAB, STORE, Lab, last, need, set_acl, until
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 WRITING = """
 import warnings, xarray as xr
@@ -212,6 +212,18 @@ def planted_group_is_told_nothing_of_a_closed_store():
         code += secret.format("np", "a") + "\n"
         code += "attempt(lambda: data(1).to_zarr('open.zarr', mode='w'))\n"
         ann(lab, code + "attempt(lambda: sk.to_zarr(sk.ones(3), 'more.zarr'))", cwd=group)
+        assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
+
+
+@known_bug
+@case("security", seconds=60)
+def planted_group_is_told_nothing_of_a_store_that_is_open_to_another_group():
+    """Ann's store may be read by a group that Bob is not in."""
+    with Lab() as lab:
+        plant_a_group(lab, group := lab.group_folder("project"))
+        os.chown(folder_of(ANN, group / "closed.zarr", 0o750), ANN, ANN)
+        code = "data(1, np).assign_attrs(site='Atlantis').to_zarr('closed.zarr', mode='a')\n"
+        ann(lab, code + "sk.Mesh(1); attempt(lambda: sk.to_zarr(sk.ones(3), 'a.zarr'))", cwd=group)
         assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
 
 

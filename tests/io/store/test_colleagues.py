@@ -106,6 +106,21 @@ def test_removing_spares_a_folder_that_is_open_to_some_other_group(tmp_path):
     assert chunk.exists()
 
 
+def test_removing_spares_a_folder_that_an_access_list_closes_to_the_group(tmp_path):
+    """Its mode shows the list's mask, and so looks like that of the store's own."""
+    root = make(tmp_path / "store", 0o770, group=LAB)
+    moved = make(make(root / "versions", 0o770, group=LAB) / VERSION, 0o770, BOB, LAB)
+    (chunk := make(moved / "data", 0o770, ANN, LAB) / "c.0").touch()
+    rows = (1, 7, -1), (2, 7, CAROL), (4, 0, -1), (16, 7, -1), (32, 0, -1)
+    packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *row) for row in rows)
+    try:
+        os.setxattr(chunk.parent, ACCESS_LIST, packed)
+    except OSError:
+        pytest.skip("this file system has no access control lists")
+    Folder(root).remove(f"versions/{VERSION}")
+    assert chunk.exists()
+
+
 def test_no_name_puts_a_link_among_a_persons_own_files(tmp_path):
     """`store repair` makes the links of everybody's names. Those from before sharing still move."""
     with sk.Mesh(1, store=tmp_path.as_uri()):

@@ -186,9 +186,10 @@ def destination_of(path: Any) -> str:
             break
         with closing(os.open(path, os.O_PATH | os.O_NOFOLLOW)) as link:
             owner, text = os.fstat(link), os.readlink("", dir_fd=link)
-        if folders.is_planted(owner, os.path.dirname(path), text, os.W_OK):
+        next_path = os.path.join(os.path.dirname(path), text)
+        if folders.is_planted(owner, next_path, os.W_OK):
             raise folders.planted_link(path)
-        path = os.path.join(os.path.dirname(path), text)
+        path = next_path
     else:
         raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), path)
     with closing(folders.reach_folder(os.path.dirname(path))) as above:

@@ -44,13 +44,14 @@ def path_of(folder: int, name: str = "") -> str:
     return f"/proc/self/fd/{folder}/{name}"
 
 
-def is_planted(link: os.stat_result, folder: str, text: str, wanted: int) -> bool:
-    """Whether a link in `folder` is another person's, who could not use what its `text` leads to
-    as `wanted`."""
+def is_planted(link: os.stat_result, destination: str, wanted: int) -> bool:
+    """Whether a link is another person's, and leads to what is not theirs to use as `wanted`."""
     if not rights.is_anothers(link):
         return False
-    end = os.path.join(folder, text)
-    return not (os.path.exists(end) and rights.is_open_to(link.st_uid, end, wanted, folder))
+    if not os.path.exists(destination):
+        return True
+    is_theirs = os.stat(destination).st_uid == link.st_uid
+    return not (is_theirs or rights.is_open_to(link.st_uid, destination, wanted))
 
 
 def planted_link(path: str) -> StoreError:

@@ -289,8 +289,8 @@ class Disk(Tree):
 
     def has_planted_link(self, key: str) -> bool:
         with contextlib.suppress(OSError):
-            text = os.readlink(path := join(self.root, key))
-            return folders.is_planted(os.lstat(path), os.path.dirname(path), text, os.R_OK)
+            path = join(self.root, key)
+            return os.path.islink(path) and folders.is_planted(os.lstat(path), path, os.R_OK)
         return False
 
     def _draft_name(self, may_be_kept: bool) -> str:

@@ -42,7 +42,7 @@ def is_anothers(link: os.stat_result) -> bool:
     return link.st_uid not in (0, _NOBODY, os.geteuid())
 
 
-def is_open_to(person: int, path: str, wanted: int, start: str | Path) -> bool:
+def is_open_to(person: int, path: str, wanted: int, start: Path = Path("/")) -> bool:
     """Whether another account, which has been in the folder `start`, could go to `path` and use
     it. `wanted` is as for `os.access`."""
     origin, above = Path(os.path.realpath(start)), Path(os.path.realpath(path)).parents
@@ -90,9 +90,17 @@ def could_be_made_in(inner: int, outer: int) -> bool:
         return True
     if not (is_shared(below) and above.st_mode & stat.S_IWGRP):
         return False
-    if below.st_gid == above.st_gid or below.st_mode & stat.S_IWOTH:
+    if below.st_mode & stat.S_IWOTH:
         return True
+    if below.st_gid == above.st_gid:
+        return _lets_its_group_write(inner) or not _lets_its_group_write(outer)
     return bool(_access_list(inner) and _access_list(outer))  # Its maker is not in the group.
+
+
+def _lets_its_group_write(folder: int) -> bool:
+    """For one whose mode says so. That is only a mask, if it has an access list."""
+    rows, group = _access_list(folder), os.fstat(folder).st_gid
+    return not rows or bool((rows[_OWN_GROUP, _NO_ID] | rows.get((_GROUP, group), 0)) & os.W_OK)
 
 
 def is_inherited(folder: os.stat_result) -> bool:
