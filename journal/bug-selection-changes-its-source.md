@@ -16,7 +16,7 @@ Our arrays have NumPy's views, and xarray treats every chunked array as if it we
 What the chunk manager makes is *lazy*, and so is whatever is computed from that (`api/lazy.py`), so
 `open_mfdataset` is covered. A view that xarray takes of a lazy array leaves its family, and xarray's `x -= y`
 makes a new array. Arrays that the user wrapped keep NumPy's views. `unstack` copies, by one more patch to
-xarray.
+xarray. A few results share writes as they do without chunks, and unlike Dask's; docs/xarray.md lists them.
 
 ## Cost
 

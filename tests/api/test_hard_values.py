@@ -94,6 +94,15 @@ def test_a_fit_over_years_is_as_accurate_as_numpys(mesh, columns, weighted):
     assert abs(np.vander(years, 5) @ fitted - exact).max() < 1e-3
 
 
+@pytest.mark.parametrize("dtype", ["c8", "c16"])
+def test_the_nans_of_a_complex_square_do_not_depend_on_the_selection(mesh, dtype):
+    parts = np.random.default_rng(0).choice([np.nan, -np.nan, np.inf, 1], (60, 2 * 703))
+    x = sk.asarray(parts.view(complex).astype(dtype))
+    whole = (x**2).to_numpy()
+    for key in np.s_[3:41, 5:50], np.s_[::3, ::-2], np.s_[:, 7:8], np.s_[7, 8]:
+        assert (x[key] ** 2).to_numpy().tobytes() == whole[key].tobytes()
+
+
 def test_one_singular_matrix_raises_at_the_call(mesh):
     singular, calls = sk.ones((3, 3)), np.linalg
     sides = sk.ones(3), sk.ones((3, 100_000)), sk.ones((50_000, 3, 1))

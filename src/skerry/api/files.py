@@ -189,6 +189,12 @@ def persist(x: Array) -> Array:
 
 
 @operation
+def is_unread(x: Array) -> bool:
+    """Whether making `x` would still take reading a file."""
+    return bool(sinks.unread_files(x._get()))
+
+
+@operation
 def compute_together(arrays: Sequence[Array]) -> None:
     """Start on arrays that are about to be read, so that those of one file share a pass over it."""
     sinks.start([x._get() for x in arrays if x._program is arrays[0]._program])
@@ -299,6 +305,7 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
-_INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file persist
-ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers write_into"""
+_INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file is_unread
+persist ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers
+write_into"""
 publish(globals(), but=_INTERNAL.split())

@@ -4,6 +4,7 @@ A worker has one set of the arguments that go to every block. If the function ch
 the next block would see that, so each call gets copies.
 """
 
+import contextlib
 import copy
 import functools
 from collections.abc import Callable
@@ -62,9 +63,14 @@ class OnCopies:
 
 @dataclass
 class OnPythonNumbers:
-    """Calls a function of elements as `np.vectorize` does, with Python's own numbers."""
+    """Calls a function of elements as `np.vectorize` does, with Python's own numbers.
+
+    Dask gives it NumPy's, and scripts rely on that too: `1 / h` of a zero is then infinite, and
+    `h**0.5` of a negative is NaN. So it gets those wherever `np.vectorize` would have raised.
+    """
 
     function: Callable[..., Any]
+    is_real: bool  # its results' dtypes have been stated, and none is complex
 
     @property
     def __name__(self) -> str:
@@ -74,4 +80,9 @@ class OnPythonNumbers:
         plain = (
             x.item() if isinstance(x, np.generic) and x.dtype.kind in "biufc" else x for x in args
         )
-        return self.function(*plain, **kwargs)
+        with contextlib.suppress(ArithmeticError, AttributeError, IndexError, TypeError):
+            returned = self.function(*plain, **kwargs)
+            results = returned if type(returned) is tuple else (returned,)
+            if not (self.is_real and any(isinstance(x, complex) for x in results)):
+                return returned
+        return self.function(*args, **kwargs)

@@ -59,8 +59,11 @@ def call(function: Function, operands: Sequence[Any], shape: tuple[int, ...], ex
         else x
         for x in operands
     ]
-    result = function(*flat)
-    if getattr(function, "func", function) in (np.fmax, np.fmin) and result.dtype.kind == "f":
+    result, plain = function(*flat), getattr(function, "func", function)
+    if plain is np.square and result.dtype.kind == "c":  # whose loops give NaNs of either sign
+        for part in result.real, result.imag:
+            np.copyto(part, np.nan, where=np.isnan(part))
+    if plain in (np.fmax, np.fmin) and result.dtype.kind == "f":
         # Of two zeros, NumPy's vector loop takes one and its scalar loop the other.
         np.copyto(result, flat[1], where=flat[0] == flat[1], casting="unsafe")
     return np.reshape(result, shape)

@@ -91,6 +91,46 @@ def test_map_blocks_gives_the_functions_coordinates(mesh, monkeypatch, templated
     xr.testing.assert_identical(result.compute(), expected)
 
 
+@pytest.mark.parametrize("summed", [(), ("y", "x")])
+def test_map_blocks_streams_a_file_that_has_other_coordinates(tmp_path, monkeypatch, summed):
+    monkeypatch.setattr("skerry.api.adapters.xarray_blocks.AUTO_BYTES", 2**20)
+    days = np.arange(600, dtype="f4")
+    coords = {"depth": 5.0, "day": ("time", days), "year": ("time", days // 365)}
+    sst = xr.DataArray(days, coords, "time", "sst").expand_dims({"y": 200, "x": 200}, (1, 2))
+    sst.to_zarr(tmp_path / "in", encoding={"sst": {"chunks": (10, 200, 200)}}, consolidated=False)
+
+    def changed(block):
+        return (block + 1).max(summed).assign_coords(depth=block.depth * 2, day=block.day + 1)
+
+    with sk.Mesh(2, memory_limit="40 MiB", spill=False):
+        ours = xr.open_zarr(tmp_path / "in", chunked_array_type="skerry", consolidated=False).sst
+        template = changed(sst)
+        ours.map_blocks(changed, template=template).to_zarr(tmp_path / "out", consolidated=False)
+    written = xr.open_zarr(tmp_path / "out", chunks=None, consolidated=False).sst
+    xr.testing.assert_equal(written, template)
+
+
+def test_a_scalar_is_written_beside_an_array_from_the_same_file(mesh, tmp_path):
+    sample().to_zarr(tmp_path / "in", consolidated=False)
+
+    def summary(sst):
+        return xr.Dataset({"kelvin": sst + 273.15, "hottest": sst.max()})
+
+    ours = xr.open_zarr(tmp_path / "in", chunked_array_type="skerry", consolidated=False).sst
+    summary(ours).to_zarr(tmp_path / "out", consolidated=False)
+    written = xr.open_zarr(tmp_path / "out", chunks=None, consolidated=False)
+    xr.testing.assert_equal(written, summary(sample()))
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("function", [lambda h: h**0.5, lambda h: 1 / h, lambda h: h.clip(1, 2)])
+def test_a_vectorized_function_that_needs_numpys_numbers_gets_them_as_with_dask(mesh, function):
+    depth = xr.DataArray([4.0, 0.0, -4.0])
+    how = {"vectorize": True, "dask": "parallelized", "output_dtypes": [float]}
+    result = xr.apply_ufunc(function, on_mesh(depth), **how)
+    np.testing.assert_array_equal(result.values, function(depth.values))
+
+
 def test_map_blocks_refuses_names_that_are_not_the_templates(mesh):
     ours = on_mesh(sample().assign_coords(name="gulf")).chunk(time=5)
     with pytest.raises(ValueError, match="a block's 'name' is bay"):
@@ -177,6 +217,12 @@ def test_interp_has_xarrays_dtype_and_values(mesh, method, places):
             result = on_mesh(x).interp(where, method=method).compute()
             assert result.dtype == expected.dtype, where
             xr.testing.assert_allclose(result, expected)
+
+
+def test_interp_by_a_polynomial_of_high_order_has_xarrays_dtype(mesh):
+    series = xr.DataArray(np.arange(24, dtype="f4").reshape(2, 12), {"x": range(12)}, ("y", "x"))
+    how = {"x": [0.5, 7.25], "method": "polynomial", "kwargs": {"order": 9}}
+    assert on_mesh(series).interp(**how).dtype == series.interp(**how).dtype
 
 
 @pytest.mark.parametrize("skipna", [False, True])

@@ -14,6 +14,7 @@ from skerry.api.adapters.wrapping import mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
+from skerry.api.files import is_unread
 from skerry.ops.arguments import own_copy
 from skerry.ops.captured import Casting
 from skerry.ops.per_block import Grid, Result
@@ -71,7 +72,7 @@ def _fill(
         if name in model.indexes or (name in model.coords and v.dtype.kind not in "biufcmM")
     }
     computed = {name: v for name, v in model.variables.items() if name not in expected}
-    for once, names in _by_blocks_needed(computed, model.coords, sizes, grid).items():
+    for once, names in _passes(computed, model.coords, sizes, grid, [x for x, _ in operands]):
         wanted = {name: computed[name].dims for name in names}
         call = one_block(wanted, set(model.variables), expected)
         results = [Result(computed[name].dims, computed[name].dtype) for name in names]
@@ -82,18 +83,27 @@ def _fill(
             model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
 
 
-def _by_blocks_needed(
-    variables: Mapping[Hashable, Any], coords: Sequence[Hashable], sizes: Grid, grid: Grid
-) -> dict[frozenset[Hashable], list[Hashable]]:
-    """The variables, by the dimensions along which only the first block is run for them. Mostly
-    there are none. But a map of latitudes should not be stored again for every block of days."""
-    groups: dict[frozenset[Hashable], list[Hashable]] = {}
+def _passes(
+    variables: Mapping[Hashable, Any],
+    coords: Sequence[Hashable],
+    sizes: Grid,
+    grid: Grid,
+    arrays: Sequence[Array],
+) -> list[tuple[frozenset[Hashable], list[Hashable]]]:
+    """For each pass over the blocks: the dimensions along which it runs only the first, and the
+    variables that it gives. Mostly there is one. But a map of latitudes should not be stored again
+    for every block of days, and only a pass with one result can stream a large file."""
+    counts = {name: math.prod(sum(sizes[d]) for d in v.dims) for name, v in variables.items()}
+    data = [counts[name] * v.dtype.itemsize for name, v in variables.items() if name not in coords]
+    is_large = sum(data) + sum(x.nbytes for x in arrays) > AUTO_BYTES
+    is_streamed = len(data) == 1 and is_large and any(map(is_unread, arrays))
+    passes: dict[Hashable, tuple[frozenset[Hashable], list[Hashable]]] = {}
     for name, v in variables.items():
         lacking = frozenset(d for d in grid if d not in v.dims and len(grid[d]) > 1)
-        lengths = [*(sum(sizes[d]) for d in v.dims), *(len(grid[d]) for d in lacking)]
-        is_costly = name in coords and math.prod(lengths) > _MOST_REPEATED
-        groups.setdefault(lacking if is_costly else frozenset(), []).append(name)
-    return groups
+        is_costly = counts[name] * math.prod(len(grid[d]) for d in lacking) > _MOST_REPEATED
+        once = lacking if name in coords and (is_streamed or is_costly) else frozenset()
+        passes.setdefault(name if is_streamed else once, (once, []))[1].append(name)
+    return list(passes.values())
 
 
 def _first_blocks(x: Array, dims: Sequence[Hashable], grid: Grid, along: Any) -> Array:

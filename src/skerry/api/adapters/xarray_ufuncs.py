@@ -25,6 +25,7 @@ from skerry.ops.captured import Guarded, Restored, WithConstants
 from skerry.units import format_bytes
 
 _POINTS = 8  # enough for any of SciPy's usual splines
+_POINTS_IN_A_LINE = 64  # where a polynomial may have any order
 
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
@@ -33,7 +34,9 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     if _is_linear_interpolation(func, *args):
         return _interpolated(*args, *options["output_dtypes"])
     if options.get("vectorize") and not re.search(r"\w", signature):  # no core dimensions
-        func = OnPythonNumbers(func)
+        stated = options.get("output_dtypes")
+        is_real = stated is not None and all(np.dtype(x).kind != "c" for x in np.ravel(stated))
+        func = OnPythonNumbers(func, is_real)
     return _applied(func, signature, args, options)
 
 
@@ -117,10 +120,11 @@ def _interpolated_dtype(func: Any, x: Any, *coordinates: Any) -> np.dtype:
     """xarray states that of `x`. What SciPy returns depends on the method, and on the dtypes of the
     old and the new coordinates, so it is tried on a few points."""
     count = len(coordinates) // 2
+    points = _POINTS_IN_A_LINE if count == 1 else _POINTS
     dtypes = [c.dtype if c.dtype.kind in "iuf" else float for c in coordinates]
-    known = [np.arange(_POINTS, dtype=dtype) for dtype in dtypes[:count]]
+    known = [np.arange(points, dtype=dtype) for dtype in dtypes[:count]]
     wanted = [np.ones(1, dtype) for dtype in dtypes[count:]]
-    shape = (1,) * (x.ndim > count) + (_POINTS,) * count  # a single series has another formula
+    shape = (1,) * (x.ndim > count) + (points,) * count  # a single series has another formula
     trial = functools.partial(unwrap(func), result_coord_core_dims=[("point",)] * count)
     with contextlib.suppress(Exception):  # the real call will then say what is wrong
         return np.dtype(trial(np.zeros(shape, x.dtype), *known, *wanted).dtype)

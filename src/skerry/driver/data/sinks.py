@@ -167,7 +167,7 @@ def _reading(value: Value, grain: Sequence[int], is_shared: bool) -> _Reading | 
         x.step for x in ancestors([value.node], lambda x: x.name is not None) if x.name is None
     ]
     files = [x.grain for x in pending if x.is_file and x.grain]
-    turn = min(x[0] for x in files) if files and is_shared else 0
+    turn = min(x[0] for x in files) if files and is_shared and grain else 0
     block = tuple(map(min, grain, lengths))
     by_chunks = _Reading(0, turn, (min(turn, block[0]), *block[1:]) if turn else block, 0)
     if not files or value.spec.shard_bytes <= BLOCK:
