@@ -1,6 +1,6 @@
 # A persisted array still needs its file
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 ## How it showed
 
@@ -22,8 +22,16 @@ save to a file.
 A persisted view keeps its own elements through writes to it or to its views.
 
 Arrays that were derived before the `persist`, and the parent of a persisted view, still read the
-file. Without a store, so does the recovery of an array of over 4 MiB, which refuses if the file has
-gone.
+file.
+
+A second reading found that scalars, which xarray never chunks, stayed in the file; `persist` now
+reads them. Without a store, a persisted dataset was refused leave to replace its own Zarr store. And
+the names and dates that stay on the driver could no longer be assigned to.
+
+Still open: the recovery of an array of over 4 MiB needs its file, and refuses if that has gone, if the
+mesh has no store, or the checkpoint failed or had no room. The last two are logged. To raise would end
+jobs that persist only for speed, and the driver cannot hold a copy. xarray does not call us at all to
+persist an object that has nothing on the mesh.
 
 ## Cost
 
@@ -38,3 +46,6 @@ names and dates.
 `a_saved_array_is_recovered_from_its_save_and_not_from_its_file` in
 `tests/io/formats/cases_files.py`; `release_drops_the_only_copy_of_a_persisted_array` in
 `tests/driver/recovery/cases_hangs.py`.
+Expected to fail, in `cases_files.py`: `a_large_persisted_array_is_recovered_without_a_store`,
+`a_persisted_array_is_recovered_though_the_store_had_no_room` and
+`names_are_persisted_without_any_numbers_beside_them`.

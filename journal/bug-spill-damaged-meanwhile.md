@@ -33,3 +33,4 @@ third read from the disk where there were two.
 `spill_that_is_damaged_as_it_is_written_is_noticed` in `tests/io/cases_disks.py`;
 `test_damage_while_a_step_reads_never_becomes_a_value` in `tests/io/formats/test_spill.py`.
 Also `spill_that_is_damaged_while_it_is_written_over_is_noticed` in `tests/io/cases_disks.py`.
+Expected to fail, in that file: `spill_that_is_damaged_during_the_scan_of_one_long_line_is_noticed`.

@@ -7,6 +7,7 @@ import contextlib
 import fcntl
 import gc
 import os
+import signal
 import struct
 import subprocess
 import sys
@@ -22,7 +23,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -405,6 +406,39 @@ def spill_that_is_damaged_while_it_is_written_over_is_noticed():
             y = sk.apply_gufunc(damage_the_end, "()->()", x, output_dtypes=float)
             del x
             least = float(y.persist().min())
+            assert least == 1, f"the least of numbers from 1 up is {least}"
+
+
+@known_bug
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_the_scan_of_one_long_line_is_noticed():
+    """The start of a result is damaged on disk while its end is being computed.
+
+    Cause: a kernel that takes a whole line is one tile, whose checksums are taken as it ends. Fix:
+    have scans, sorts and sums of terms check each run before a pass, and seal it after.
+    """
+    with sk.Mesh(1, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:
+        pid = mesh.workers[0].pid
+
+        def damage():
+            def files():
+                return [x for x in spill_files(mesh) if os.path.getsize(x) == 2**28]
+
+            until(files)
+            with open(files()[0], "r+b", buffering=0) as file:
+                until(lambda: np.frombuffer(os.pread(file.fileno(), 8, 2**23))[0] > 1)
+                os.kill(pid, signal.SIGSTOP)
+                is_late = np.frombuffer(os.pread(file.fileno(), 8, 2**28 - 8))[0] > 1
+                os.pwrite(file.fileno(), bytes(4096), 0)
+                os.kill(pid, signal.SIGCONT)
+            if is_late:
+                raise Skipped("the operation ended before the damage came")
+
+        harm = pool.submit(damage)
+        with contextlib.suppress(sk.StoreError):
+            x = sk.cumsum(sk.ones(2**25)).persist()
+            harm.result()
+            least = float(x.min())
             assert least == 1, f"the least of numbers from 1 up is {least}"
 
 

@@ -289,7 +289,7 @@ def are_read_from(arrays: Sequence[Array], *locations: str) -> bool:
 
 @operation
 def _is_read_from(x: Array, location: str) -> bool:
-    return sinks.is_read_from(x._get(), [location])
+    return sinks.is_read_from(x._get(), [location], or_was=False)
 
 
 def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> None:

@@ -735,5 +735,66 @@ def a_damaged_index_does_not_end_the_mesh_with_another_engine():
         assert int(other.sum()) == 45
 
 
+def _outlasts_its_file_and_a_worker(mesh):
+    data = noise(1000, 1000)
+    zarr.create_array("ocean.zarr", data=data, chunks=(100, 1000))
+    try:
+        x = sk.open_zarr("ocean.zarr").persist()
+    except REFUSALS:
+        return
+    shutil.rmtree("ocean.zarr")
+    os.kill(mesh.workers[0].pid, signal.SIGKILL)
+    assert np.array_equal(x.to_numpy(), data)
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_large_persisted_array_is_recovered_without_a_store():
+    """Cause: above 4 MiB a checkpoint needs a store, so the replay goes back to the file.
+
+    Fix: keep a second copy of each shard on another worker, or on the driver's disk.
+    """
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        _outlasts_its_file_and_a_worker(mesh)
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_persisted_array_is_recovered_though_the_store_had_no_room():
+    """Cause: a checkpoint that fails or has no room is only logged, as raising would end jobs that
+    persist for speed and keep their files. Fix: as for a mesh without a store."""
+    with (
+        mock.patch("skerry.driver.data.saving.has_room", return_value=False),
+        sk.Mesh(2, store=f"file://{os.path.abspath('saves')}", on_failure="recover") as mesh,
+    ):
+        _outlasts_its_file_and_a_worker(mesh)
+
+
+@known_bug
+@case("promise", seconds=60)
+def names_are_persisted_without_any_numbers_beside_them():
+    """Cause: xarray's `persist` calls us only if some variable is on the mesh, so over 65,536 names
+    or dates, or a scalar, stay in their file. Fix: wrap `persist` itself."""
+    names = np.arange(70_000).astype(str)
+    xr.Dataset({"name": ("float", names)}).to_zarr("floats.zarr")
+    kept = xr.open_zarr("floats.zarr", **SKERRY).persist()
+    shutil.rmtree("floats.zarr")
+    assert (kept["name"].values == names).all()
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill():
+    """Cause: api/adapters/xarray_files.py `_is_packed_otherwise` compares only the dtype, scale and
+    offset. Fix: stamp the file as xarray opens it, which needs a hook there."""
+    values = np.array([[1.0, np.nan]])
+    dataset(sst=values).to_netcdf("ocean.nc", encoding={"sst": {"_FillValue": -1.0}})
+    (old := xr.open_dataset("ocean.nc")).close()
+    dataset(sst=values).to_netcdf("ocean.nc", encoding={"sst": {"_FillValue": -99.0}})
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        mean = float(old.chunk(**SKERRY).sst.mean())
+        assert mean == 1, f"the mean of 1 and a missing value is {mean}"
+
+
 if __name__ == "__main__":
     main()

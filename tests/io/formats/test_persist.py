@@ -127,3 +127,33 @@ def test_a_save_refuses_to_drop_labels(mesh):
     for labelled in (sst, {"sst": sst}, xr.Variable("x", sst.data, {"units": "K"})):
         with pytest.raises(TypeError, match="would be lost"):
             sk.save(labelled, "never")
+
+
+@pytest.mark.parametrize("name", ["x.zarr", "x.nc"])
+def test_so_are_scalars_which_xarray_never_chunks(mesh, tmp_path, name):
+    labels = {"depth": 5.0, "day": np.datetime64("2020", "ns"), "run": "first"}
+    whole, path = xr.Dataset({"sst": ("x", np.ones(4)), "crs": 7}, labels), tmp_path / name
+    whole.to_netcdf(path) if name == "x.nc" else whole.to_zarr(path, consolidated=False)
+    options = {} if name == "x.nc" else {"consolidated": False}
+    with xr.open_dataset(path, chunks={}, chunked_array_type="skerry", **options) as ds:
+        kept = ds.persist()
+    path.unlink() if name == "x.nc" else shutil.rmtree(path)
+    assert kept.compute().equals(whole)
+
+
+def test_a_dataset_may_replace_the_store_that_it_was_persisted_from(tmp_path):
+    whole = xr.Dataset({"sst": (("t", "x"), np.random.default_rng(0).random((1000, 1000)))})
+    options = {"consolidated": False}
+    whole.to_zarr(tmp_path, **options)
+    with sk.Mesh(2):
+        ds = xr.open_zarr(tmp_path, chunked_array_type="skerry", **options).persist()
+        (ds + 1).to_zarr(tmp_path, mode="w", **options)
+        assert ds.compute().equals(whole)
+    assert xr.open_zarr(tmp_path, chunks=None, **options).equals(whole + 1)
+
+
+def test_it_says_so_if_the_store_has_no_room_for_a_checkpoint(tmp_path, caplog):
+    with sk.Mesh(1, store=(tmp_path / "store").as_uri()) as mesh:
+        mesh._program.checkpoints._has_room = lambda nbytes: False
+        opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
+    assert "would need its files" in caplog.text

@@ -82,3 +82,36 @@ def test_a_stopped_reader_of_netcdf_is_noticed_as_a_stuck_worker_is(tmp_path):
         finally:
             with contextlib.suppress(psutil.NoSuchProcess):
                 reader.kill()
+
+
+def test_names_that_stay_on_the_driver_can_be_assigned_to(mesh, tmp_path):
+    packed(10.0, 0.5).assign(name=("t", list("abcd"))).to_netcdf(tmp_path / "ocean.nc")
+    with xr.open_dataset(tmp_path / "ocean.nc", chunks={}, **SKERRY) as ds:
+        ds["name"][1] = "z"
+        assert list(ds["name"].values) == list("azcd")
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+@pytest.mark.parametrize("way", ["copied over", "closed first", "moved aside"])
+def test_no_way_of_replacing_a_file_gives_new_numbers_the_old_scale(mesh, tmp_path, engine, way):
+    path, newer = tmp_path / "ocean.nc", tmp_path / "newer.nc"
+    packed(10.0, 0.5).to_netcdf(path, engine=engine)
+    packed(20.0, 0.25).to_netcdf(newer, engine=engine)
+    with contextlib.ExitStack() as files:
+        old = files.enter_context(xr.open_dataset(path, engine=engine))
+        if way == "copied over":
+            path.write_bytes(newer.read_bytes())
+        else:
+            old.close() if way == "closed first" else path.rename(tmp_path / "older.nc")
+            newer.replace(path)
+            files.enter_context(xr.open_dataset(path, engine=engine))
+        with pytest.raises(sk.StoreError, match="replaced since it was opened"):
+            old.isel(t=[0, 2]).chunk(**SKERRY)
+
+
+def test_a_scale_that_the_user_has_corrected_is_no_sign_of_that(mesh, tmp_path):
+    packed(10.0, 0.5).to_netcdf(tmp_path / "ocean.nc")
+    with xr.open_dataset(tmp_path / "ocean.nc", decode_cf=False) as raw:
+        assert raw.chunk(**SKERRY).sst.mean() == 20
+        raw.sst.attrs["scale_factor"] = 2.0
+        assert xr.decode_cf(raw).chunk(**SKERRY).sst.mean() == 40

@@ -74,8 +74,7 @@ class OnDriver(BackendArray):
     """A file's names or dates, which stay on the driver, and are checked as any read is."""
 
     def __init__(self, data: Any) -> None:
-        backend = innermost(data)
-        self._file = Wrapped(data, data.shape, _backend_file(backend), None)
+        self._file = Wrapped(data, data.shape, _backend_file(data), None)
         self.shape, self.dtype = data.shape, data.dtype
         self._elements: np.ndarray | None = None
         # xarray's `persist` calls us only for a dataset that has an array on the mesh.
@@ -102,14 +101,17 @@ def left_on_driver(data: Any) -> Any:
     """What xarray is to keep in place of a lazy array that does not go to the mesh."""
     if type(innermost(data)).__name__ not in ("ZarrArrayWrapper", "NetCDF4ArrayWrapper"):
         return data.array
-    return indexing.MemoryCachedArray(indexing.LazilyIndexedArray(OnDriver(data)))
+    lazy = indexing.LazilyIndexedArray(OnDriver(data))
+    return indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
 
 
 def persist_on_driver(data: Any) -> None:
-    """Read the names and dates of a dataset, or of a tree of them."""
+    """Read the names, dates and scalars of a dataset or a tree, which xarray has not chunked."""
     for node in data.subtree if isinstance(data, DataTree) else [data]:
         for variable in node.variables.values():
-            if isinstance(innermost(variable._data), OnDriver):
+            backend = innermost(variable._data)
+            is_small = isinstance(backend, BackendArray) and variable.size <= _READ_AT_ONCE
+            if is_small or isinstance(backend, OnDriver):
                 variable.load()
 
 
@@ -137,7 +139,7 @@ def innermost(data: Any) -> Any:
 def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
     """A file, and the basic index that gives `data` from it."""
     *layers, backend = _layers(data)
-    file, key, decoders = _backend_file(backend), None, []
+    file, key, decoders = _backend_file(data), None, []
     known: list[Decoder] | None
     for layer in reversed(layers):
         if type(layer).__name__ == "LazilyIndexedArray" and key is None:
@@ -167,10 +169,10 @@ def _layers(data: Any) -> list[Any]:
     return found
 
 
-def _backend_file(backend: Any) -> File | None:
-    kind = type(backend).__name__
+def _backend_file(data: Any) -> File | None:
+    kind = type(backend := innermost(data)).__name__
     if not _is_being_opened():
-        _check_is_current(backend)
+        _check_is_current(data)
     if kind == "ZarrArrayWrapper":
         return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
@@ -192,15 +194,34 @@ def _is_being_opened() -> bool:
     return any(frame.f_code.co_name == "_chunk_ds" for frame, _ in frames)
 
 
-def _check_is_current(backend: Any) -> None:
+def _check_is_current(data: Any) -> None:
     """Workers open the file by its name, but decode it as xarray found it when it was opened."""
-    if type(backend).__name__ == "ZarrArrayWrapper":
+    if type(backend := innermost(data)).__name__ == "ZarrArrayWrapper":
         zarrs.check_is_current(backend.get_array())
     elif type(backend).__name__ in _HOLD_DESCRIPTORS and (path := path_behind(backend)):
         manager = backend.datastore._manager
-        is_in_memory = any(map(manager._kwargs.get, ("diskless", "memory", "driver")))
-        if manager._key in manager._cache and not is_in_memory and _is_replaced(backend, path):
+        if any(map(manager._kwargs.get, ("diskless", "memory", "driver"))):
+            return
+        is_open = manager._key in manager._cache
+        if (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(data, path):
             raise StoreError(f"{path} has been replaced since it was opened; open it again")
+
+
+def _is_packed_otherwise(data: Any, path: str) -> bool:
+    """Descriptors tell nothing of a file that was closed, or written over. But the layers that
+    `open_dataset` made, which end with one that copies on writing, still have the old scale."""
+    backend, *above = reversed(_layers(data))
+    place = f"{getattr(backend.datastore, '_group', None) or ''}/{backend.variable_name}"
+    if backend.dtype.kind not in "iuf" or not (now := netcdf.described_now(path, place.strip("/"))):
+        return False
+    *_, dtype, _, attributes = now
+    opening = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
+    used = (getattr(getattr(x, "func", None), "keywords", {}) for x in opening)
+    return dtype.name != backend.dtype.name or any(
+        repr(np.ravel(given[name]).tolist()) != repr(np.ravel(attributes.get(name)).tolist())
+        for given in used
+        for name in given.keys() & {"scale_factor", "add_offset"}
+    )
 
 
 def _is_replaced(backend: Any, path: str) -> bool:

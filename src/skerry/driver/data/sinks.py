@@ -78,9 +78,14 @@ def refuse_if_saved(location: str) -> None:
         raise ValueError(f"{location} belongs to an array that sk.save wrote, which never changes")
 
 
-def is_read_from(value: Value, locations: Sequence[str]) -> bool:
-    """Whether making `value` may yet take reading a Zarr array within any of these folders."""
-    needed = ancestors([value.node], lambda x: x.name is not None and not x.rereadable)
+def is_read_from(value: Value, locations: Sequence[str], or_was: bool = True) -> bool:
+    """Whether making `value` may yet take reading a Zarr array within any of these folders, or it
+    comes from one that was read and persisted."""
+
+    def is_kept(node: Node) -> bool:
+        return node.name is not None and not node.rereadable
+
+    needed = (x for x in ancestors([value.node], is_kept) if or_was or not is_kept(x))
     sources = (source for x in needed for source in getattr(x.step, "locations", ()))
     return any(source.startswith(tuple(locations)) for source in sources)
 

@@ -85,6 +85,11 @@ class CheckpointPolicy:
             large = bool(self._shelve) and (
                 is_small(node.spec) or self._has_room(2 * node.spec.nbytes)
             )
+            if self._shelve and not large:
+                _log.warning(
+                    "skerry: the store has too little room to checkpoint a persisted array, so a "
+                    "recovery would need its files"
+                )
             self._checkpoint([node] if node.name is not None else [], large)
 
         self.restartable(attempt)
