@@ -1,6 +1,6 @@
 # Explaining a job, or a dry run of it, destroys its real output
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 ## How it showed
 
@@ -23,18 +23,33 @@ in place ask `check_change`. A real mesh is refused within a look, and a dry run
 gets an in-memory overlay of its Zarr target, and never opens a NetCDF one. Stand-ins are closed as
 the explanation ends, and what `load()` stored is undone.
 
-It cannot follow a job through Slurm or `ssh`, a process with an emptied environment, or a home-made
-pool that was already running. Python's own `open` and `np.save` still write.
+A second reading found four more ways. A template of NumPy's or Dask's data still cleared the last
+output: always in a dry run's block, and in an explanation until xarray had met one of our arrays. So
+a look now has xarray's writers wrapped as it begins, and a block spares whatever exists, and logs
+that. A fork server's children had its environment, so they wrote during a look or refused after
+one; each is now told as it starts. And `ds["sst"] -= 1` on a dataset that xarray had chunked left a
+stand-in in the user's dataset; while explaining, that now stays in place, on the twin.
+
+Still open:
+
+- It cannot follow a job through Slurm or `ssh`, a process with an environment of its own, or a
+  home-made pool that was already running. Python's own `open` and `np.save` still write.
+- `SKERRY_LOOKING` is taken away while a pool starts a process, and a program that another thread
+  starts just then misses it. A lock around both could deadlock in a user's `__reduce__`.
+- NumPy's data is really written to a place that is new, since scripts make their own input so. A
+  template cannot be told from that, and readers do not see an imagined store.
 
 ## Cost
 
 New refusals: writing or changing a real array inside a dry run's block, and writing a dry run's
 array outside one. While a look is open, `Thread.start` and the pools' `submit` are wrapped, and
 `SKERRY_LOOKING` is set for child processes. A job can no longer open, in a dry run, the Zarr store
-that it has only pretended to write.
+that it has only pretended to write. xarray stays wrapped after a look. In a dry run's block, NumPy's
+data no longer replaces or changes a file through xarray.
 
 ## Tests
 
 `tests/tools/test_looks.py`; the first seven cases of `tests/tools/cases_crossings.py`;
 `explaining_a_script_leaves_its_last_output_alone` and `a_dry_run_appends_nothing` in
 `tests/io/formats/cases_files.py`.
+Expected to fail: the last three cases of `tests/tools/cases_crossings.py`.

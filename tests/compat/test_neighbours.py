@@ -90,10 +90,10 @@ def test_patching_that_is_interrupted_is_undone_and_tried_again():
             return fingerprint(functions)
 
         patching.fingerprint = interrupted
-        with sk.Mesh(2, dry_run=True), pytest.raises(KeyboardInterrupt):
-            xr.DataArray(sk.ones(4))
-        assert not changed()  # also the pools' methods, which are wrapped during a dry run
-        with sk.Mesh(2, dry_run=True):
+        with sk.Mesh(1):
+            with pytest.raises(KeyboardInterrupt):
+                xr.DataArray(sk.ones(4))
+            assert not changed()
             xr.DataArray(sk.ones(4))
         for wrapped in xr.backends.writers.to_zarr, xr.Dataset.chunk:
             assert not hasattr(wrapped.__wrapped__, "__wrapped__")

@@ -11,6 +11,8 @@ import shutil
 import subprocess
 import sys
 import threading
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +20,7 @@ import xarray as xr
 from xarray.core import indexing
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError
@@ -240,6 +242,66 @@ def a_copied_store_does_not_show_its_old_version_for_ever():
             return
     found = xr.open_zarr("project/state", consolidated=False, chunks=None).t.values
     assert (found == 1).all(), f"xarray finds {found}"
+
+
+@known_bug
+@case("promise", seconds=60)
+def explaining_leaves_no_new_template_behind():
+    """Cause: xarray really writes NumPy's data to a place that is new, as a script may go on to
+    read it. The real job then finds its output there. Fix: let readers see an imagined store."""
+
+    def job():
+        xr.Dataset(coords={"x": np.arange(4)}).to_zarr("out.zarr")
+        xr.Dataset({"sst": ("x", sk.ones(4))}).to_zarr("out.zarr", mode="a")
+
+    with sk.Mesh(1):
+        sk.explain(job, show=False)
+    assert not os.path.exists("out.zarr"), "sk.explain has made the job's output"
+
+
+_WRITE = "import skerry as sk; sk.to_zarr(sk.ones(4), 'out.zarr')"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_program_with_an_environment_of_its_own_writes_nothing_in_a_look():
+    """That is also how `ssh` and `sbatch --export=NONE` start one.
+
+    Cause: only a variable tells a process of the look. Fix: none is known for other machines.
+    """
+    environment = {**os.environ}
+    with sk.Mesh(1):
+        run = functools.partial(subprocess.run, [sys.executable, "-c", _WRITE], env=environment)
+        sk.explain(run, show=False)
+    assert not os.path.exists("out.zarr"), "sk.explain has really written"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_program_that_a_look_starts_while_a_pool_grows_writes_nothing():
+    """Cause: driver/looks.py takes `SKERRY_LOOKING` away while any thread's pool starts a process.
+
+    Fix: tell each child by itself, and leave the driver's environment alone.
+    """
+    is_starting, has_run = threading.Event(), threading.Event()
+
+    class Slow:
+        def __reduce__(self):
+            is_starting.set()
+            has_run.wait(30)
+            return int, ()
+
+    def job():
+        with ProcessPoolExecutor(1, get_context("spawn"), str, (Slow(),)) as pool:
+            (thread := threading.Thread(target=pool.submit, args=(int,))).start()
+            is_starting.wait()
+            python("-c", _WRITE)
+            has_run.set()
+            thread.join()
+
+    with sk.Mesh(1):
+        sk.explain(job, show=False)
+    assert not os.path.exists("out.zarr"), "sk.explain has really written"
 
 
 if __name__ == "__main__":

@@ -217,3 +217,73 @@ def test_a_job_with_a_cache_can_be_explained_twice_but_not_then_run(mesh):
         assert not sk.explain(job, show=False).stopped
     with pytest.raises(sk.MeshError, match=r"stand-in that was made during sk\.explain"):
         job()
+
+
+TEMPLATES = {
+    "zarr": lambda: dataset(DATA).drop_vars("sst").to_zarr("old.zarr", mode="w"),
+    "dask": lambda: (
+        dataset(DATA).chunk(chunked_array_type="dask").to_zarr("old.zarr", mode="w", compute=False)
+    ),
+    "netcdf": lambda: dataset(DATA).drop_vars("sst").to_netcdf("old.nc"),
+}
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("template", TEMPLATES)
+def test_a_template_without_our_arrays_spares_the_last_output(mesh, folder, look, template):
+    look(TEMPLATES[template])
+
+
+@pytest.mark.parametrize("look", ["with sk.Mesh(2, dry_run=True): job()", "sk.explain(job)", ""])
+def test_even_before_xarray_has_met_any(folder, tmp_path_factory, look):
+    script = tmp_path_factory.mktemp("job") / "job.py"
+    script.write_text(
+        "import skerry as sk\n"
+        "def job():\n"
+        "    import xarray as xr\n"
+        "    xr.Dataset(coords={'t': [0]}).to_zarr('old.zarr', mode='w')\n"
+        "    xr.Dataset(coords={'t': [0]}).to_netcdf('old.nc')\n"
+        f"{look or 'job()'}\n"
+    )
+    words = [] if look else ["-m", "skerry", "explain", "--mesh", "2"]
+    subprocess.run([sys.executable, *words, script], check=True)
+
+
+def test_operators_in_place_leave_a_dataset_that_xarray_chunked_as_it_was(mesh):
+    whole = dataset(DATA).assign(day=("t", np.arange(6).astype("M8[ns]")))
+    ds = whole.chunk(chunked_array_type="skerry")
+
+    def job():
+        ds["sst"] -= 1
+        ds["day"] += np.timedelta64(1, "ns")
+
+    explained(job)
+    assert ds.compute().equals(whole)
+
+
+FORK_SERVER = """
+import multiprocessing, sys, skerry as sk
+
+def write(path):
+    with sk.Mesh(1):
+        sk.to_zarr(sk.ones(4), path)
+
+def job(target, *arguments):
+    (process := multiprocessing.Process(target=target, args=arguments)).start()
+    process.join()
+
+if __name__ == "__main__":
+    multiprocessing.set_start_method("forkserver")
+    if sys.argv[1] == "before":
+        job(int)
+    with sk.Mesh(1):
+        sk.explain(job, write, "planned")
+    job(write, "real")
+"""
+
+
+@pytest.mark.parametrize("server_starts", ["before", "during"])
+def test_a_fork_servers_child_is_in_a_look_only_if_that_started_it(tmp_path, server_starts):
+    (tmp_path / "job.py").write_text(FORK_SERVER)
+    subprocess.run([sys.executable, "job.py", server_starts], cwd=tmp_path, check=True)
+    assert sorted(os.listdir(tmp_path)) == ["job.py", "real"]

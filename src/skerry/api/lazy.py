@@ -16,7 +16,7 @@ from skerry.api.handle import Handle
 in_use = False
 # The packages whose frames may lie between xarray's and an operation.
 _BETWEEN = ("skerry", "numpy", "pint")
-_keeps_views = ContextVar("keeps_views", default=False)
+keeps_views = ContextVar("keeps_views", default=False)
 
 
 def marked(x: Any) -> Any:
@@ -28,11 +28,11 @@ def marked(x: Any) -> Any:
 
 def alias(x: Any) -> Any:
     """A view of all of `x`, which shares its writes even if xarray is the caller."""
-    token = _keeps_views.set(True)
+    token = keeps_views.set(True)
     try:
         return x[...]
     finally:
-        _keeps_views.reset(token)
+        keeps_views.reset(token)
 
 
 def inherit(arguments: tuple[Any, ...], result: Any) -> None:
@@ -50,7 +50,7 @@ def inherit(arguments: tuple[Any, ...], result: Any) -> None:
 
 def shares_no_writes(x: Handle) -> bool:
     """Whether it is xarray that has called us with a lazy array."""
-    if not x._is_lazy or _keeps_views.get():
+    if not x._is_lazy or keeps_views.get():
         return False
     frame, package = sys._getframe(1), "skerry"
     while package in _BETWEEN and frame.f_back:

@@ -13,6 +13,7 @@ import numpy as np
 from skerry.api import lazy
 from skerry.api.array import TYPE_NAME, Array
 from skerry.api.handle import Handle
+from skerry.driver import looks
 
 _NAMED = re.compile(r"([<=]?[mM]8|datetime64|timedelta64)(\[\w+\])?")
 # There is one array of each dtype over the same ticks, so that `x[1:].base is x`.
@@ -27,7 +28,9 @@ def _in_place(ufunc: np.ufunc) -> Any:
     def in_place(x: Array, other: Any) -> Any:
         if x._is_scalar:
             return ufunc(x, other)
-        return ufunc(x, other, out=x.copy() if lazy.shares_no_writes(x) else x)
+        # While explaining, a copy of a real array is a stand-in, which its dataset must not get.
+        is_copied = lazy.shares_no_writes(x) and (x.mesh.dry_run or not looks.explanation())
+        return ufunc(x, other, out=x.copy() if is_copied else x)
 
     return in_place
 

@@ -15,6 +15,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from importlib import import_module
 from typing import TYPE_CHECKING, Any, Literal
 
 from skerry.driver.graph import next_serial
@@ -81,6 +82,8 @@ _of_process = _from_parent()
 _open: list[Look] = []
 _originals: dict[tuple[type, str], Any] = {}  # of the methods that are wrapped while any is open
 _lock = threading.RLock()
+# Called as each look begins, to guard other packages' writers, which need none of our arrays.
+guards: list[Callable[[], None]] = []
 
 
 def here() -> Look | None:
@@ -177,6 +180,8 @@ def _within(look: Look | None) -> Iterator[None]:
 
 def _begin(look: Look) -> None:
     """Python has no hook for new threads and tasks, so a few methods are wrapped for the time."""
+    for guard in guards:
+        guard()
     with _lock:
         _open.append(look)
         _tell_children()
@@ -188,6 +193,7 @@ def _begin(look: Look) -> None:
                 for method in methods.split():
                     _wrap(pool, method, _submit)
         _wrap(sys.modules["multiprocessing.pool"].Pool, "__init__", _starting_workers)
+        _wrap(import_module("multiprocessing.popen_forkserver").Popen, "__init__", _from_server)
 
 
 def _finish(look: Look) -> None:
@@ -251,6 +257,20 @@ def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **
             return original(pool, *args, **kwargs)
         finally:
             _tell_children()
+
+
+def _from_server(original: Callable[..., None], handle: Any, process: Any) -> None:
+    """A fork server's children get the environment that it started with, and not this one."""
+    if look := here():
+        process.run = functools.partial(_run_as_child, look.kind, process.run)
+    _starting_workers(original, handle, process)
+
+
+def _run_as_child(kind: Kind, run: Callable[[], None]) -> None:
+    global _of_process
+    os.environ[_VARIABLE] = kind
+    _of_process = _from_parent()
+    run()
 
 
 def _is_of_threads(pool: Any) -> bool:

@@ -1,9 +1,14 @@
 """xarray's chunk manager, and what xarray needs beyond it. Importing them changes nothing."""
 
-from skerry.api.adapters.patching import Switch
+from functools import partial
 
-# It is turned on when xarray is first given one of our arrays. xarray hands its group-by to flox.
+from skerry.api.adapters.patching import Switch
+from skerry.driver import looks
+
+# It is turned on when xarray is first given one of our arrays, or a look begins. xarray hands its
+# group-by to flox.
 for_xarray = Switch(
     __name__,
     {"xarray": ("xarray_adjustments", "xarray_blocks", "xarray_writers"), "flox": ("for_flox",)},
 )
+looks.guards.append(partial(for_xarray.turn_on, for_good=True))

@@ -7,6 +7,7 @@ given the real target, and none of the protocol for real writes runs.
 import functools
 import importlib
 import inspect
+import logging
 import os
 from types import SimpleNamespace
 from typing import Any
@@ -18,6 +19,8 @@ from skerry.api.files import check_write, refuse_to_clear_a_source
 from skerry.driver import looks
 from skerry.errors import PlanError
 from skerry.io.formats import zarrs
+
+_log = logging.getLogger("skerry")
 
 
 def unless_looking(wrapper: Function) -> Function:
@@ -35,8 +38,9 @@ def unless_looking(wrapper: Function) -> Function:
         arrays = _arrays_of(next(iter(call.values())))
         for x in {x.mesh: x for x in arrays}.values():
             check_write(x)
-        # A dry run's block is no reason to drop NumPy's data, such as a table of the sizes tried.
-        if not (look := looks.here() if arrays else looks.explanation()):
+        look = looks.here()
+        # A thread or a process that a dry run's block has left behind may write NumPy's data.
+        if not (look and (arrays or look.explains or look.is_open)):
             return wrapper(original, *args, **kwargs)
         looks.check_is_open(look)
         if "datasets" in call:  # `save_mfdataset` passes each one on to `to_netcdf`
@@ -54,6 +58,12 @@ def _arrays_of(data: Any) -> list[Any]:
     return [x for x in held if x is not None]
 
 
+def _tell_if_dropped(look: looks.Look, arrays: list[Any], place: Any) -> None:
+    """NumPy's data may be the job's template, but in a block also a table of the sizes tried."""
+    if not (arrays or look.explains):
+        _log.warning("skerry: %s was left as it is, since this is a dry run's block", place)
+
+
 def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any]) -> Any:
     from skerry.io.formats.imagined import Imagined, read_only_place
 
@@ -64,6 +74,7 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
     if not (arrays or look.made_up or root in look.written or store.has_any(place.path)):
         return original(**call)
     look.written[root] = store
+    _tell_if_dropped(look, arrays, place)
     if call["mode"] == "w":
         refuse_to_clear_a_source(arrays, place / (call["group"] or ""))
     target = type(place)(store, place.path) if place.path else store
@@ -73,9 +84,11 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
 def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any]) -> Any:
     """How NetCDF is written depends on the file, so a plan ends here as it does at a read."""
     path = call["filepath" if "filepath" in call else "path_or_file"]
-    is_new = isinstance(path, (str, os.PathLike)) and not os.path.lexists(os.path.expanduser(path))
+    is_named = isinstance(path, (str, os.PathLike))  # or else the job has opened it itself
+    is_new = not (os.path.lexists(os.path.expanduser(path)) if is_named else look.explains)
     if path is None or (is_new and not (arrays or look.made_up)):
         return original(**call)
+    _tell_if_dropped(look, arrays, path)
 
     def check() -> None:
         """A delayed write may be asked for after the look, when it must not pretend."""

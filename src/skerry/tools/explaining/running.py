@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.api.adapters import for_xarray
+from skerry.api import lazy
 from skerry.api.array import Array
 from skerry.api.calls import program_for
 from skerry.api.functions.subscripts import set_item
@@ -139,7 +139,6 @@ class _Run:
         self.look.made_up[:] = [True]
         if "xarray" not in sys.modules:
             return
-        for_xarray.turn_on(for_good=True)
         for frame, _ in traceback.walk_stack(sys._getframe()):
             is_xarrays = frame.f_globals.get("__name__", "").startswith("xarray.")
             if is_xarrays and frame.f_code.co_name in ("load", "load_async"):
@@ -158,8 +157,13 @@ class _Run:
         entry.site, bounds = sites.site_of(sys._getframe()), program.ledger.bounds
         self.entries.append(entry)
         program.entry, self.mesh = entry, program.mesh
+        # xarray would put the copy that `x -= 1` makes of a lazy array in the user's own dataset.
+        is_in_place = entry.name.endswith(" in place") and operands[0] is not args[0]
         try:
-            with hooks.setting(entered_here, (program.owner,)):
+            with (
+                hooks.setting(entered_here, (program.owner,)),
+                hooks.setting(lazy.keeps_views, is_in_place or lazy.keeps_views.get()),
+            ):
                 result = call(*operands, **named)
         except TypeError:
             self.entries.pop()  # it never ran, and may be tried again with NumPy's signature
