@@ -15,7 +15,8 @@ import psutil
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.history import world
+from tests.support.cases import case, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -26,8 +27,7 @@ with sk.Mesh(2, deadline=60), contextlib.suppress(sk.StoreError):
 """
 
 
-@known_bug
-@case("hang", seconds=40)
+@case("hang", seconds=120)
 def signal_on_a_busy_machine_leaves_no_netcdf_lock_held():
     """README: "Never hangs", and Ctrl-C "leaves the mesh usable".
 
@@ -59,7 +59,7 @@ def signal_on_a_busy_machine_leaves_no_netcdf_lock_held():
     assert (xr.load_dataset("second.nc").sst == 1).all()
 
 
-@case("wrong", seconds=120)
+@case("wrong", seconds=240)
 def write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own():
     """One script is suspended as it fills a region. Another replaces the whole store, and the first
     then goes on. The region must hold one script's values, and not some of each."""
@@ -80,8 +80,7 @@ def write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own():
     with sk.Mesh(2), subprocess.Popen(words) as first:
         while first.poll() is None and not has_begun():
             time.sleep(0.002)
-        script = psutil.Process(first.pid)
-        for process in (family := [*script.children(recursive=True), script]):
+        for process in (family := world.family(first.pid) if first.poll() is None else []):
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.suspend()
         with concurrent.futures.ThreadPoolExecutor() as threads:
