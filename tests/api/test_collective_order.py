@@ -47,3 +47,57 @@ def test_the_root_may_pass_from_rank_to_rank():
 
     with sk.Mesh(3):
         assert sk.local_map(broadcasts, placements=(sk.Shard(0),)).to_numpy().tolist() == [12] * 3
+
+
+def in_a_loop(comm):
+    total = 0
+    for root in (0, 1, 0, 1):
+        if comm.rank == root:
+            total += comm.all_reduce([root + 1.0])
+        else:
+            total += comm.all_reduce([0.0])
+    return total
+
+
+def behind_a_helper(comm):
+    def broadcast(data, root):
+        if comm.rank == root:
+            comm.all_reduce(data, op="max")
+            return data
+        received = comm.all_reduce(np.full_like(data, -np.inf), op="max")
+        return received
+
+    first = broadcast(np.full(1, comm.rank + 2.0), 0)
+    second = broadcast(np.full(1, comm.rank + 2.0), 1)
+    return first * second
+
+
+@pytest.mark.parametrize("function", [in_a_loop, behind_a_helper])
+def test_two_ranks_may_take_turns_as_the_root(function):
+    with sk.Mesh(2):
+        assert sk.local_map(function, placements=(sk.Shard(0),)).to_numpy().tolist() == [6, 6]
+
+
+def one_sum_is_zero(comm):
+    for name in ("gaps", "total")[:: 1 - 2 * comm.rank]:
+        if name == "gaps":
+            gaps = comm.all_reduce([0.0])
+        else:
+            total = comm.all_reduce([100.0])
+    return total - gaps
+
+
+def kept_in_one_place(comm):
+    found = {}
+    for name in ("count", "total")[:: 1 - 2 * comm.rank]:
+        if name == "count":
+            found[name] = comm.all_reduce([1.0])
+        else:
+            found[name] = comm.all_reduce([100.0])
+    return found["total"] / found["count"]
+
+
+@pytest.mark.parametrize("function", [one_sum_is_zero, kept_in_one_place])
+def test_a_swap_is_not_taken_for_turns_as_the_root(function):
+    with sk.Mesh(2), pytest.raises(sk.MeshError, match="the order of their collectives"):
+        sk.local_map(function, placements=(sk.Shard(0),)).to_numpy()

@@ -486,3 +486,67 @@ def test_options_are_set_as_a_worker_first_imports_their_package():
     with sk.Mesh(1), xarray.set_options(arithmetic_join="outer"):
         assert mapped(lambda a: a * ("XARRAY".lower() in sys.modules)) == 0
         assert mapped(is_outer) == 1
+
+
+LAZY = """
+class Model:
+    _table = {}
+    def __init__(self): self._library = self._gain = None
+    @functools.cached_property
+    def depth(self): return 2
+    def run(self):
+        self._library, self._gain = self._library or ctypes.CDLL(None), self._gain or 1
+        return self._library.abs(-1) * self._gain * self._table.setdefault("k", 1) * self.depth
+MODEL = Model()
+"""
+
+
+@pytest.mark.parametrize(
+    "definition, factor",
+    [
+        ("import enum\nSea = enum.IntFlag('Sea', 'A B C')", "int(Sea.A | Sea.B) - 1"),
+        ("class Sea: pass", "2 + len(Sea.__annotations__)"),
+        ("@functools.singledispatch\ndef f(x): return 2", "f(0)"),
+        (LAZY, "MODEL.run()"),
+    ],
+    ids=["flags", "annotations", "dispatch", "caches"],
+)
+def test_an_imported_module_that_the_script_has_used_is_not_refused(
+    mesh, module, definition, factor
+):
+    imported = module(IMPORTED.format(definition, f"({factor})"), "imported")
+    assert imported.scale(1) == mapped(imported.scale) == 2
+
+
+def test_a_private_field_of_an_imported_module_is_the_drivers(mesh, module):
+    imported = module(IMPORTED.format(LAZY, "MODEL.run()"), "imported")
+    imported.MODEL._gain = 5
+    assert mapped(imported.scale) == 10
+
+
+def test_numba_may_have_run_in_parallel_on_the_driver(tmp_path):
+    line = (
+        "import numba; f = numba.njit(parallel=True)(lambda a: a * 2); f(np.ones(3)); "
+        "outcome(lambda a: f(a))"
+    )
+    test_a_function_of_the_script_is_right_or_refused(tmp_path, line, "", "2.0")
+
+
+def test_members_of_an_enumeration_keep_their_attributes(mesh, module):
+    text = """
+        import enum
+        class Sea(enum.Enum):
+            RED = 40, 2
+            def __init__(self, salt, depth): self.salt = salt
+        def scale(a): return a * getattr(Sea.RED, "salt", 35)
+    """
+    assert mapped(module(text).scale) == 40
+
+
+def test_a_set_is_never_taken_for_something_else(mesh, module):
+    text = "SEAS = {'red', 'dead'}\ndef scale(a): return a * (1 + (type(SEAS) in (list, set)))"
+    assert mapped(module(text).scale) == 2
+    seas = {"red", "dead"}
+    assert mapped(lambda a: a * len(str(seas))) == len(str(seas))
+    with pytest.raises(TypeError, match="Use `isinstance`"):
+        mapped(lambda a: a * (type(seas) is set))

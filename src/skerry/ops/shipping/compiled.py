@@ -59,7 +59,7 @@ class Frozen:
         """The values that Numba's notes on a compilation show it to have frozen."""
         notes = (getattr(result, "type_annotation", None) for result in results)
         for block in (block for x in notes for block in getattr(x, "blocks", {}).values()):
-            nodes: list[Any] = [getattr(statement, "value", None) for statement in block.body]
+            nodes: list[Any] = [x.value for x in block.body if type(x).__name__ == "Assign"]
             for node in (x for x in nodes if type(x).__name__ in ("Global", "FreeVar")):
                 if not (callable(node.value) or isinstance(node.value, ModuleType)):
                     yield node.name, self._digester.digest(node.value)

@@ -5,6 +5,7 @@ A pickle will not do, as its bytes depend on which equal objects happen to be on
 
 import contextlib
 import ctypes
+import enum
 import functools
 import hashlib
 import io
@@ -40,7 +41,11 @@ from skerry.units import MiB
 SCALARS = (type(None), bool, int, float, complex, str, bytes)
 RANDOM_STATES = (np.random.BitGenerator, np.random.SeedSequence, random.Random)
 _UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")  # xarray's open files have one
-_BOOKKEEPING = {"__dict__", "__weakref__", "__slotnames__", "__doc__", "_abc_impl"}  # of a class
+# Of a class. Python makes or fills some of these only as the class is used.
+_BOOKKEEPING = {
+    *("__dict__", "__weakref__", "__slotnames__", "__doc__", "__annotations__", "_abc_impl"),
+    "_value2member_map_",
+}
 # What wraps a function, and the attributes in which it may keep that.
 _HOLDERS = (
     MethodType,
@@ -63,6 +68,9 @@ class Fingerprint(NamedTuple):
     cache: bytes | None = None
     # An object of an installed class fills caches of its own, so the driver's takes its place.
     replaces: bool = False
+    # A class of the user's, or an instance of one, may have caches too, by name and as above.
+    fields: tuple[tuple[str, bytes], ...] = ()
+    unfilled: bytes = b""  # its digest without those that are left to fill themselves
 
 
 Fingerprints = dict[str, dict[str, Fingerprint]]  # by module and attribute
@@ -117,8 +125,9 @@ class Digester:
         self.modules: dict[str, set[str]] = {}  # and the names in the functions that use each
         self.sources: list[Any] = []  # see `is_drawn_from`
 
-    def digest(self, x: Any) -> bytes:
-        self._seen = {}
+    def digest(self, x: Any, without: Iterable[Any] = ()) -> bytes:
+        """What it is to be `without` counts as None."""
+        self._seen = {id(part): (part, b"") for part in without}
         return _hashed(self._outline(x))
 
     def digest_of_parts(self, x: Any) -> bytes:
@@ -150,7 +159,25 @@ class Digester:
         is_code = isinstance(value, (type, FunctionType, ModuleType))
         may_be_cache = is_installed or name[0] == "_" or name in self._assigned
         cache = _pickled(value) if may_be_cache and not is_code else None
-        return Fingerprint(self.digest(value), cache, is_installed and bool(cache))
+        caches = self._caches_in(value)
+        fields = tuple((key, y) for key, x in caches.items() if (y := _pickled(x)) is not None)
+        unsent = [caches[key] for key, pickled in fields if not pickled]
+        unfilled = self.digest(value, without=unsent) if unsent else b""
+        return Fingerprint(
+            self.digest(value), cache, is_installed and bool(cache), fields, unfilled
+        )
+
+    def _caches_in(self, owner: Any) -> dict[str, Any]:
+        """The data that a class of the user's, or an instance, keeps privately or has memoised."""
+        cls = owner if issubclass(type(owner), type) else type(owner)
+        if cls.__module__ not in self._users or issubclass(cls, enum.Enum):
+            return {}
+        return {
+            name: x
+            for name, x in getattr(owner, "__dict__", {}).items()
+            if is_ordinary(name) and name not in _BOOKKEEPING and not hasattr(type(x), "__get__")
+            if name[0] == "_" or type(getattr(cls, name, None)) is functools.cached_property
+        }
 
     def _outline(self, x: Any) -> Any:
         if type(x) in SCALARS:
@@ -158,7 +185,7 @@ class Digester:
         if id(x) not in self._seen:
             self._seen[id(x)] = x, b"cycle"
             self._seen[id(x)] = x, _hashed((type(x).__qualname__, self._parts(x)))
-        return [self._seen[id(x)][1]]
+        return [digest] if (digest := self._seen[id(x)][1]) else None
 
     def _each(self, *parts: Any) -> list[Any]:
         return list(map(self._outline, parts))
@@ -199,8 +226,9 @@ class Digester:
                 parts = x.__code__, x.__defaults__, x.__kwdefaults__, closure_of(x)
                 return self._each(*parts, vars(x))
             # A decorator's wrapper has the user's function, or a registry of them, as attributes.
-            wrapped = x.__module__ in self._users
-            return x.__module__, x.__qualname__, self._each(vars(x) if wrapped else None)
+            # `_clear_cache` leads to the cache of a `singledispatch`, which fills as it is used.
+            own = vars(x) | {"_clear_cache": None} if x.__module__ in self._users else None
+            return x.__module__, x.__qualname__, self._each(own)
         if function := python_function_of(x):
             return self._each(function)
         if kind in _HOLDERS or hasattr(kind, "cache_info"):

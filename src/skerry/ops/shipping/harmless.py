@@ -8,6 +8,7 @@ import contextlib
 import dis
 import functools
 import os
+import re
 import sys
 from collections.abc import Iterator, Sequence
 from types import CodeType, FrameType
@@ -19,11 +20,16 @@ from skerry.ops.shipping.refusals import refuse
 # Each event, and how many of its first arguments are paths.
 _DESTROYING = {"os.remove": 1, "os.rmdir": 1, "os.truncate": 1, "shutil.rmtree": 1, "os.rename": 2}
 _LAUNCHING = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"}
+_ASKING = re.compile(
+    r"(/bin/sh -c )?(\S*/)?git( -C [\w./-]+)? (describe|rev-parse|rev-list|show|log|status|branch"
+    r" --(contains|show-current))(?!.*--output)[\w .,:=%*/@^~\[\]-]*"
+)
 _PROBING = ("ctypes", "platform", "uuid", "numba")  # They run programs to learn of the machine.
 _WRITING_IN_C = {"to_netcdf", "save_mfdataset", "to_hdf"}
 _OPENING_IN_C = {"Dataset", "File", "HDFStore", "open_file"}  # with the mode "w"
 _running: list[str] = []  # the user's modules whose set-up is under way, the innermost last
 _created: set[str] = set()  # the files that they have made themselves
+_reason = ""  # why a worker has to run them
 
 
 def is_importing() -> bool:
@@ -31,8 +37,10 @@ def is_importing() -> bool:
 
 
 @contextlib.contextmanager
-def import_of(module: str) -> Iterator[None]:
+def import_of(module: str, reason: str) -> Iterator[None]:
+    global _reason
     _listen()
+    _reason = reason
     tracer = sys.gettrace()
     try:
         _running.append(module)
@@ -47,9 +55,8 @@ def import_of(module: str) -> Iterator[None]:
 
 def _refuse(harm: str) -> NoReturn:
     refuse(
-        f"this function uses something that cannot be sent, so each worker imports your module "
-        f"{_running[-1]} for itself, and that would {harm} again. Move that step into a "
-        f'function, or under `if __name__ == "__main__":`'
+        f"{_reason}, so each worker imports your module {_running[-1]} for itself, and that would "
+        f'{harm} again. Move that step into a function, or under `if __name__ == "__main__":`'
     )
 
 
@@ -62,7 +69,7 @@ def _audit(event: str, arguments: Sequence[Any]) -> None:
     if not _running:
         return
     if event in _LAUNCHING:
-        harm = "run another program"
+        harm = "" if _only_asks(event, arguments) else "run another program"
     elif event in _DESTROYING:
         harm = _harm_to(arguments[: _DESTROYING[event]], "delete or replace")
     elif event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
@@ -73,6 +80,13 @@ def _audit(event: str, arguments: Sequence[Any]) -> None:
         return
     if harm and _is_users_doing(sys._getframe(1)):
         _refuse(harm)
+
+
+def _only_asks(event: str, arguments: Sequence[Any]) -> bool:
+    """Whether a program is git, asked for a checkout's version, as many packages do at import."""
+    command = arguments[0] if event == "os.system" else arguments[1]
+    words = [command] if isinstance(command, str | bytes | os.PathLike) else command
+    return bool(_ASKING.fullmatch(" ".join(map(os.fsdecode, words))))
 
 
 def _harm_to(paths: Sequence[Any], verb: str) -> str:

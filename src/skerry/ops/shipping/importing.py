@@ -4,9 +4,13 @@ Such an import is the last resort, for what could not be sent by value. It runs 
 once more, so that is kept `harmless`, and the outcome must be what the driver has.
 """
 
+import ast
+import contextlib
+import importlib
+import importlib.util
 import pickle
 import sys
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any
@@ -14,10 +18,13 @@ from typing import Any
 from skerry.ops.shipping import harmless
 from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
 from skerry.ops.shipping.owners import is_users_file
+from skerry.ops.shipping.preambles import Preamble
 from skerry.ops.shipping.refusals import refuse
 from skerry.ops.shipping.surroundings import PACKAGES_WITH_OPTIONS
 
+_SETS_OPTIONS = "one of your modules sets an installed package's options as it is imported"
 _latest: dict[str, ModuleType] = {}  # what was last imported, which the next function may use too
+_preambles_run: dict[str, Preamble] = {}  # the latest of each module
 
 
 class Importer:
@@ -32,6 +39,7 @@ class Importer:
         self.sources: list[tuple[Any, bytes]] = []  # what must not be drawn from, and its state
         self._imported: dict[str, ModuleType] = {}
         self._unchecked: list[ModuleType] = []
+        self._preambles: dict[str, Preamble] = {}  # while they are being run
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
         others = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
@@ -59,19 +67,38 @@ class Importer:
 
     def run(self, loader: SourceFileLoader, module: ModuleType) -> None:
         name = module.__name__
+        if self._preambles:  # The function will not see this copy, so it need not be the driver's.
+            with harmless.import_of(name, _SETS_OPTIONS):
+                SourceFileLoader.exec_module(loader, module)
+            if name in self._preambles:
+                _preambles_run[name] = self._preambles[name]
+            return
         if name in self.users and name not in self.fingerprints:
             refuse(
                 f"this function reaches your module {name} in a way that could not be foreseen, "
                 f"so it was not sent. Import what it needs of it by name, inside the function"
             )
         try:
-            with harmless.import_of(name):
+            with harmless.import_of(name, "this function uses something that cannot be sent"):
                 SourceFileLoader.exec_module(loader, module)
             self._unchecked.append(module)
         finally:
             # Until the outermost import ends, one module could still change another's settings.
             if not harmless.is_importing():
                 self._check()
+
+    def run_preambles(self, preambles: list[Preamble]) -> None:
+        """What they set stays for the life of the worker, as it does for that of the driver."""
+        self._preambles = {x.module: x for x in preambles}
+        try:
+            for preamble in preambles:
+                if _preambles_run.get(preamble.module) != preamble:
+                    _run_preamble(preamble)
+                    _preambles_run[preamble.module] = preamble
+        finally:
+            self._preambles = {}
+            for name in self.names:
+                sys.modules.pop(name, None)
 
     def _run_and_set_options(self, loader: SourceFileLoader, module: ModuleType) -> None:
         module.__loader__ = SourceFileLoader(loader.name, loader.path)  # It outlives this snapshot.
@@ -102,20 +129,58 @@ class Importer:
         digester, attributes, differing = Digester(self.users), vars(module), []
         if module.__name__ not in self.fingerprints:  # The driver has not imported it.
             digester.digest([x for name, x in attributes.items() if not name.startswith("__")])
-        for name, drivers in self.fingerprints.get(module.__name__, {}).items():
+        fingerprints = self.fingerprints.get(module.__name__, {})
+        for name, drivers in fingerprints.items() if fills else ():
+            _fill_fields(attributes.get(name), drivers.fields)
+        for name, drivers in fingerprints.items():
             ours = attributes.get(name)
-            if digester.digest(ours) == drivers.digest:
+            if digester.digest(ours) in (drivers.digest, drivers.unfilled):
                 continue
             if name not in attributes and f"{module.__name__}.{name}" in self.users:
                 continue  # It is a submodule that has not been needed.
-            is_empty = ours is None or (isinstance(ours, (dict, list, set)) and not ours)
-            if not (fills and (is_empty or drivers.replaces) and drivers.cache is not None):
+            if not (fills and (_is_empty(ours) or drivers.replaces) and drivers.cache is not None):
                 differing.append(name)
             elif drivers.cache:
                 attributes[name] = pickle.loads(drivers.cache)
                 digester.digest(attributes[name])
         self.sources += ((x, state_of(x)) for x in digester.sources)
         return differing
+
+
+def _is_empty(x: Any) -> bool:
+    return x is None or (isinstance(x, (dict, list, set)) and not x)
+
+
+def _fill_fields(owner: Any, fields: Iterable[tuple[str, bytes]]) -> None:
+    """If that fails, the owner is found to differ."""
+    for name, pickled in fields:
+        with contextlib.suppress(Exception):
+            is_wanted = pickled and _is_empty(vars(owner).get(name))
+            if is_wanted and not _is_empty(value := pickle.loads(pickled)):
+                setattr(owner, name, value)
+
+
+def _run_preamble(preamble: Preamble) -> None:
+    name, tree = preamble.module, ast.parse(preamble.source)
+    tree.body = [x for x in tree.body if x.lineno <= preamble.lines]
+    try:
+        if "." in name:
+            importlib.import_module(name.rpartition(".")[0])
+        if name in sys.modules:  # Another has just imported it.
+            return
+        spec = importlib.util.spec_from_file_location(name, preamble.file)
+        assert spec
+        sys.modules[name] = module = importlib.util.module_from_spec(spec)
+        with harmless.import_of(name, _SETS_OPTIONS):
+            exec(compile(tree, preamble.file, "exec"), vars(module))
+    except (Exception, SystemExit) as error:
+        refuse(
+            f"your module {name} sets an installed package's options as it is imported, so each "
+            f"worker runs it as far as that, which raised {error!r}. Set them inside the function, "
+            f"or at the top of the module"
+        )
+    if preamble.lines <= preamble.source.count("\n"):  # Whatever imports it needs all of it.
+        del sys.modules[name]
 
 
 class _Loader(SourceFileLoader):

@@ -83,6 +83,10 @@ class _Ordered:
         kept = dict.fromkeys(x for x in self.order if x in self)
         return iter([*kept, *(x for x in super().__iter__() if x not in kept)])  # type: ignore[misc]
 
+    def __repr__(self: Any) -> str:
+        items = "{" + ", ".join(map(repr, self)) + "}" if self else ""
+        return f"frozenset({items})" if isinstance(self, frozenset) else items or "set()"
+
 
 class OrderedSet(_Ordered, set[Any]):
     def pop(self) -> Any:

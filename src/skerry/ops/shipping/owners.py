@@ -6,6 +6,7 @@ import os
 import re
 import sys
 import sysconfig
+from collections.abc import Iterator
 from pathlib import Path
 from types import CodeType
 from typing import Any, NamedTuple
@@ -94,6 +95,7 @@ class Mentions(NamedTuple):
     assigned: frozenset[str]  # the globals that it assigns to
     words: frozenset[str]  # in its strings
     imports: frozenset[str]  # as its `import` statements spell them
+    compared: frozenset[str]  # the globals that it compares something with, as by `is` or `in`
 
 
 @functools.lru_cache(maxsize=4096)
@@ -107,5 +109,17 @@ def mentions_of(code: CodeType) -> Mentions:
         frozenset(x.argval for x in steps if x.opname == "STORE_GLOBAL"),
         frozenset(w for x in constants if isinstance(x, str) for w in re.findall(r"\w+", x)),
         frozenset(x.argval for x in steps if x.opname == "IMPORT_NAME"),
+        frozenset(_compared_in(steps)),
     )
     return Mentions(*(frozenset[str]().union(*sets) for sets in zip(own, *inner)))
+
+
+def _compared_in(steps: list[dis.Instruction]) -> Iterator[str]:
+    loaded: list[str] = []
+    for step in steps:
+        if step.opname in ("IS_OP", "COMPARE_OP", "CONTAINS_OP"):
+            yield from loaded
+        if step.opname == "LOAD_GLOBAL":
+            loaded.append(step.argval)
+        elif not step.opname.startswith("BUILD_"):
+            loaded = []

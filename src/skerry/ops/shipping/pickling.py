@@ -6,6 +6,7 @@ name instead, with their fingerprints. The script itself always goes by value.
 
 import contextlib
 import ctypes
+import enum
 import functools
 import importlib.util
 import io
@@ -13,6 +14,7 @@ import pickle
 import pkgutil
 import sys
 import threading
+import warnings
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple, NewType, TypeVar
@@ -41,6 +43,7 @@ from skerry.ops.shipping.owners import (
     serves_others,
     users_modules,
 )
+from skerry.ops.shipping.preambles import preambles_of
 from skerry.ops.shipping.settings import is_plain, settings_of, settings_of_class
 from skerry.ops.shipping.snapshots import Closing, Opening
 from skerry.ops.shipping.surroundings import Surroundings
@@ -97,6 +100,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.has_locks = False
         self._users = users_modules()
         self._names, self._words = {"__version__", "__getattr__"}, set[str]()  # that code mentions
+        self._compared: set[str] = set()  # see `Mentions`
         self._modules: dict[ModuleType, _Module] = {}  # the user's that have stand-ins
         self._referred: dict[ModuleType, None] = {}  # those of them that code holds or imports
         self._looked_up: dict[ModuleType, None] = {}  # and those whose globals it searches
@@ -117,6 +121,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def pickled(self, function: Any) -> bytes:
         self.dump(function)
         self._dump_what_is_named()
+        if self._sets and not self._compared.isdisjoint(("set", "frozenset")):
+            raise pickle.PicklingError(
+                "it compares a type with `set`, but a set arrives as a subclass that keeps the "
+                "script's order. Use `isinstance`"
+            )
         fingerprints: Fingerprints = {}
         digester = Digester({*self._users, "__main__"})
         if self._may_import or not _UNFORESEEABLE.isdisjoint(self._names | self._words):
@@ -138,12 +147,26 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.sources,
             "random" in self._by_name or "random" in met,
             np.geterr() if self._has_users_code else {},
+            list(self._filters()),
         )
         self.dump(closing)
         surroundings = Surroundings.of_driver(self._words)
-        opening = Opening(surroundings, self._users, fingerprints, self._by_value)
+        reached = {*(x.__name__ for x in (*self._modules, *self._members)), *self._by_name}
+        used = {*self._by_name, *met, *(x.__module__ for x in self._hosts)}
+        preambles = preambles_of(self._users, reached, set(map(package_of, used)))
+        if not self._by_value:  # The modules that workers import set their options then.
+            preambles = [x for x in preambles if x.module not in reached]
+        opening = Opening(surroundings, self._users, fingerprints, self._by_value, preambles)
         parents = pickle.dumps(list(self._parents.values()), 5)
         return pickle.dumps(opening, 5) + parents + self._file.getvalue()
+
+    def _filters(self) -> Iterator[Any]:
+        """They decide whether a warning is raised, and so whether the user's code catches it."""
+        for action, message, category, *place in warnings.filters:
+            if category in self._classes:
+                yield action, message, category, *place
+            elif category.__module__ != "__main__" and not is_users(category.__module__):
+                yield action, message, (category.__module__, category.__name__), *place
 
     def _dump_what_is_named(self) -> None:
         """Each thing that is sent may name more."""
@@ -253,6 +276,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         else:
             self._names |= mentions.names
             self._words |= mentions.words
+            self._compared |= mentions.compared
         if reduced is not NotImplemented or is_users(module):
             self._has_users_code = True
             self._note_imports(function)
@@ -305,6 +329,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classes.setdefault(cls, [])
         hooks = ("__init_subclass__", *(("__new__", "__init__") if issubclass(cls, type) else ()))
         self._hooks += ((cls, name, attributes.pop(name)) for name in hooks if name in attributes)
+        for member in cls if issubclass(cls, enum.Enum) else ():  # cloudpickle keeps only values
+            own = (x for x in vars(member).items() if not x[0].endswith("_"))
+            self._hooks += ((member, *x) for x in own)
         # With no id for cloudpickle to track it by, each snapshot has a class of its own.
         return make, (*arguments[:-2], None, arguments[-1]), (attributes, slots), *rest
 

@@ -5,6 +5,7 @@ import functools
 import importlib
 import io
 import pickle
+import re
 import sys
 import threading
 import warnings
@@ -19,10 +20,13 @@ from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
 from skerry.ops.shipping.importing import Importer
 from skerry.ops.shipping.owners import attributes_of, package_of
+from skerry.ops.shipping.preambles import Preamble
 from skerry.ops.shipping.settings import Setting
 from skerry.ops.shipping.surroundings import Surroundings
 
 _MISSING = object()
+# Every worker would print these. The script's filters and the function's own still come first.
+_FLOAT_WARNINGS = "ignore", re.compile(".* encountered in "), RuntimeWarning, None, 0
 _UNCOMPARED = sys.stdlib_module_names - {"math"}  # Most of their data describes the process.
 
 
@@ -33,6 +37,7 @@ class Opening(NamedTuple):
     users: list[str]  # the user's modules that the driver has imported
     fingerprints: Fingerprints  # of those, if a worker may have to import any
     by_value: bool
+    preambles: list[Preamble]
 
 
 class Closing(NamedTuple):
@@ -46,6 +51,7 @@ class Closing(NamedTuple):
     sources: list[Any]  # random generators and iterators
     uses_random: bool  # Python's module of that name
     float_errors: Any  # as `np.geterr` gives them. The user's code may catch the warning or error
+    filters: list[Any]  # of warnings. An installed category is given by its module and its name
 
 
 class _Unpickler(pickle.Unpickler):
@@ -64,18 +70,21 @@ class Snapshot:
         self._patches: list[Attribute] = []
         self._attributes: list[Attribute] = []  # Nothing else may keep a subclass alive.
         self._float_errors: dict[str, Any] = {}
+        self._filters: list[Any] = []
         with self.entered():
             importlib.invalidate_caches()
+            importer.run_preambles(opening.preambles)
             if not opening.by_value:
                 importer.reuse()
             pickle.load(file)  # the stand-ins for packages that have compiled modules
             closing = self._load(_Unpickler(file))
+            filters = list(_with_categories(closing.filters))
             if not opening.by_value:
                 importer.remember()
         self._patches += closing.patches
         errors = closing.float_errors.items()
         self._float_errors = {kind: how for kind, how in errors if how in ("warn", "raise")}
-        _silence_float_warnings()
+        self._filters = [*filters, _FLOAT_WARNINGS]
         if closing.script:
             self._patches.append((sys.modules, "__main__", closing.script))
         importer.sources += ((x, state_of(x)) for x in closing.sources)
@@ -133,6 +142,7 @@ class Snapshot:
 
     def _enter(self, undo: contextlib.ExitStack) -> None:
         self._surroundings.enter(undo)
+        _use_filters(self._filters, undo)
         # The worker may have imported some of the user's modules for other ends.
         hidden = {name: sys.modules[name] for name in self._importer.names if name in sys.modules}
         undo.callback(self._put_modules_away, hidden)
@@ -152,12 +162,31 @@ class Snapshot:
         sys.modules.update(hidden)
 
 
-@functools.cache
-def _silence_float_warnings() -> None:
-    """Every worker would print them. A filter that the function sets still comes first."""
-    warnings.filterwarnings("ignore", ".* encountered in ", RuntimeWarning)
+def _with_categories(filters: list[Any]) -> Iterator[Any]:
+    """No package is imported just to have its warnings ignored."""
+    for action, message, category, *place in filters:
+        if isinstance(category, tuple):
+            module, name = category
+            if action == "error":
+                with contextlib.suppress(ImportError):
+                    importlib.import_module(module)
+            category = attributes_of(module).get(name)
+        if category:
+            yield action, message, category, *place
 
 
+def _use_filters(filters: list[Any], undo: contextlib.ExitStack) -> None:
+    """Python forgets which warnings it has shown at each `catch_warnings`, so with one for every
+    block, all would be printed again and again. It must forget them only if the filters change."""
+    global _latest_filters
+    if filters != _latest_filters:
+        undo.enter_context(warnings.catch_warnings())
+        _latest_filters = filters
+    undo.callback(setattr, warnings, "filters", warnings.filters)
+    warnings.filters = [*filters, *warnings.filters]
+
+
+_latest_filters: list[Any] = []
 _current: Snapshot | None = None
 _thread = 0  # that has entered it
 _lock = threading.RLock()

@@ -10,7 +10,7 @@ import functools
 import itertools
 import math
 import zlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from types import CodeType, FrameType
 from typing import NamedTuple
 
@@ -34,6 +34,8 @@ class Call(NamedTuple):
     shape: tuple[int, ...] = ()
     place: str = ""  # the user's line. Ranks may differ in it
     stack: tuple[int, ...] = ()  # see `OrderCheck.stack_of`
+    uses: tuple[tuple[int, int], ...] = ()  # see `OrderCheck.uses_of`
+    is_blank: bool = False  # Its operand only fills a place, as that of a rank that listens does.
 
     def __str__(self) -> str:
         if not self.dtype:
@@ -97,7 +99,8 @@ class OrderCheck:
 
     Ranks may call one collective from different lines, as in the branches of an `if`, and the role
     of a root may pass from rank to rank. But if the same ranks later come to the line that their
-    partners were at, while those are elsewhere again, then the two have changed places.
+    partners were at, while those are elsewhere again, then the two have changed places. That is
+    allowed only if they take turns as the root of a broadcast.
     """
 
     def __init__(self) -> None:
@@ -107,11 +110,12 @@ class OrderCheck:
     @staticmethod
     def stack_of(frame: FrameType | None) -> tuple[int, ...]:
         """A digest of each of the user's lines that led to a call, the innermost first."""
-        digests = []
-        while frame and not frame.f_globals.get("__name__", "").startswith("skerry."):
-            digests.append(_digest_of_line(frame.f_code, frame.f_lineno))
-            frame = frame.f_back
-        return tuple(digests)
+        return tuple(_digest_of_line(x.f_code, x.f_lineno) for x in _users_frames(frame))
+
+    @staticmethod
+    def uses_of(frame: FrameType | None) -> tuple[tuple[int, int], ...]:
+        """For each of those lines, digests of its function and of where it puts the result."""
+        return tuple(_use_of_call(x.f_code, x.f_lasti) for x in _users_frames(frame))
 
     def note(self, number: int, own: Call, calls: Calls) -> None:
         """`calls` are those of the ranks that exchange data with this one."""
@@ -120,7 +124,7 @@ class OrderCheck:
             pairs = itertools.zip_longest(own.stack, stack, fillvalue=0)
             ours, theirs = next(pair for pair in pairs if pair[0] != pair[1])
             earlier, before = self._apart.get((ours, company), (number, calls))
-            if earlier < number:
+            if earlier < number and not _take_turns(before, calls):
                 raise misuse(
                     f"local_map: ranks disagree on the order of their collectives. In number "
                     f"{earlier}:{who_did_what(before.items())}\nand in number {number}:"
@@ -130,14 +134,65 @@ class OrderCheck:
             self._apart.setdefault((theirs, company), (number, calls))
 
 
+def is_blank(data: np.ndarray) -> bool:
+    """Whether it is all zeros, all NaN or all infinite."""
+    fillers = (np.logical_not, np.isnan, np.isinf) if data.dtype.kind == "f" else (np.logical_not,)
+    is_numeric = data.dtype.kind in "biufc"
+    tests = (test for test in fillers if is_numeric and test(data.flat[:1]).all())
+    parts = (data.flat[start : start + 2**16] for start in range(0, data.size, 2**16))
+    return any(all(test(part).all() for part in parts) for test in tests)
+
+
+def _take_turns(*collectives: Calls) -> bool:
+    """Whether each one's calls are branches of one function that put the result in the same place,
+    or nowhere, and only one of the branches has ever had anything to send."""
+    senders = set()
+    for calls in collectives:
+        for uses in itertools.zip_longest(*(call.uses for call in calls), fillvalue=(0, 0)):
+            if len({function for function, _ in uses}) > 1 or len({x for _, x in uses} - {0}) > 1:
+                return False
+        levels = enumerate(zip(*(call.stack for call in calls)))
+        depths = [depth for depth, lines in levels if len(set(lines)) > 1]
+        senders |= {tuple(x.stack[d] for d in depths) for x in calls if not x.is_blank}
+    return len(senders) <= 1
+
+
+def _users_frames(frame: FrameType | None) -> Iterator[FrameType]:
+    while frame and not frame.f_globals.get("__name__", "").startswith("skerry."):
+        yield frame
+        frame = frame.f_back
+
+
+@functools.lru_cache(maxsize=1024)
+def _use_of_call(code: CodeType, offset: int) -> tuple[int, int]:
+    """The second digest is of the line's words outside the call, and 0 if there are none."""
+    line, last_line, start, end = (x or 0 for x in list(code.co_positions())[offset // 2])
+    outside = [
+        step
+        for step in dis.get_instructions(code)
+        if (at := step.positions) and at.lineno == line
+        if not (line, start) <= (line, at.col_offset or 0) < (last_line, end)
+    ]
+    words = _words_of(outside)
+    return _digest((code.co_qualname, code.co_firstlineno)), _digest(words) if words else 0
+
+
 @functools.lru_cache(maxsize=1024)
 def _digest_of_line(code: CodeType, line: int) -> int:
     """It goes by names and constants, so that a line is known again in another branch."""
     steps = [x for x in dis.get_instructions(code) if x.positions and x.positions.lineno == line]
+    return _digest(_words_of(steps))
+
+
+def _digest(x: object) -> int:
+    return zlib.crc32(repr(x).encode())
+
+
+def _words_of(steps: list[dis.Instruction]) -> list[object]:
     kinds = {*dis.hasname, *dis.haslocal, *dis.hasfree, *dis.hasconst}
     values = (x.argval for x in steps if x.opcode in kinds)
     words = [word for x in values for word in (x if isinstance(x, tuple) else [x])]
-    return zlib.crc32(repr([x for x in words if isinstance(x, (str, int, float))]).encode())
+    return [x for x in words if isinstance(x, (str, int, float))]
 
 
 def require_same(calls: Calls, key: Callable[[Call], object], what: str) -> None:
@@ -147,7 +202,10 @@ def require_same(calls: Calls, key: Callable[[Call], object], what: str) -> None
 
 def who_did_what(deeds: Iterable[tuple[object, Sequence[int]]]) -> str:
     """A line for each deed, the rarest first, as that is most likely the odd one out."""
-    ordered = sorted(deeds, key=lambda deed: (len(deed[1]), min(deed[1])))
+    alike: dict[str, list[int]] = {}
+    for deed, ranks in deeds:
+        alike.setdefault(str(deed), []).extend(ranks)
+    ordered = sorted(alike.items(), key=lambda deed: (len(deed[1]), min(deed[1])))
     lines = [f"\n  {_ranks(ranks)}: {deed}" for deed, ranks in ordered[:12]]
     return "".join(lines) + (f"\n  and {len(ordered) - 12} more" if ordered[12:] else "")
 

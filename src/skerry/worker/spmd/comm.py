@@ -23,6 +23,7 @@ from skerry.worker.spmd.collective_check import (
     Calls,
     CollectiveCheck,
     OrderCheck,
+    is_blank,
     require_same,
 )
 
@@ -138,8 +139,8 @@ class Comm:
         ndim, frame = len(self.mesh_shape), sys._getframe(3)
         axes = tuple(sorted(normalize_axis_tuple(range(ndim) if axis is None else axis, ndim)))
         place = f"{frame.f_code.co_filename}:{frame.f_lineno}"
-        stack = self._order.stack_of(frame)
-        self._last = Call(name, axes, options, str(data.dtype), data.shape, place, stack)
+        origin = self._order.stack_of(frame), self._order.uses_of(frame), is_blank(data)
+        self._last = Call(name, axes, options, str(data.dtype), data.shape, place, *origin)
         members = peers(self.mesh_shape, axes, self.rank)
         calls = self._meet(self._last, self._timeout)
         by_rank = {rank: call for call, ranks in calls.items() for rank in ranks}

@@ -1,0 +1,229 @@
+"""The first lines of a module of the user's, where those set an installed package's options.
+
+A package may keep its options and registries anywhere, even in C, so they can be neither sent nor
+compared. A worker instead runs such a module as far as the last line that seems to set any, and
+that is kept `harmless`. No other module is run for its effects.
+"""
+
+import ast
+import inspect
+import os
+import re
+import sys
+import tokenize
+from collections.abc import Collection, Iterator
+from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from skerry.ops.shipping.owners import attributes_of, is_users, package_of
+
+_SETTING = re.compile(
+    r"_*(set(?!default$)|(un)?register|config|use(_|$)|enable|disable|define|load_definitions"
+    r"|install|patch|.*_limits?$)",
+    re.IGNORECASE,
+)
+# Their options go with each function, or are the process's own affair.
+_LEFT_OUT = {
+    *("skerry", "numpy", "xarray", "pandas", "warnings", "decimal", "os", "builtins", "__main__"),
+    *("logging", "atexit", "signal", "faulthandler", "multiprocessing", "functools", "abc"),
+}
+_DRAWING = {"matplotlib", "seaborn", "cartopy", "cmocean", "holoviews", "plotly", "bokeh", "tqdm"}
+_DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef, ast.Lambda
+
+
+class Preamble(NamedTuple):
+    module: str
+    file: str
+    source: str
+    lines: int  # how many of the source's are to be run
+    version: bytes  # It is new each time that the driver loads the module.
+
+
+class _Effect(NamedTuple):
+    package: str
+    is_setting: bool  # If not, it is some other call whose result is thrown away.
+    line: int  # on which its statement of the top level ends
+
+
+class _Reading(NamedTuple):
+    spec: Any  # Loading a module again gives it a new one.
+    whole: Preamble
+    effects: list[_Effect]
+    imports: set[str]
+    first_definition: int  # its line
+
+
+_readings: dict[str, _Reading] = {}
+
+
+def preambles_of(users: list[str], reached: set[str], used: Collection[str]) -> list[Preamble]:
+    """For a function that has `reached` some of the user's modules, and `used` some packages.
+
+    A setting of another package counts if one of those modules makes it, or one that they import,
+    since one package may call another.
+    """
+    readings = {name: _reading_of(name) for name in users}
+    left = list(reached := reached & readings.keys())
+    while left:
+        more = readings[left.pop()].imports & readings.keys() - reached
+        reached |= more
+        left += more
+    preambles = []
+    for name, reading in readings.items():
+        lines = [
+            line
+            for package, is_setting, line in reading.effects
+            if package in used or (is_setting and name in reached and package not in _DRAWING)
+        ]
+        if lines and max(lines) >= reading.first_definition:  # What it registers may need the rest.
+            preambles.append(reading.whole)
+        elif lines:
+            preambles.append(reading.whole._replace(lines=max(lines)))
+    return preambles
+
+
+def _reading_of(name: str) -> _Reading:
+    attributes = attributes_of(name)
+    spec, file = attributes.get("__spec__"), attributes.get("__file__") or ""
+    if name in _readings and _readings[name].spec is spec:
+        return _readings[name]
+    try:
+        with tokenize.open(file) as text:
+            tree = ast.parse(source := text.read())
+    except (OSError, SyntaxError, ValueError):  # as for a namespace package, which has no file
+        tree = ast.parse(source := "")
+    reader, effects = _Reader(name), list[_Effect]()
+    names = dict(attributes)
+    for statement in tree.body:
+        found = reader.effects_of(statement, names)
+        effects += (_Effect(*x, statement.end_lineno or 0) for x in found)
+    first = min((x.lineno for x in ast.walk(tree) if isinstance(x, _DEFINITIONS)), default=2**31)
+    whole = Preamble(name, file, source, source.count("\n") + 1, os.urandom(8))
+    reading = _Reading(spec, whole, effects, reader.imports, first)
+    if not getattr(spec, "_initializing", False):  # Until then, some of its names are unbound.
+        _readings[name] = reading
+    return reading
+
+
+class _Reader:
+    """It follows what runs as a module is imported, into the user's functions that this calls."""
+
+    def __init__(self, module: str) -> None:
+        self.imports = set(_with_parents(module))
+        self._followed: set[int] = set()
+
+    def effects_of(self, node: ast.AST, names: dict[str, Any]) -> Iterator[tuple[str, bool]]:
+        """Each package that it acts on, and whether that seems to be a setting."""
+        children = list(ast.iter_child_nodes(node))
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            self._note_import(node, names)
+        elif isinstance(node, ast.If) and ast.unparse(node.test) == "__name__ == '__main__'":
+            children = [*node.orelse]
+        elif isinstance(node, _DEFINITIONS):
+            for decorator in getattr(node, "decorator_list", ()):
+                yield from self._of_call(getattr(decorator, "func", decorator), names, False)
+            children = children if isinstance(node, ast.ClassDef) else []
+        elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
+            yield from self._of_call(node.value.func, names, True)
+        elif isinstance(node, ast.Call):
+            yield from self._of_call(node.func, names, False)
+        elif isinstance(node, ast.Attribute | ast.Subscript) and type(node.ctx) is not ast.Load:
+            package = _package_behind(node.value, names)
+            yield from [(package, True)] if package and not _is_standard(package) else []
+        for child in children:
+            yield from self.effects_of(child, names)
+
+    def _of_call(
+        self, callee: ast.expr, names: dict[str, Any], is_bare: bool
+    ) -> Iterator[tuple[str, bool]]:
+        if package := _package_behind(callee, names):
+            is_setting = any(map(_SETTING.match, _path_of(callee)))
+            if is_setting or (is_bare and not _is_standard(package)):
+                yield package, is_setting
+        called = _value_of(_path_of(callee), names)
+        called = vars(called).get("__init__") if isinstance(called, type) else called
+        if type(called) is not FunctionType or id(called) in self._followed:
+            return
+        self._followed.add(id(called))
+        if is_users((called := inspect.unwrap(called)).__module__):
+            names = dict(getattr(called, "__globals__", {}))
+            for statement in _body_of(called):
+                yield from self.effects_of(statement, names)
+
+    def _note_import(self, node: ast.Import | ast.ImportFrom, names: dict[str, Any]) -> None:
+        """One inside a function binds a name that is not among the globals."""
+        for alias in node.names:
+            if isinstance(node, ast.Import):
+                self.imports.update(_with_parents(alias.name))
+                bound = alias.name if alias.asname else package_of(alias.name)
+                names.setdefault(alias.asname or bound, sys.modules.get(bound))
+                continue
+            above = (names.get("__package__") or "").rsplit(".", node.level - 1)[0]
+            home = ".".join(filter(None, [above if node.level else "", node.module]))
+            self.imports.update(_with_parents(f"{home}.{alias.name}"))
+            names.setdefault(alias.asname or alias.name, attributes_of(home).get(alias.name))
+
+
+def _body_of(function: Any) -> list[ast.stmt]:
+    try:  # The `if` lets a method keep its indentation.
+        source = inspect.getsource(function)
+        tree = ast.parse(f"if 1:\n{source}" if source[0].isspace() else source)
+    except (OSError, SyntaxError, TypeError):
+        return []
+    return next((x.body for x in ast.walk(tree) if isinstance(x, ast.FunctionDef)), [])
+
+
+def _with_parents(module: str) -> Iterator[str]:
+    while module:
+        yield module
+        module = module.rpartition(".")[0]
+
+
+def _path_of(node: ast.expr) -> list[str]:
+    """The names in such an expression as `a.b().c[0].d`."""
+    if isinstance(node, ast.Attribute):
+        return [*_path_of(node.value), node.attr]
+    if isinstance(node, ast.Subscript | ast.Call):
+        return _path_of(node.func if isinstance(node, ast.Call) else node.value)
+    return [node.id if isinstance(node, ast.Name) else ""]
+
+
+def _value_of(path: list[str], names: dict[str, Any]) -> Any:
+    value = names.get(path[0])
+    for name in path[1:]:
+        value = inspect.getattr_static(value, name, None)
+    return value.__func__ if type(value) in (staticmethod, classmethod) else value
+
+
+def _package_behind(node: ast.expr, names: dict[str, Any]) -> str | None:
+    """The installed package whose state an expression leads to. An object that the user's module
+    has made for itself is no such state, as it is sent."""
+    root = names.get(first := _path_of(node)[0])
+    if issubclass(type(root), ModuleType):
+        home = object.__getattribute__(root, "__dict__").get("__name__")
+    elif issubclass(type(root), type | FunctionType | BuiltinFunctionType):
+        home = root.__module__
+    else:
+        home = _holder_of(root, first)
+    return None if not home or is_users(home) or package_of(home) in _LEFT_OUT else package_of(home)
+
+
+def _holder_of(value: Any, name: str) -> str | None:
+    """The installed module that has an object among its globals, as `mpmath` has `mp`."""
+    if value is None or type(value) in (bool, int, float, str):
+        return None
+    maker = package_of(type(value).__module__)
+    if maker in _LEFT_OUT - {"builtins"}:
+        return None
+    for module in [x for x in sys.modules if x not in ("__main__", "__mp_main__")]:
+        attributes = attributes_of(module)
+        held = list(attributes.values()) if package_of(module) == maker != "builtins" else ()
+        if (attributes.get(name) is value or any(x is value for x in held)) and not is_users(
+            module
+        ):
+            return module
+    return None
+
+
+def _is_standard(package: str) -> bool:
+    return package in sys.stdlib_module_names
