@@ -304,7 +304,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _note_imports(self, function: FunctionType) -> None:
         names = self._importable_by(function, list(sys.modules))
-        self._by_name.update(name for name in names if not self._sends(name))
+        mentioned = mentions_of(function.__code__).names
+        for name in (x for x in names if not self._sends(x)):
+            # A word in a string need not be an import, unless the code names something of it too.
+            if is_users(name) or mentioned & {package_of(name), *attributes_of(name)}:
+                self._by_name.add(name)
         self._refer_to(names)
         # A module that the driver has yet to import may import any of those that it has.
         for name in mentions_of(function.__code__).imports:
