@@ -22,7 +22,7 @@ import traceback
 from importlib.util import find_spec
 from pathlib import Path
 
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 SLURM = """\
 ClusterName=lab
@@ -359,25 +359,11 @@ def short_suspension_of_the_job_is_not_a_failure():
             assert float(x.sum()) == 8
 
 
-@known_bug
 @case("crash", seconds=240)
 @isolated
 def head_that_wakes_alone_gives_way_to_the_cluster():
-    """docs/clusters.md: "When it heals the side with fewer machines gives way, and its meshes
-    fail."
-
-    The head's processes are paused until the other two machines have re-formed, and a mesh is
-    running on them. The old head wakes with no followers. The two give way to it all the same,
-    and end every mesh that they have.
-
-    Cause (confirmed by a trial fix): each follower's last call was still waiting in a socket.
-    `Node._status` in node/daemon.py notes such a call as new, so for a few seconds the old head
-    counts followers that have left. `best_head` in cluster/remote/finding.py then prefers it. It
-    failed three times in three. With four machines it passed twice, so the count depends on timing.
-
-    Fix: count only callers that are still there, as by a second exchange, or have a head that
-    finds it was paused for longer than `--patience` step down before it answers.
-    """
+    """A head that was paused until the others had re-formed wakes with no followers. It gives way,
+    and their meshes go on."""
     import psutil
 
     import skerry as sk

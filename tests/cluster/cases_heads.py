@@ -20,7 +20,7 @@ import numpy as np
 import psutil
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 SKERRY, DRIVER = (sys.executable, "-m", "skerry"), "10.7.0.100"
 
@@ -140,6 +140,31 @@ def blank_machines_that_start_first_found_no_second_store():
             cluster.wait()
             for name in names:
                 assert (sk.load(name).to_numpy() == np.arange(1000)).all()
+
+
+@known_bug
+@case("lost", seconds=400)
+def blank_machines_that_include_every_head_found_no_second_store():
+    """The only head gets a new disk, and starts with a new machine while the old ones are off.
+
+    Nothing that is running has seen the store, so they pass for a new cluster, and a save founds a
+    second one. When the old machines join, nothing loads. See journal/bug-every-head-blank.md.
+    """
+    with Cluster(3, heads=1) as cluster:
+        cluster.start(0, 1)
+        cluster.wait()
+        with sk.Mesh(2, cluster=cluster.heads):
+            sk.save(sk.arange(1000), "progress")
+        cluster.stop(0, 1)
+        shutil.rmtree("n0")
+        cluster.start(0, 2)
+        cluster.wait()
+        with sk.Mesh(2, cluster=cluster.heads):
+            with contextlib.suppress(sk.StoreError):
+                sk.save(sk.arange(1000), "results")
+            cluster.start(1)
+            cluster.wait()
+            assert (sk.load("progress").to_numpy() == np.arange(1000)).all()
 
 
 @case("wrong", seconds=400)

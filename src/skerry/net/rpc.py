@@ -27,7 +27,7 @@ from skerry.net.wire import Bytes, Garbled, frame, parse
 
 SILENCE = 8.0  # seconds, after which a client gives a server up
 _LONGEST_IDLE = 300.0  # and a server a client, who will call again if it needs to
-_GREETING, _LONGEST_QUEUE = 0.03, 16.0  # seconds for a busy server to admit one client, and a crowd
+_GREETING, _LONGEST_QUEUE = 0.03, 13.0  # seconds for a busy server to admit one client, and a crowd
 _OBJECT = 80  # bytes of memory, for what a message can say in as little as one
 _ASCII = bytes(range(128))  # in MessagePack, none of these starts an object of its own
 

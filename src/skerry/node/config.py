@@ -4,7 +4,9 @@ import contextlib
 import fcntl
 import logging
 import os
+import re
 import socket
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
@@ -102,6 +104,23 @@ def _refuse_others_files(folder: Path) -> None:
             f"{folder} has {taken[0]!r} in it, which is a name that the store uses; give --data "
             f"a folder of its own"
         )
+
+
+def claim_address(config: Config) -> socket.socket:
+    """Machines are told apart by address, so the nodes on one must not have several. Each shows its
+    own in the name of a socket, for as long as that is open."""
+    cluster = f"skerry-node-{zlib.crc32(repr(config.heads).encode())}"
+    sock = socket.socket(socket.AF_UNIX)
+    if not config.address.startswith("127."):  # A loopback address stands in for a machine.
+        sock.bind(f"\0{cluster}/{config.address}/{config.ports[0]}")
+        names = Path("/proc/net/unix").read_text(errors="replace")
+        if others := set(re.findall(f"@{cluster}/(.+)/", names)) - {config.address}:
+            sock.close()
+            raise ValueError(
+                f"another node on this machine is at {min(others)}, and the two would be taken for "
+                f"machines that can each hold a copy; give this one --interface {min(others)} too"
+            )
+    return sock
 
 
 def lasting_name(data: Path, address: str, ports: range | None, given: str | None) -> str:

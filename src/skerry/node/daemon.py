@@ -20,7 +20,7 @@ from skerry.net import connections, tls, watchdog
 from skerry.net.channel import Channel
 from skerry.net.threads import in_parallel
 from skerry.node import processes
-from skerry.node.config import Config, Port
+from skerry.node.config import Config, Port, claim_address
 from skerry.node.membership import Membership
 
 _log = logging.getLogger(__name__)
@@ -97,6 +97,7 @@ class Node:
         config = self._config
         allow_many_files()  # A head keeps a link to every follower.
         listener = socket.create_server(config.place(Port.NODE), backlog=4096)
+        self._claim = claim_address(config)
         connections.serve_each(listener, tls.issue(self._key, NODE), self._answer)
         adopt_orphans()
         ticker, disk = watchdog.Ticker(), self._serve_disk()
@@ -203,6 +204,8 @@ class Node:
     def _answer(self, caller: Channel) -> None:
         while True:
             call = caller.take(NodeCall, CROWDED)
+            if is_readable(caller.sock, 0):
+                return  # It has hung up, as while we were paused, and may follow another by now.
             caller.put(self._status(call), _ANSWER)
             if not is_readable(caller.sock, 2 * _SELDOM):
                 return

@@ -1,6 +1,7 @@
 """Saved arrays: the kinds of store, their voters, repair, pins, and `skerry store`."""
 
 import contextlib
+import ctypes
 import os
 import shutil
 import signal
@@ -11,6 +12,7 @@ import tempfile
 import threading
 import time
 import warnings
+from importlib.util import find_spec
 from pathlib import Path
 
 import numpy as np
@@ -630,6 +632,164 @@ def save_is_refused_in_time_if_one_of_two_disks_stays_silent():
                 assert (took := time.monotonic() - began) < 30, f"it took {took:.0f} s"
             servers.running["b"].send_signal(signal.SIGCONT)
             assert float(sk.load("x").sum()) == 3
+
+
+def pause_once_a_save_has_begun(servers, names, then=bool):
+    from skerry.io.store.saving import Draft
+
+    def begin_and_pause(*arguments, real=Draft.begin):
+        real(*arguments)
+        Draft.begin = real
+        signal_to(servers, names, signal.SIGSTOP)
+        then()
+
+    Draft.begin = begin_and_pause
+
+
+def signal_to(servers, names, number):
+    for name in names:
+        servers.running[name].send_signal(number)
+
+
+@contextlib.contextmanager
+def refused_within_30_s(began):
+    """`began` has the time of the fault by the end."""
+    with contextlib.suppress(sk.StoreError):
+        yield
+        raise AssertionError("it was not refused")
+    assert (took := time.monotonic() - began[0]) < 30, f"it took {took:.0f} s"
+
+
+@case("hang", measured=True)
+def large_mesh_hears_in_time_that_its_save_lacks_disks():
+    """The time that workers have waited for two disks of three is not waited again."""
+    from skerry.io.store import saving
+
+    saving.Disks = lambda *x, real=saving.Disks, **y: real(*x, **y | {"crowd": 512})
+    with Servers(repair_after=600, a=1, b=2, c=3) as servers:
+        servers.start("abc")
+        with refused_within_30_s(began := []), sk.Mesh(2, store=servers.url("a")):
+            pause_once_a_save_has_begun(servers, "bc", lambda: began.append(time.monotonic()))
+            sk.save(sk.ones((8, 2**17)), "x")
+
+
+@case("hang", measured=True)
+def large_mesh_hears_in_time_that_its_load_lacks_disks():
+    """The workers' waits for one silent disk after another do not add up."""
+    from skerry.io.store.places import Store
+
+    def pause_and_find(*arguments, real=Store.source):
+        signal_to(servers, "abc", signal.SIGSTOP)
+        began.append(time.monotonic())
+        source = real(*arguments)
+        return source._replace(disks=source.disks._replace(crowd=512))
+
+    with Servers(repair_after=600, a=1, b=2, c=3) as servers:
+        servers.start("abc")
+        save("x", field(0), servers.url("a"))
+        Store.source = pause_and_find
+        with sk.Mesh(2, store=servers.url("a")):
+            with refused_within_30_s(began := []):
+                float(sk.load("x").sum())
+            signal_to(servers, "abc", signal.SIGCONT)
+
+
+@case("promise")
+def pause_of_every_disk_under_the_deadline_fails_no_save():
+    """A save waits for a store of three machines that all pause while its chunks are written."""
+    with Servers(repair_after=600, a=1, b=2, c=3) as servers:
+        servers.start("abc")
+        with sk.Mesh(2, store=servers.url("a"), deadline=60):
+            waking = threading.Timer(12, signal_to, [servers, "abc", signal.SIGCONT])
+            pause_once_a_save_has_begun(servers, "abc", waking.start)
+            sk.save(sk.ones((8, 2**17)), "x")
+            assert float(sk.load("x").mean()) == 1
+
+
+@case("hang", measured=True)
+def interrupted_save_does_not_sit_out_a_pause():
+    """Ctrl-C frees the driver and the workers, however long a save would wait for its disk."""
+    with Servers(repair_after=600, a=1, b=2) as servers:
+        servers.start("ab")
+        with sk.Mesh(2, store=servers.url("a"), deadline=70):
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            interrupt = threading.Timer(3, os.kill, [os.getpid(), signal.SIGINT])
+            pause_once_a_save_has_begun(servers, "b", interrupt.start)
+            began = time.monotonic()
+            with contextlib.suppress(KeyboardInterrupt):
+                sk.save(sk.ones((8, 2**17)), "x")
+            assert float(sk.arange(5).sum()) == 10
+            assert (took := time.monotonic() - began) < 30, f"it took {took:.0f} s"
+
+
+WITHOUT_CUTS = """
+import sys
+if "serve" in sys.orig_argv:  # As the servers of 212931b are.
+    from skerry.io.store.format.schema import Record
+    from skerry.io.store.protocol.voter import Voter
+    def of(document, real=Record.of):
+        if any(len(saved) > 8 for _, saved in document["arrays"] or ()):
+            raise ValueError("Expected `array` of length 7 to 8, got 9")
+        return real(document)
+    def read(*arguments, real=Voter.read):
+        return {key: real(*arguments)[key] for key in ("current", "entry")}
+    Record.of, Voter.read = of, read
+"""
+
+
+@case("promise")
+def servers_of_an_earlier_release_take_an_unevenly_cut_array():
+    """People upgrade their own Skerry before whoever runs the disks does."""
+    from skerry.io.store import standalone
+    from skerry.io.store.disks.link import disk_secret
+
+    customise(WITHOUT_CUTS)
+    with Servers(a=1, b=2) as servers:
+        servers.start("ab")
+        standalone.install(standalone.admit("ann", disk_secret(Path("secret").read_bytes())))
+        with sk.Mesh(4, store=servers.url("a"), shard_above=0):
+            sk.save(sk.asarray(field(0))[7:, 7:], "x")
+            assert np.array_equal(sk.load("x").to_numpy(), field(0)[7:, 7:])
+
+
+def with_two_addresses():
+    """This process gets a network of its own, in which it is both 10.9.0.1 and 10.9.0.2."""
+    if ctypes.CDLL(None).unshare(0x40000000):  # CLONE_NEWNET
+        raise Skipped("it needs root, for network namespaces")
+    commands = "link set lo up\naddr add 10.9.0.1/32 dev lo\naddr add 10.9.0.2/32 dev lo"
+    subprocess.run(["ip", "-b", "-"], input=commands.encode(), check=True)
+    own_secret()
+
+
+@case("lost")
+def machine_that_is_listed_under_two_addresses_is_refused():
+    """It would be given both copies of some chunks. A store that is all on it may start."""
+    with_two_addresses()
+    with Servers(a=1, b=1, c=1) as servers:
+        servers.entries = {name: f"{name}=10.9.0.{k + 1}:7390" for k, name in enumerate("abc")}
+        assert not servers.start("a") and "same machine" in Path("a.log").read_text()
+        assert servers.start("b", among="ab")
+
+
+@case("lost")
+def nodes_of_one_machine_must_share_its_address():
+    """Or they would be given both copies of some chunks."""
+
+    def is_taken(number, port, head="--head=10.9.0.9:7400"):
+        words = f"--data={port}", f"--interface=10.9.0.{number}", f"--ports={port}-{port + 99}"
+        with (log := Path(f"{port}.log")).open("w") as file:
+            node = subprocess.Popen([*SKERRY, "node", head, *words], stderr=file)
+        stack.callback(node.wait)
+        stack.callback(node.terminate)
+        assert until(lambda: node.poll() is not None or "waiting" in log.read_text(), 60)
+        return node.poll() is None
+
+    if not find_spec("ray"):
+        raise Skipped("it needs Ray")
+    with_two_addresses()
+    with contextlib.ExitStack() as stack:
+        assert is_taken(1, 7400) and is_taken(1, 7500) and not is_taken(2, 7600)
+        assert "--interface 10.9.0.1" in Path("7600.log").read_text()
 
 
 if __name__ == "__main__":

@@ -124,6 +124,37 @@ def test_a_copied_pin_keeps_its_age(tmp_path, monkeypatch):
         assert 7100 < Disk(f"{tmp_path}/B").pins()[pin.name] < 7800
 
 
+def test_a_pin_that_few_voters_have_is_kept_while_its_chunks_are_only_away(tmp_path, monkeypatch):
+    """The newcomers lack the pin of a suspended driver, and the disks with its chunks are off."""
+    monkeypatch.setattr("skerry.io.store.pins._RENEWAL", 1000)
+    with contextlib.closing(store_at(tmp_path, "ABCDEFG")) as store:
+        save(store, 1)
+        pin = store.pin("x")
+        save(store, 2)
+        homes = pin.version.arrays["a"].homes[0]
+        keeper, *newcomers = sorted(set("ABCDEFG") - set(homes))
+        for disk in newcomers:
+            (tmp_path / disk / "pins" / pin.name).unlink()
+        with store.catalog() as catalog:
+            catalog.fleet.pass_over(homes)
+            repair.repair(catalog, deep=False)
+        assert (tmp_path / keeper / "pins" / pin.name).exists()
+
+
+def test_a_save_that_was_never_finished_or_was_removed_is_simply_not_there(tmp_path):
+    """A requeued job starts afresh on `FileNotFoundError`, though chunks have been left behind."""
+    with contextlib.closing(store_at(tmp_path, "AB")) as store:
+        with pytest.raises(Interrupted), store.catalog() as catalog, catalog.saving("x") as draft:
+            for _ in "running", "abandoned":
+                catalog.fleet.ask("AB", "begin", {f"{draft.folder}/zarr.json": ""})
+                assert load(store) is None
+                repair.tidy(catalog, abandoned_after=-1.0)
+        save(store, 1)
+        pin = store.pin("x")
+        store.remove("x")
+        assert load(store) is None and (tmp_path / "A/versions" / pin.version.folder).exists()
+
+
 def test_an_open_mesh_mends_a_link_that_a_dead_driver_left(tmp_path):
     store = open_store(tmp_path)
     save(store, 1)

@@ -343,12 +343,16 @@ class Catalog:
             try:
                 yield version
                 readers = self._claim(doing, target).get("readers", [])  # as they are by now
+                with_cuts = any(x.cuts for x in version.arrays.values()) and self._read(
+                    doing, lambda roster: records.take_cuts(roster, target.key)
+                )
             except BaseException as error:
+                self.fleet.depend_on_all(0.0)  # A cancelled save does not sit out a pause.
                 self._clear_up(disks, folder)  # never offered, so it cannot win
                 if isinstance(error, StoreError) and self._is_replaced(target, stamp):
                     return
                 raise
-            arrays = [(label, saved.recorded()) for label, saved in version.arrays.items()]
+            arrays = [(label, x.recorded(bool(with_cuts))) for label, x in version.arrays.items()]
             self._commit(doing, target, {"version": stamp, "arrays": arrays, "readers": readers})
 
     def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:

@@ -90,6 +90,10 @@ def write(
         send(target, index, data)
         worker.board[Slot.FILED] += math.prod(extent(place)) * shard.dtype.itemsize
 
+    def look() -> None:
+        if worker.is_cancelled():
+            raise Cancelled
+
     def send(target: Target, index: Index, data: memoryview) -> None:
         saved = target.saved
         homes = saved.homes[saved.block_of(index)]
@@ -101,7 +105,9 @@ def write(
             courier.links[disk].call("put", saved.key(index), data)
 
         order = saved.preference(index, courier.links)
-        done, errors, overdue = courier.race(order, request, len(homes), disks.operation)
+        done, errors, overdue = courier.race(
+            order, request, len(homes), disks.operation, check=look
+        )
         for error in errors.values():
             if not isinstance(error, OSError):
                 raise error

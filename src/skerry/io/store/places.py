@@ -73,12 +73,17 @@ class Store:
         return None
 
     @contextlib.contextmanager
-    def catalog(self, check: Check = bool, *, patient: bool = False) -> Iterator[Catalog]:
+    def catalog(
+        self, check: Check = bool, *, patient: bool = False, after: Catalog | None = None
+    ) -> Iterator[Catalog]:
         """`check` is called while a head or a disk is slow, and may raise to end the wait.
 
         A `patient` operation is one that a job depends on, so it waits for a machine that pauses.
+        What an earlier attempt has waited counts too, if that is given as `after`.
         """
         with contextlib.closing(Fleet([], check=check)) as fleet:
+            if after and (since := after.fleet.still_silent()):
+                fleet.pass_over(since, since)
             catalog = Catalog(fleet, self.copies, self.person, self)
             catalog.patience = self.deadline if patient else 0.0
             self.locate(fleet, catalog.patience)
@@ -141,10 +146,11 @@ class Store:
 
         stamps = [] if stamps is None else stamps
         is_small = sum(spec.nbytes for spec in specs.values()) <= _REMOVED_LATER
+        catalog = None
         for left in reversed(range(saving.ATTEMPTS)):
             with (
                 contextlib.suppress(*[Interrupted] * bool(left)),
-                self.catalog(check, patient=True) as catalog,
+                self.catalog(check, patient=True, after=catalog) as catalog,
             ):
                 catalog.collects, catalog.stamps = is_small, stamps
                 version = saving.attempt(catalog, name, specs, self._own_disks(machines), write)

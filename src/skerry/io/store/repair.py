@@ -150,11 +150,12 @@ def advice(view: View) -> str:
 def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
     """Finish removing what was let go while a disk was away, and spread the other pins.
 
-    A pin that most voters lack may only have been lost, so it stays if its version can be read.
+    A pin that most voters lack may only have been lost, so it stays while its version may be whole.
     """
     doubtful, readable = catalog.doubtfully_pinned(), {version.folder for version in current}
     for version, _ in catalog.retired():
-        if version.folder in doubtful and inspect(catalog, version, deep=False).lost:
+        health = inspect(catalog, version, deep=False) if version.folder in doubtful else None
+        if health and health.lost and not health.unheard:
             catalog.fleet.ask(catalog.view().roster.members, "unpin", doubtful[version.folder])
             catalog.clear_replaced(split_version(version.folder)[0])
         else:

@@ -82,6 +82,7 @@ class Draft:
 
     def __init__(self, catalog: Catalog, version: Version, room: dict[str, float]) -> None:
         self._catalog, self.version, self.room = catalog, version, room
+        self._voters = catalog.persist("reach the store", catalog.view).roster.members
         self.targets: dict[Label, Target] = {}
         self._moved: dict[str, dict[Index, list[str]]] = defaultdict(dict)  # by the array's folder
         self._strays: dict[tuple[str, str], list[str]] = defaultdict(list)  # by disk and folder
@@ -162,8 +163,10 @@ class Draft:
         lines = "".join(sorted({f"\n  {disk}: {error}" for disk, error in causes})[:8])
         is_lasting = any(error.errno in _LASTING for _, error in causes)
         has_waited = fleet.patience and any(isinstance(x, TimeoutError) for _, x in causes)
-        is_stuck = has_waited or fleet.silent.issuperset(fleet.addresses)
-        kind = StoreError if is_lasting or is_stuck else Interrupted
+        may_wake = fleet.may_wake(self._catalog.patience)
+        if is_stuck := fleet.silent.issuperset(self._voters) and not may_wake:
+            fleet.silent.update(fleet.addresses)  # Clearing up must not wait for the others too.
+        kind = StoreError if is_lasting or has_waited or is_stuck else Interrupted
         return kind(f"cannot save {self.version.name!r}; any earlier version is unharmed{lines}")
 
 

@@ -29,6 +29,7 @@ from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.owners import Person, checked_user
 from skerry.io.store.places import Served
 from skerry.net import tls
+from skerry.net.connections import address_of
 from skerry.net.threads import in_background
 
 _log = logging.getLogger("skerry")
@@ -167,6 +168,18 @@ def own_place(places: Sequence[Place], name: str | None) -> Place:
             f"say which one is, with --name"
         )
     return matches[0]
+
+
+def refuse_second_address(places: Sequence[Place]) -> None:
+    """Machines are told apart by address, so one that had two could be given both copies."""
+    here = {place.host for place in places if _is_here(place)}
+    # A loopback address stands in for a machine, as do all in a store that is on one computer.
+    real = sorted(host for host in here if not host.startswith("127."))
+    if len(set(map(address_of, real))) > 1 and any(place.host not in here for place in places):
+        raise ValueError(
+            f"{' and '.join(real)} are the same machine, and would be taken for several that can "
+            f"each hold a copy; list its disks under one of them, as NAME=HOST:PORT"
+        )
 
 
 def _is_here(place: Place) -> bool:

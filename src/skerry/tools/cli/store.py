@@ -151,7 +151,7 @@ def share(store: Store, catalog: Catalog, names: list[str]) -> None:
 @_options.secret_file
 def serve(disks: str, name: str | None, data: list[Path], repair_after: float) -> None:
     """Serve this machine's disk. Run it on each machine of the store, under one account."""
-    places = standalone.parse_places(disks)
+    standalone.refuse_second_address(places := standalone.parse_places(disks))
     here, folder = standalone.own_place(places, name), claim_all(data)
     if (known_as := lasting_name(folder, here.name, None, None)) != here.name:
         raise ValueError(

@@ -21,6 +21,7 @@ from typing import Any, NamedTuple
 
 from skerry.io.store.disks.link import DiskAddress
 from skerry.net.threads import in_background
+from skerry.net.watchdog import Watchdog
 
 HEDGES = 2  # overdue requests that a process may leave running, each with a chunk's buffer
 _SLOWER = 3  # times what the other disks take, after which a request is overdue
@@ -29,6 +30,7 @@ _SLACK = {"get": 0.0, "put": 1.0}  # seconds
 _NEAREST = 6  # how many of a chunk's best disks are tried while another is still being waited for
 _AFTER_ERROR = 10.0  # seconds for which a disk that failed is asked last
 _SECOND_CHANCE = 4.0  # seconds given to an only disk that has just hung
+_LONGEST_RACE = 22.0  # seconds, if two disks have not answered; their waits must not add up to 30
 
 
 class Outcome(NamedTuple):
@@ -71,14 +73,16 @@ class Courier:
         needed: int,
         operation: str,
         absent: frozenset[str] = frozenset(),
+        check: Callable[[], object] = bool,
     ) -> Outcome:
         """Make a request of `disks`, best first, until `needed` of them have done it.
 
         `FileNotFoundError` and `ValueError` speak of one chunk, and are not held against its disk.
+        `check` is called while disks are slow, and may raise to end the wait.
         """
         outcome, running, tried = Outcome({}, {}, []), dict[str, _Request](), 0
         answers = queue.SimpleQueue[tuple[str, bool, Any]]()
-        order = self._quick_first(iter(disks), absent)
+        order, waiting = self._quick_first(iter(disks), absent), Watchdog(_LONGEST_RACE)
 
         def make(call: _Request) -> None:
             try:
@@ -105,7 +109,9 @@ class Courier:
                 try:
                     disk, is_done, answer = answers.get(timeout=_LEAST_PATIENCE / 3)
                 except queue.Empty:
-                    if self._is_hopeless(running.values(), operation):
+                    check()
+                    is_lost = waiting.expired() and self._is_lost(outcome, operation)
+                    if is_lost or self._is_hopeless(running.values(), operation):
                         outcome.errors.update(dict.fromkeys(running, TimeoutError("it is stuck")))
                         break
                     self._find_overdue(running.values())
@@ -163,6 +169,13 @@ class Courier:
     def _has_hung(self, disk: str, operation: str | None = None) -> bool:
         when, during = self._hung.get(disk, (-math.inf, ""))
         return time.monotonic() - when < _AFTER_ERROR and operation in (during, None)
+
+    def _is_lost(self, outcome: Outcome, operation: str) -> bool:
+        """Whether more disks have been silent than a store is made to do without."""
+        silent = sum(isinstance(error, TimeoutError) for error in outcome.errors.values())
+        if 1 < silent == len(outcome.errors) and not outcome.results:
+            self.give_up(operation)
+        return silent > 1
 
     def _is_hopeless(self, calls: Iterable[_Request], operation: str) -> bool:
         """A job may read many saves. Their waits for one stuck folder must not add up."""

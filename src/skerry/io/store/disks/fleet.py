@@ -1,17 +1,19 @@
 """All of a store's disks, asked at once."""
 
+import contextlib
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.protocol.terms import Procedure
 from skerry.net.connections import address_of
-from skerry.net.threads import in_parallel
+from skerry.net.threads import in_background, in_parallel
 
 _T = TypeVar("_T")
 
 Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
+_MOMENT = 2.0  # seconds for a disk that has been silent to show that it is back
 
 
 class Fleet:
@@ -53,18 +55,36 @@ class Fleet:
         """Copies are counted so, since the disks of one machine are lost together."""
         return len({self.machine_of(disk) for disk in disks})
 
-    def pass_over(self, disks: Iterable[str]) -> None:
+    def pass_over(self, disks: Iterable[str], since: Mapping[str, float] | None = None) -> None:
         """These were silent before this operation began, so it first tries to do without them."""
         for disk in disks:
             self.silent.add(disk)
-            self._silences.setdefault(disk, (time.monotonic(), "seat"))
+            self._silences.setdefault(disk, (since[disk] if since else time.monotonic(), "seat"))
             self.errors[disk] = TimeoutError("it does not answer")
 
-    def ask_again(self, patience: float) -> bool:
-        """Stop leaving out the servers that have been silent for less than `patience` seconds."""
+    def still_silent(self) -> dict[str, float]:
+        """Since when each server has been silent, for the next attempt's `pass_over`."""
+
+        def probe(address: DiskAddress) -> None:
+            with contextlib.suppress(OSError), contextlib.closing(address.open()) as link:
+                link.call("seat")
+                back.add(address.name)
+
+        back, end = set[str](), time.monotonic() + _MOMENT
+        silent = [x for x in self.addresses.values() if x.server and x.name in self.silent]
+        for thread in [in_background(probe, address) for address in silent]:
+            thread.join(max(0.0, end - time.monotonic()))
+        since = self._silences.copy()
+        return {disk: since[disk][0] for disk in (self.silent - back) & since.keys()}
+
+    def may_wake(self, patience: float) -> set[str]:
+        """The servers that have been silent for less than `patience` seconds."""
         now, since = time.monotonic(), self._silences.copy()
-        disks = {disk for disk in self.silent & since.keys() if now - since[disk][0] < patience}
-        self.silent -= disks
+        return {disk for disk in self.silent & since.keys() if now - since[disk][0] < patience}
+
+    def ask_again(self, patience: float) -> bool:
+        """Stop leaving out those that `may_wake`."""
+        self.silent -= (disks := self.may_wake(patience))
         return bool(disks)
 
     def depend_on_all(self, patience: float) -> None:

@@ -34,9 +34,9 @@ class Saved(NamedTuple):
     # The mesh's shape and each dimension's factors, if the array was not cut evenly.
     cuts: tuple[_Sides, tuple[tuple[_Factor, ...], ...]] | None = None
 
-    def recorded(self) -> tuple[Any, ...]:
+    def recorded(self, with_cuts: bool = True) -> tuple[Any, ...]:
         """Without `cuts` if there are none, so that releases which lack them can read it."""
-        return tuple(self if self.cuts else self[:-1])
+        return tuple(self if self.cuts and with_cuts else self[:-1])
 
     def marked(self, checksums: Mapping[Index, str]) -> "Saved":
         digits = max(2, _MARKS // max(1, len(checksums)))
