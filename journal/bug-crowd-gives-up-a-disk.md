@@ -16,14 +16,15 @@ callers on four cores, 376 had not even been greeted by then.
 
 Each step of a handshake counts as a sign of life, for up to three times the caller's patience. That
 alone was not enough, as the back of the queue hears nothing. So a worker also allows 30 ms for each
-worker of its mesh, up to 16 s, when it opens a link to a disk. The slowest link then took 12 s of
-its 23. Signs of life before the greeting would be better, but older releases would take them for a
+worker of its mesh, up to 13 s, when it opens a link to a disk. The slowest link then took 12 s of
+its 21. Signs of life before the greeting would be better, but older releases would take them for a
 stranger.
 
 ## Cost
 
-A mesh of 512 workers takes 23 s in place of 8 to give up a silent disk to which it has no link yet.
-Reads and writes go to another disk meanwhile, if there is one.
+A mesh of 512 workers takes 21 s in place of 8 to give up a silent disk to which it has no link yet.
+Reads and writes go to another disk meanwhile, if there is one. Such waits at first added up;
+see bug-waits-for-disks-add-up.md.
 
 ## Tests
 

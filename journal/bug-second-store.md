@@ -1,6 +1,6 @@
 # Blank machines that started first founded a second store
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 ## How it showed
 
@@ -19,8 +19,7 @@ host in `--head`, and at least two machines, have shown a blank disk; until then
 `Unfounded`, which a job waits out for its deadline. If several heads are listed, the head founds
 the store as soon as it can, so that one that dies before the first save stops nothing.
 
-With a single host in `--head`, a blank head and a blank newcomer cannot be told from a new cluster
-while all the old machines are off: nothing that is running has ever seen the store.
+It stays open where every listed head is blank; see bug-every-head-blank.md.
 
 ## Cost
 

@@ -18,7 +18,8 @@ was believed if any one disk had it.
 The commands ask a silent disk again for 15 s, and then name it; chunks that only such disks may
 have are "NOT ANSWERING", and not "LOST". A stand-in's server says when it has started, and is
 waited for while it runs. A pin that a majority of voters lack, on a version that has lost chunks,
-was let go: repair removes the rest, and the commands do not count it.
+was let go: repair removes the rest, and the commands do not count it. Repair does so only if every
+disk that may have those chunks has answered. Nor is a record called lost while a voter is away.
 
 ## Cost
 
@@ -30,4 +31,6 @@ A command waits 16 s in place of 8 for a machine that is switched off.
 `verify_does_not_call_a_copy_missing_because_its_disk_was_slow_once`,
 `stand_in_disks_may_start_slowly`. `tests/cluster/cases_heads.py`:
 `verify_does_not_call_lost_a_version_that_nobody_reads`. `tests/io/store/test_risks.py`:
-`test_chunks_on_disks_that_do_not_answer_are_not_called_lost`.
+`test_chunks_on_disks_that_do_not_answer_are_not_called_lost`,
+`test_a_pin_that_few_voters_have_is_kept_while_its_chunks_are_only_away`,
+`test_a_record_is_not_called_lost_while_a_voter_that_may_have_it_is_away`.

@@ -74,6 +74,15 @@ def test_a_folder_with_both_kinds_or_with_a_part_of_one_is_refused(tmp_path):
         open_store(tmp_path / "2")
 
 
+def test_disks_of_two_stores_are_named_by_store(tmp_path):
+    for folder in "1", "2":
+        with contextlib.closing(open_store(tmp_path / folder, 2)) as store:
+            save(store, 1)
+    (tmp_path / "2/machine-0").rename(tmp_path / "1/machine-2")
+    with pytest.raises(sk.StoreError, match=r"stores \(machine-0, machine-1; machine-2\)"):
+        load(open_store(tmp_path / "1", idle=True))
+
+
 def test_a_folders_url_and_its_path_name_one_store(tmp_path):
     with sk.Mesh(1, store=tmp_path / "my saves"):
         sk.save({"records": sk.ones(3), "x": sk.asarray(field(0))}, "machine-1")

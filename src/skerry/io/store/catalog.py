@@ -17,6 +17,7 @@ from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import (
     is_holder_alive,
     pinned_version,
+    readers_key,
     readers_name,
     split_version,
     this_holder,
@@ -243,6 +244,9 @@ class Catalog:
             held = fleet.run(records.versions_by_member(roster, key))
             if bad := [x for x in roster.members if x in seats.keys() - held.keys() - fleet.silent]:
                 return f"its record on {', '.join(bad)} is damaged or missing"
+            lists = fleet.run(records.versions_by_member(roster, readers_key(key)))
+            if bad := sorted(held.keys() - lists.keys() - fleet.silent):
+                return f"its list of readers on {', '.join(bad)} is damaged"
             if self.copies == 1:
                 return ""
             if fleet.count_machines(x for x in held if held[x] >= stamp) < self.copies:

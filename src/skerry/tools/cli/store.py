@@ -197,7 +197,10 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
             say(version, state, store.location(version.folder))
     for key, why in unreadable.items():
         if not store.person.is_guest or is_owned_by(key, store.person.name):
-            states.append(state := f"LOST: {why}; `rm --force {key}` removes what is left")
+            state = f"LOST: {why}; `rm --force {key}` removes what is left"
+            if absent := catalog.persist("list the store", catalog.view).absent:
+                state = f"NOT ANSWERING: {', '.join(absent)}; on the other disks, {why}"
+            states.append(state)
             print(catalog.name_in_chunks(key) or key, "?", "?", state, sep="\t")
     chosen = [version for version, _ in catalog.retired() if not names or version.name in names]
     retired = {version.folder: _inspect(catalog, version, deep) for version in chosen}

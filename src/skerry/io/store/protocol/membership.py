@@ -65,8 +65,15 @@ def survey(disks: Sequence[str], unlisted: Sequence[str] = ()) -> Procedure[View
     """`unlisted` hosts belong to the store too, but their disks cannot be asked."""
     seats = yield from ask(disks, "seat")
     rosters = [Roster.of(seat["roster"]) for seat in seats.values()]
-    if len({roster.store for roster in rosters if roster.epoch}) > 1:
-        raise NoQuorum("these disks belong to different stores; take the strangers away")
+    stores: dict[str, list[str]] = {}
+    for disk, roster in sorted(zip(seats, rosters, strict=True)):
+        if roster.epoch:
+            stores.setdefault(roster.store, []).append(disk)
+    if len(stores) > 1:
+        raise NoQuorum(
+            f"these disks belong to different stores ({'; '.join(map(', '.join, stores.values()))})"
+            f", and each may have saves. Take the strangers away, but do not empty them"
+        )
     newest = max(rosters, key=lambda roster: roster.epoch, default=Roster())
     if not newest.epoch and (unheard := [*(x for x in disks if x not in seats), *unlisted]):
         raise Unfounded(
