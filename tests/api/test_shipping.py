@@ -409,6 +409,18 @@ def test_a_function_of_the_script_is_right_or_refused(tmp_path, line, reason, pr
     assert done.stdout.strip() == printed, done.stderr
 
 
+def test_our_functions_take_a_workers_blocks(mesh):
+    """Without Dask, xarray's `quantile` sends a function whose array namespace is ours."""
+
+    def function(block, xp=sk):
+        order = xp.argsort(xp.floor(block), axis=-1)
+        return xp.moveaxis(xp.stack([order, xp.ones_like(order)]), 0, -1).sum(-1)
+
+    data = np.random.default_rng(0).uniform(0, 3, (8, 200))
+    found = sk.apply_gufunc(function, "(n)->(n)", sk.asarray(data), output_dtypes=np.int64)
+    assert np.array_equal(found.to_numpy(), np.argsort(np.floor(data), stable=True) + 1)
+
+
 INSTALLED = """
 GRAVITY, _order, _calls = 9.0, 1, 0
 class Config: density = 1

@@ -9,6 +9,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 
+from skerry import booting
 from skerry.api import chunks as labels
 from skerry.api import lazy, memory_order, wrappers
 from skerry.api.handle import Handle
@@ -65,7 +66,13 @@ def operation(
             return other(*args, **kwargs)
         if hook := _hook():
             return hook(bracketed, args, kwargs)
-        program = _find_program(args) or program_for((), kwargs)
+        if not (program := _find_program(args) or _find_program(kwargs.values())):
+            # A function that was sent to the workers may have taken us for its array namespace,
+            # as xarray's `quantile` does. What it has there are NumPy's blocks, and no mesh.
+            if booting.is_worker and (namesake := wrappers.namesake_of(bracketed)):
+                ours = {"stable": True} if namesake is np.argsort else {}  # our one other default
+                return namesake(*args, **ours | kwargs)
+            program = default_mesh()._program
         program.refuse_handlers()
         try:
             with program.lock:

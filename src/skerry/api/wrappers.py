@@ -81,6 +81,11 @@ def refuse(items: Iterable[Any]) -> None:
             )
 
 
+def namesake_of(function: Callable[..., Any]) -> Any:
+    """NumPy's function for one of our operations, or None."""
+    return NAMESAKES.get(function) or getattr(function, "ufunc", None)
+
+
 def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..., Any] | None:
     """What must take this call in place of `function`, which is an operation, if anything."""
     if all(map(_is_plain, (*args, *kwargs.values()))):
@@ -94,7 +99,7 @@ def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..
         return next(filter(None, (taker(function, others) for taker in TAKERS)), None)
     if function in PASSING_ON:
         return None
-    namesake: Any = NAMESAKES.get(function) or getattr(function, "ufunc", None)
+    namesake = namesake_of(function)
     key = (id(namesake), *map(id, wrapped))
     if key in _deferred or not isinstance(namesake, (np.ufunc, type(np.sum))):
         refuse(wrapped)
