@@ -67,11 +67,8 @@ def operation(
         if hook := _hook():
             return hook(bracketed, args, kwargs)
         if not (program := _find_program(args) or _find_program(kwargs.values())):
-            # A function that was sent to the workers may have taken us for its array namespace,
-            # as xarray's `quantile` does. What it has there are NumPy's blocks, and no mesh.
             if booting.is_worker and (namesake := wrappers.namesake_of(bracketed)):
-                ours = {"stable": True} if namesake is np.argsort else {}  # our one other default
-                return namesake(*args, **ours | kwargs)
+                return _on_blocks(namesake, args, kwargs)
             program = default_mesh()._program
         program.refuse_handlers()
         try:
@@ -180,6 +177,14 @@ def publish(namespace: dict[str, Any], also: Iterable[str] = (), but: Iterable[s
         if name[0] != "_" and getattr(x, "__module__", None) == namespace["__name__"]
     )
     namespace["__all__"] = [name for name in (*defined, *also) if name not in but]
+
+
+def _on_blocks(namesake: Callable[..., _R], args: tuple[Any, ...], kwargs: dict[str, Any]) -> _R:
+    """A function that was sent to the workers may have taken us for its array namespace, as
+    xarray's `quantile` does. What it has there are NumPy's blocks, and no mesh."""
+    ours = {"stable": True} if namesake is np.argsort else {}  # the one default that shows
+    given = {key: x for key, x in kwargs.items() if key not in ("placements", "mesh")}
+    return namesake(*args, **ours | given)
 
 
 def _find_program(arguments: Iterable[Any]) -> Program | None:
