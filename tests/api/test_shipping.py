@@ -421,6 +421,36 @@ def test_our_functions_take_a_workers_blocks(mesh):
     assert np.array_equal(found.to_numpy(), np.argsort(np.floor(data), stable=True) + 1)
 
 
+def test_our_functions_give_on_a_worker_what_they_give_in_the_script(mesh):
+    import xarray as xr
+
+    def write_to_an_upload(block):
+        sk.asarray(block)[...] = 0
+        sk.flip(block)[...] = 0
+        return block
+
+    def write_through_a_view(block):
+        ours = sk.asarray(block) + 1
+        sk.flip(sk.asarray(ours))[0] = -1
+        return ours
+
+    def unwritten(block):
+        del (_ := [np.ones_like(block)])[0]  # the next array of this size takes its memory
+        return sk.empty_like(block)
+
+    data = np.array([[3.0, np.nan, 1, 1]])
+    for function in (
+        write_to_an_upload,
+        write_through_a_view,
+        unwritten,
+        lambda block: sk.cumsum(xr.DataArray(block), axis=-1),  # xarray's would skip the gap
+        lambda block: sk.argsort(block, kind="stable"),
+        lambda block: np.ones_like(block) * sk.sqrt(sk.linalg.eigvals(-np.eye(4))).imag,
+    ):
+        found = sk.apply_gufunc(function, "(n)->(n)", sk.asarray(data), output_dtypes=float)
+        np.testing.assert_array_equal(found.to_numpy(), np.asarray(function(data.copy())))
+
+
 INSTALLED = """
 GRAVITY, _order, _calls = 9.0, 1, 0
 class Config: density = 1

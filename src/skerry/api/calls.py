@@ -5,14 +5,15 @@ import inspect
 import sys
 import traceback
 from collections.abc import Callable, Iterable
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 import numpy as np
 
 from skerry import booting
 from skerry.api import chunks as labels
-from skerry.api import lazy, memory_order, wrappers
+from skerry.api import lazy, memory_order, on_workers, wrappers
 from skerry.api.handle import Handle
+from skerry.api.wrappers import unmasked
 from skerry.driver import hooks, interrupts, sites
 from skerry.driver.data import transfers
 from skerry.driver.graph import Value
@@ -68,7 +69,7 @@ def operation(
             return hook(bracketed, args, kwargs)
         if not (program := _find_program(args) or _find_program(kwargs.values())):
             if booting.is_worker and (namesake := wrappers.namesake_of(bracketed)):
-                return _on_blocks(namesake, args, kwargs)
+                return cast(_R, on_workers.call(namesake, args, kwargs))
             program = default_mesh()._program
         program.refuse_handlers()
         try:
@@ -141,14 +142,6 @@ def is_weak(x: Any) -> bool:
     return type(x) in (int, float, complex)
 
 
-def unmasked(x: Any) -> Any:
-    """`x`, unless making a NumPy array of it would lose something."""
-    wrappers.refuse([x])
-    if np.ma.is_masked(x):
-        raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
-    return x
-
-
 def operands_of(operands: Iterable[Any]) -> list[Any]:
     """Values and scalars, with at least one value. Python's scalars stay weak, as in NumPy."""
     values, arrays = [], 0
@@ -177,14 +170,6 @@ def publish(namespace: dict[str, Any], also: Iterable[str] = (), but: Iterable[s
         if name[0] != "_" and getattr(x, "__module__", None) == namespace["__name__"]
     )
     namespace["__all__"] = [name for name in (*defined, *also) if name not in but]
-
-
-def _on_blocks(namesake: Callable[..., _R], args: tuple[Any, ...], kwargs: dict[str, Any]) -> _R:
-    """A function that was sent to the workers may have taken us for its array namespace, as
-    xarray's `quantile` does. What it has there are NumPy's blocks, and no mesh."""
-    ours = {"stable": True} if namesake is np.argsort else {}  # the one default that shows
-    given = {key: x for key, x in kwargs.items() if key not in ("placements", "mesh")}
-    return namesake(*args, **ours | given)
 
 
 def _find_program(arguments: Iterable[Any]) -> Program | None:

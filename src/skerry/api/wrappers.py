@@ -81,6 +81,14 @@ def refuse(items: Iterable[Any]) -> None:
             )
 
 
+def unmasked(x: Any) -> Any:
+    """`x`, unless making a NumPy array of it would lose something."""
+    refuse([x])
+    if np.ma.is_masked(x):
+        raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
+    return x
+
+
 def namesake_of(function: Callable[..., Any]) -> Any:
     """NumPy's function for one of our operations, or None."""
     return NAMESAKES.get(function) or getattr(function, "ufunc", None)

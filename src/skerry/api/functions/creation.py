@@ -11,11 +11,12 @@ from numpy.typing import DTypeLike
 from skerry.api import chunks, memory_order
 from skerry.api.arguments import DType, integers
 from skerry.api.array import Array, by_rule, read_number
-from skerry.api.calls import named, operation, operation_with, publish, running, unmasked, value_of
+from skerry.api.calls import named, operation, operation_with, publish, running, value_of
 from skerry.api.functions.elementwise import floor, where
 from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack, standing
 from skerry.api.memory_order import checked_order, set_order
 from skerry.api.placing import Placements, layout_for
+from skerry.api.wrappers import unmasked
 from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.graph import Value

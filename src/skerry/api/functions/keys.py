@@ -7,8 +7,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import unmasked, value_of
+from skerry.api.calls import value_of
 from skerry.api.handle import View
+from skerry.api.wrappers import unmasked
 from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.ops import views
