@@ -29,8 +29,9 @@ from skerry.api.adapters import writing
 from skerry.driver.data import sinks
 from skerry.io.formats.file_drafts import draft_of_file
 from skerry.io.formats.metadata_last import MetadataLast
+from skerry.io.formats.staging import SyncedStore
 from skerry.io.formats.targets import ZarrTarget
-from skerry.io.formats.trees import Objects
+from skerry.io.formats.trees import Objects, buffer_of
 from tests.io.formats.test_replacing import files
 
 SKERRY = {"chunked_array_type": "skerry"}
@@ -379,6 +380,46 @@ def test_an_append_to_netcdf_discards_nobody_elses(tmp_path):
     with pytest.raises(sk.StoreError, match="another program"), draft_of_file(path, copy=True):
         path.write_text("old, theirs")
     assert files(tmp_path) == {"a.nc": b"old, theirs"}
+
+
+def test_netcdf_is_written_from_a_folder_that_has_been_deleted(mesh, tmp_path, monkeypatch):
+    (gone := tmp_path / "gone").mkdir()
+    monkeypatch.chdir(gone)
+    gone.rmdir()
+    dataset(sk.asarray(MAPS)).to_netcdf(tmp_path / "a.nc")
+    assert_array_equal(xr.load_dataset(tmp_path / "a.nc").sst, MAPS)
+
+
+def test_a_chunk_whose_write_is_cancelled_lands_in_no_other_folder(tmp_path, monkeypatch):
+    """Its thread goes on, with a path that holds the number of a descriptor."""
+    (draft := tmp_path / "draft").mkdir()
+    began, may_go_on, ended = (threading.Event() for _ in range(3))
+    put, opened = zarr.storage._local._put, []
+
+    def slow_put(*args, **kwargs):
+        began.set()
+        may_go_on.wait()
+        try:
+            return put(*args, **kwargs)
+        finally:
+            ended.set()
+
+    async def cancel_a_write():
+        store = SyncedStore(LocalStore(tmp_path), "draft")
+        write = asyncio.ensure_future(store.set("draft/0.0", buffer_of(b"new")))
+        await asyncio.to_thread(began.wait)
+        write.cancel()
+        await asyncio.wait([write])
+        opened.extend(os.open(tmp_path, os.O_DIRECTORY) for _ in range(16))
+        may_go_on.set()
+        await asyncio.to_thread(ended.wait)
+        await asyncio.to_thread(store.abandon)
+
+    monkeypatch.setattr(zarr.storage._local, "_put", slow_put)
+    asyncio.run(cancel_a_write())
+    for descriptor in opened:
+        os.close(descriptor)
+    assert list(tmp_path.rglob("0.0")) == [draft / "0.0"]
 
 
 def test_object_stores_through_xarray(damaged, s3):

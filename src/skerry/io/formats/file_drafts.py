@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from skerry.errors import StoreError
-from skerry.io.formats import folders
+from skerry.io.formats import folders, working_folder
 from skerry.io.formats.folders import OLD, closing
 from skerry.io.store.disks import rights
 
@@ -179,7 +179,7 @@ def is_local(path: Any) -> bool:
 
 def destination_of(path: Any) -> str:
     """Where the links at `path` lead. It raises if one of them was planted."""
-    path = os.path.join(os.getcwd(), os.path.expanduser(path))
+    path = os.path.join(working_folder.current(), os.path.expanduser(path))
     for _ in range(_MOST_LINKS):
         folders.refuse_planted_folders(path)
         if not os.path.islink(path):

@@ -48,6 +48,12 @@ class SyncedStore(WrapperStore[Any]):
         return str(self._store)
 
     async def set(self, key: str, value: Any) -> None:
+        """The thread that writes a file cannot be cancelled. Its folder must stay open until it
+        has ended, or the descriptor in its path might come to mean another."""
+        write = self._write(key, value)
+        await (write if self._root is None else asyncio.shield(write))
+
+    async def _write(self, key: str, value: Any) -> None:
         """It runs on zarr's own thread, which goes on after its caller has been interrupted."""
         self._writing += 1
         try:
