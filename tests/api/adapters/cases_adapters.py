@@ -7,6 +7,7 @@ one process.
 import contextlib
 import importlib
 import os
+import subprocess
 import sys
 import warnings
 from pathlib import Path
@@ -15,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 sys.dont_write_bytecode = True  # or an edit within the same second could go unseen
@@ -409,6 +410,25 @@ def unique_gives_numpys_index_of_a_complex_nan():
     with sk.Mesh((2, 2)):
         found = np.unique(sk.asarray(z), return_index=True)[1].tolist()
     assert found == np.unique(z, return_index=True)[1].tolist(), found
+
+
+WITHOUT_DASK = """
+import sys
+sys.modules["dask"] = None
+import skerry as sk, xarray as xr
+with sk.Mesh(2):
+    sst = xr.DataArray(sk.arange(4.0), {"x": [0, 2, 4, 6]}, name="sst")
+    assert sst.interp(x=[3]).values == [1.5]
+    sst.to_zarr("template.zarr", compute=False)
+"""
+
+
+@known_bug
+@case("promise")
+def interp_and_templates_need_no_dask():
+    """docs/xarray.md lists both as working, and the `xarray` extra does not bring Dask."""
+    done = subprocess.run([sys.executable, "-c", WITHOUT_DASK], capture_output=True, text=True)
+    assert not done.returncode, done.stderr[-200:]
 
 
 if __name__ == "__main__":
