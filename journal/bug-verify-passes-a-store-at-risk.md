@@ -39,4 +39,4 @@ its vote.
 `test_one_damaged_record_of_several_fails_verify_until_it_is_repaired`,
 `test_a_name_with_no_sound_record_is_shown_and_can_be_removed`,
 `test_a_save_whose_record_has_been_deleted_is_not_taken_for_one_never_made`,
-`test_a_damaged_list_of_readers_fails_verify_until_it_is_repaired`.
+`test_a_damaged_list_of_readers_is_a_risk_until_it_is_repaired`.

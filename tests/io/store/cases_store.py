@@ -686,9 +686,9 @@ def large_mesh_hears_in_time_that_its_load_lacks_disks():
 
     with Servers(repair_after=600, a=1, b=2, c=3) as servers:
         servers.start("abc")
-        save("x", field(0), servers.url("a"))
+        save("x", np.ones((16, 2**17)), servers.url("a"))
         Store.source = pause_and_find
-        with sk.Mesh(2, store=servers.url("a")):
+        with sk.Mesh(2, store=servers.url("a"), shard_above=0):
             with refused_within_30_s(began := []):
                 float(sk.load("x").sum())
             signal_to(servers, "abc", signal.SIGCONT)

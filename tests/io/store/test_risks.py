@@ -5,7 +5,6 @@ import os
 import shutil
 import threading
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -14,9 +13,8 @@ import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.catalog import Interrupted
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.disks.keys import key_of, readers_key
+from skerry.io.store.disks.keys import key_of
 from skerry.io.store.places import open_store
-from skerry.io.store.standalone import Standalone
 from skerry.tools.cli import main
 from tests.io.store.cases_store import Servers
 from tests.io.store.support import chunk_files, eventually, field, same_bits
@@ -92,20 +90,19 @@ def test_a_record_is_not_called_lost_while_a_voter_that_may_have_it_is_away(tmp_
     assert "x\t?\t?\tNOT ANSWERING: machine-1" in said and "--force" not in said
 
 
-def test_a_damaged_list_of_readers_fails_verify_until_it_is_repaired(own_surroundings, capsys):
+def test_a_damaged_list_of_readers_is_a_risk_until_it_is_repaired(tmp_path):
     """With the other machine lost, nobody else could load the save."""
-    with Servers(repair_after=600, a=1, b=2, c=3) as servers:
-        servers.start("abc")
-        with contextlib.closing(store := Standalone(url := servers.url("a"))):
-            save(store, 1)
-            store.share("x", ["bob"])
-        servers.stop("abc")
-        servers.start("bc")  # Without the first, nothing is repaired for 600 s.
-        Path("b/records", readers_key(key_of("x", store.person.name))).write_bytes(b"?")
-        assert main(["store", "verify", url := servers.url("b")]) == 1
-        assert "its list of readers on b is damaged" in capsys.readouterr().out
-        servers.start("a")
-        assert main(["store", "repair", url]) == 0
+    with contextlib.closing(store_at(tmp_path, "AB")) as store:
+        store.person = store.person._replace(has_namespace=True)
+        save(store, 1)
+        records = set((tmp_path / "B/records").iterdir())
+        store.share("x", ["bob"])
+        (readers,) = set((tmp_path / "B/records").iterdir()) - records
+        readers.write_bytes(b"?")
+        with store.catalog() as catalog:
+            assert catalog.record_risk(store.find("x")) == "its list of readers on B is damaged"
+            repair.repair(catalog, deep=False)
+            assert not catalog.record_risk(store.find("x"))
 
 
 def test_chunks_on_disks_that_do_not_answer_are_not_called_lost(tmp_path, capsys):
