@@ -309,7 +309,7 @@ class Catalog:
         """Say who else may read a name, now and when it is saved over.
 
         The readers have a record of their own, which no running save can overwrite. The save's
-        record keeps a copy, which counts only where that one is missing, as in an older store.
+        record keeps a copy, for an older store, and for a disk that has missed a change.
         """
         doing, target = f"share {name!r}", self.person.parse(name)
         if not target.space:
@@ -346,7 +346,8 @@ class Catalog:
         with self._leased(folder):
             try:
                 yield version
-                readers = self._claim(doing, target).get("readers", [])  # as they are by now
+                copied = self._claim(doing, target).get("readers", [])  # as they are by now
+                readers = copied if (own := self._readers(doing, target)) is None else own
                 with_cuts = any(x.cuts for x in version.arrays.values()) and self._read(
                     doing, lambda roster: records.take_cuts(roster, target.key)
                 )
