@@ -197,10 +197,7 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
             say(version, state, store.location(version.folder))
     for key, why in unreadable.items():
         if not store.person.is_guest or is_owned_by(key, store.person.name):
-            state = f"LOST: {why}; `rm --force {key}` removes what is left"
-            if absent := catalog.persist("list the store", catalog.view).absent:
-                state = f"NOT ANSWERING: {', '.join(absent)}; on the other disks, {why}"
-            states.append(state)
+            states.append(state := _state_without_record(catalog, key, why))
             print(catalog.name_in_chunks(key) or key, "?", "?", state, sep="\t")
     chosen = [version for version, _ in catalog.retired() if not names or version.name in names]
     retired = {version.folder: _inspect(catalog, version, deep) for version in chosen}
@@ -248,6 +245,12 @@ def _state(health: repair.Health) -> str:
         why = f"; no answer from {unheard}" if unheard else ""
         return f"AT RISK: {health.short} {of_all} have one sound copy{why}"
     return _SAFE
+
+
+def _state_without_record(catalog: Catalog, key: str, why: str) -> str:
+    if absent := catalog.persist("list the store", catalog.view).absent:
+        return f"NOT ANSWERING: {', '.join(absent)}; on the other disks, {why}"
+    return f"LOST: {why}; `rm --force {key}` removes what is left"
 
 
 def _line(version: Version, state: str, location: str | None) -> str:
