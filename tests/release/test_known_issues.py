@@ -1,0 +1,36 @@
+"""The expected failures, the journal and the README's known issues say the same."""
+
+import re
+
+from tests.support.collecting import ROOT, cases_in
+
+ENTRIES = {path.name: path.read_text() for path in (ROOT / "journal").glob("bug-*.md")}
+UNFIXED = {name for name, text in ENTRIES.items() if "State: fixed." not in text}
+FAILING = {
+    case.name
+    for path in (ROOT / "tests").rglob("cases_*.py")
+    for case in cases_in(path)
+    if case.is_known_bug
+}
+
+
+def failing_cases_of(entry):
+    return FAILING & set(re.findall(r"\w+", ENTRIES[entry]))
+
+
+def test_each_expected_failure_belongs_to_a_bug_that_is_not_fixed():
+    assert FAILING - set().union(*map(failing_cases_of, UNFIXED)) == set()
+
+
+def test_each_bug_that_is_not_fixed_has_an_expected_failure():
+    assert [entry for entry in sorted(UNFIXED) if not failing_cases_of(entry)] == []
+
+
+def test_the_readme_lists_the_bugs_that_are_not_fixed():
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    assert set(re.findall(r"journal/(bug-[\w-]+\.md)", section)) == UNFIXED
+
+
+def test_every_entry_of_the_journal_is_in_its_index():
+    indexed = set(re.findall(r"\(([\w-]+\.md)\)", (ROOT / "journal/README.md").read_text()))
+    assert {path.name for path in (ROOT / "journal").glob("*.md")} - indexed == {"README.md"}
