@@ -27,15 +27,15 @@ A second reading found four more ways. A template of NumPy's or Dask's data stil
 output: always in a dry run's block, and in an explanation until xarray had met one of our arrays. So
 a look now has xarray's writers wrapped as it begins, and a block spares whatever exists, and logs
 that. A fork server's children had its environment, so they wrote during a look or refused after
-one; each is now told as it starts. And `ds["sst"] -= 1` on a dataset that xarray had chunked left a
+one; each is now told as it starts, as is any child of `subprocess`'s, whatever its `env`. And `ds["sst"] -= 1` on a dataset that xarray had chunked left a
 stand-in in the user's dataset; while explaining, that now stays in place, on the twin.
 
 Still open:
 
-- It cannot follow a job through Slurm or `ssh`, a process with an environment of its own, or a
+- It cannot follow a job through Slurm or `ssh`, another launcher that drops the environment, or a
   home-made pool that was already running. Python's own `open` and `np.save` still write.
 - `SKERRY_LOOKING` is taken away while a pool starts a process, and a program that another thread
-  starts just then misses it. A lock around both could deadlock in a user's `__reduce__`.
+  starts just then, other than by `subprocess`, misses it. A lock around both could deadlock in a user's `__reduce__`.
 - NumPy's data is really written to a place that is new, since scripts make their own input so. A
   template cannot be told from that, and readers do not see an imagined store.
 

@@ -264,15 +264,13 @@ _WRITE = "import skerry as sk; sk.to_zarr(sk.ones(4), 'out.zarr')"
 
 @known_bug
 @case("lost", seconds=60)
-def a_program_with_an_environment_of_its_own_writes_nothing_in_a_look():
-    """That is also how `ssh` and `sbatch --export=NONE` start one.
+def a_program_whose_launcher_drops_the_environment_writes_nothing_in_a_look():
+    """Here that is `env -i`, which stands for `ssh` and `sbatch --export=NONE`.
 
     Cause: only a variable tells a process of the look. Fix: none is known for other machines.
     """
-    environment = {**os.environ}
     with sk.Mesh(1):
-        run = functools.partial(subprocess.run, [sys.executable, "-c", _WRITE], env=environment)
-        sk.explain(run, show=False)
+        sk.explain(lambda: subprocess.run(["env", "-i", sys.executable, "-c", _WRITE]), show=False)
     assert not os.path.exists("out.zarr"), "sk.explain has really written"
 
 
@@ -281,7 +279,7 @@ def a_program_with_an_environment_of_its_own_writes_nothing_in_a_look():
 def a_program_that_a_look_starts_while_a_pool_grows_writes_nothing():
     """Cause: driver/looks.py takes `SKERRY_LOOKING` away while any thread's pool starts a process.
 
-    Fix: tell each child by itself, and leave the driver's environment alone.
+    Fix: tell each child by itself, as `subprocess`'s are, and leave the driver's environment alone.
     """
     is_starting, has_run = threading.Event(), threading.Event()
 
@@ -295,7 +293,7 @@ def a_program_that_a_look_starts_while_a_pool_grows_writes_nothing():
         with ProcessPoolExecutor(1, get_context("spawn"), str, (Slow(),)) as pool:
             (thread := threading.Thread(target=pool.submit, args=(int,))).start()
             is_starting.wait()
-            python("-c", _WRITE)
+            os.system(f'{sys.executable} -c "{_WRITE}"')
             has_run.set()
             thread.join()
 

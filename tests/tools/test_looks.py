@@ -287,3 +287,10 @@ def test_a_fork_servers_child_is_in_a_look_only_if_that_started_it(tmp_path, ser
     (tmp_path / "job.py").write_text(FORK_SERVER)
     subprocess.run([sys.executable, "job.py", server_starts], cwd=tmp_path, check=True)
     assert sorted(os.listdir(tmp_path)) == ["job.py", "real"]
+
+
+def test_a_program_is_told_of_a_look_whatever_environment_it_is_given(mesh, folder):
+    command = [sys.executable, "-c", "import skerry as sk; sk.to_zarr(sk.ones(4), 'new.zarr')"]
+    earlier, ends = {**os.environ}, []
+    explained(lambda: ends.append(subprocess.run(command, env=earlier, capture_output=True)))
+    assert b"started during a dry run or sk.explain" in ends[0].stderr

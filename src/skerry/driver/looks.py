@@ -10,6 +10,7 @@ import contextlib
 import functools
 import mmap
 import os
+import subprocess
 import sys
 import threading
 import weakref
@@ -186,6 +187,7 @@ def _begin(look: Look) -> None:
         _open.append(look)
         _tell_children()
         _wrap(threading.Thread, "start", _start)
+        _wrap(subprocess.Popen, "__init__", _start_program)
         for module, name, methods in _POOLS:
             if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
@@ -233,6 +235,14 @@ def _start(original: Callable[..., None], thread: threading.Thread) -> None:
     if (look := here()) and not starter.startswith("skerry."):
         _of_threads[thread] = look
     original(thread)
+
+
+def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) -> None:
+    """It is told even if it has an environment of its own, or a pool has hidden the variable."""
+    if (look := here()) and look.is_open and len(args) < 12:  # or `env` is among `args`
+        given = kwargs.get("env")
+        kwargs["env"] = {**(os.environ if given is None else given), _VARIABLE: look.kind}
+    original(*args, **kwargs)
 
 
 def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:

@@ -101,7 +101,7 @@ def left_on_driver(data: Any) -> Any:
     """What xarray is to keep in place of a lazy array that does not go to the mesh."""
     if type(innermost(data)).__name__ not in ("ZarrArrayWrapper", "NetCDF4ArrayWrapper"):
         return data.array
-    lazy = indexing.LazilyIndexedArray(OnDriver(data))
+    lazy: Any = indexing.LazilyIndexedArray(OnDriver(data))
     return indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
 
 
