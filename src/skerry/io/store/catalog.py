@@ -17,6 +17,7 @@ from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import (
     is_holder_alive,
     pinned_version,
+    readers_key,
     readers_name,
     split_version,
     this_holder,
@@ -243,6 +244,9 @@ class Catalog:
             held = fleet.run(records.versions_by_member(roster, key))
             if bad := [x for x in roster.members if x in seats.keys() - held.keys() - fleet.silent]:
                 return f"its record on {', '.join(bad)} is damaged or missing"
+            lists = fleet.run(records.versions_by_member(roster, readers_key(key)))
+            if bad := sorted(held.keys() - lists.keys() - fleet.silent):
+                return f"its list of readers on {', '.join(bad)} is damaged"
             if self.copies == 1:
                 return ""
             if fleet.count_machines(x for x in held if held[x] >= stamp) < self.copies:
@@ -305,7 +309,7 @@ class Catalog:
         """Say who else may read a name, now and when it is saved over.
 
         The readers have a record of their own, which no running save can overwrite. The save's
-        record keeps a copy, which counts only where that one is missing, as in an older store.
+        record keeps a copy, for an older store, and for a disk that has missed a change.
         """
         doing, target = f"share {name!r}", self.person.parse(name)
         if not target.space:
@@ -342,13 +346,18 @@ class Catalog:
         with self._leased(folder):
             try:
                 yield version
-                readers = self._claim(doing, target).get("readers", [])  # as they are by now
+                copied = self._claim(doing, target).get("readers", [])  # as they are by now
+                readers = copied if (own := self._readers(doing, target)) is None else own
+                with_cuts = any(x.cuts for x in version.arrays.values()) and self._read(
+                    doing, lambda roster: records.take_cuts(roster, target.key)
+                )
             except BaseException as error:
+                self.fleet.depend_on_all(0.0)  # A cancelled save does not sit out a pause.
                 self._clear_up(disks, folder)  # never offered, so it cannot win
                 if isinstance(error, StoreError) and self._is_replaced(target, stamp):
                     return
                 raise
-            arrays = [(label, saved.recorded()) for label, saved in version.arrays.items()]
+            arrays = [(label, x.recorded(bool(with_cuts))) for label, x in version.arrays.items()]
             self._commit(doing, target, {"version": stamp, "arrays": arrays, "readers": readers})
 
     def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:
