@@ -26,4 +26,4 @@ Up to 6 MiB on each worker, a digest of each rechecked block, and one more block
 ## Tests
 
 `tests/api/cases_values.py`: `one_element_read_twice_has_one_value`. `tests/api/cases_shipping.py` has what is
-left, as a known bug.
+left, as a known bug: `change_that_spares_the_first_block_is_noticed`.

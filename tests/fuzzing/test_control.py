@@ -76,7 +76,8 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
     def nothing(*_):
         pass
 
-    idle = dict.fromkeys(["trouble", "was_evicted", "note_failure", "stop"], nothing)
+    methods = "trouble", "was_evicted", "note_failure", "stop", "end_last_session"
+    idle = dict.fromkeys(methods, nothing)
 
     @trials(100, 20_000)
     def check(rng):

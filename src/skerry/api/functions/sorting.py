@@ -142,8 +142,7 @@ def interp(
 def _distinct(x: Array) -> Array:
     """The distinct values that are not NaN, in order. This waits to learn how many there are."""
     padded, counts = operations.apply(sorting.distinct, [x._get()])
-    x._program.compute([padded, counts])  # A result that its batch does not keep cannot be spilled.
-    lengths = transfers.read_size(counts, sorting.most_distinct(x._spec, counts.shape[0]))
+    lengths = transfers.read_size(counts, sorting.most_distinct(x._spec, counts.shape[0]), padded)
     return by_rule(sorting.front, [Array(padded)], tuple(lengths.tolist()))
 
 

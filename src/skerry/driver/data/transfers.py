@@ -117,9 +117,14 @@ def raise_errors_of(values: Sequence[Value]) -> None:
     (program.ask if program.session else program.tell)(CHECK, values)
 
 
-def read_size(value: Value, bound: Any) -> Any:
-    """Wait for numbers that a shape depends on. A dry run takes their `bound`, and says so."""
+def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:
+    """Wait for numbers that a shape depends on. A dry run takes their `bound`, and says so.
+
+    `beside` is another result of the same step. One that its batch does not keep cannot be spilled.
+    """
     program = value.program
+    if beside is not None:
+        program.compute([beside, value])
     if program.session is not None:
         return download(value)
     raise_errors_of([value])  # so that its batch ends where the real one will
