@@ -52,4 +52,5 @@ data no longer replaces or changes a file through xarray.
 `tests/tools/test_looks.py`; the first seven cases of `tests/tools/cases_crossings.py`;
 `explaining_a_script_leaves_its_last_output_alone` and `a_dry_run_appends_nothing` in
 `tests/io/formats/cases_files.py`.
-Expected to fail: the last three cases of `tests/tools/cases_crossings.py`.
+Expected to fail, in `tests/tools/cases_crossings.py`: `explaining_leaves_no_new_template_behind`,
+`a_program_whose_launcher_drops_the_environment_writes_nothing_in_a_look` and `a_program_that_a_look_starts_while_a_pool_grows_writes_nothing`.
