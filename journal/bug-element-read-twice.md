@@ -16,14 +16,20 @@ A worker keeps the digests of the blocks that it rechecks, and a later run on th
 also keeps the operands of the first such block, and runs the function on them again at each later read, as
 that may cut its blocks in another way.
 
-What is left: a change that touches neither that block nor one with a digest, a worker that has been replaced,
+It also notes the files that the function opens through Python, and refuses a later read if one has other contents.
+
+What is left: a change in a file that is opened in C, as by NetCDF, or of anything but a file, that touches neither that
+block nor one with a digest; a worker that has been replaced,
 and a ufunc made from Python code. Closing that needs every result to be stored, or every element's digest.
 
 ## Cost
 
-Up to 6 MiB on each worker, a digest of each rechecked block, and one more block for each later read.
+Up to 6 MiB on each worker, a digest of each rechecked block, and one more block for each later read. A changed file is
+refused even if the change would not have mattered, and one of over 1 MiB even if it was only written again. The worker gains
+an audit hook, whose cost we have not measured.
 
 ## Tests
 
-`tests/api/cases_values.py`: `one_element_read_twice_has_one_value`. `tests/api/cases_shipping.py` has what is
-left, as a known bug.
+`tests/api/cases_values.py`: `one_element_read_twice_has_one_value`. `tests/api/cases_shipping.py`:
+`change_that_spares_the_first_block_is_noticed`, `file_that_is_written_again_as_it_was_is_no_change`, and as a known bug,
+`change_that_is_read_in_c_and_spares_the_first_block_is_noticed`.

@@ -16,12 +16,16 @@ Each call carries a digest of the names on each of the user's lines that led to 
 mesh when a group of ranks comes to the line that its partners were at before, while those are elsewhere
 again. Branches with lines of their own still work, and so does a root that passes among three or more ranks.
 
+Two ranks that take turns as the root do change lines, and were at first refused. They are now allowed if the lines are
+in one function, put the result in the same place or nowhere, and only one of them ever sends more than zeros, NaN or
+infinities. A real swap passes for that only if it too meets all three.
+
 Calls that come from the very same lines, and differ only in their data, cannot be told apart by any check.
 
 ## Cost
 
-A call's message has four more bytes or so for each frame. Two groups of ranks that take turns at two lines on
-purpose look just like a swap, and are now refused, with the remedy of calling from one line.
+A call's message has a few more bytes for each frame, and an operand that begins with a zero is searched for
+another value. Two groups of ranks that take turns at two lines, and send data from both, look just like a swap. They are refused, with the remedy of calling from one line.
 
 ## Tests
 

@@ -40,3 +40,16 @@ A changed setting that used to be ignored is refused.
 `map_blocks_keeps_the_scripts_xarray_options`, `subclasses_are_registered_once`. `tests/api/cases_values.py`:
 `two_calls_keep_their_own_class_settings`, `changed_numpy_scalar_of_an_imported_module_is_noticed`.
 `tests/api/test_shipping.py`.
+
+## What the fix broke
+
+Each of these ran at 212931b, and has a test at the end of `tests/api/test_shipping.py`.
+
+- A module that workers import was refused once the script had used it, since flags, annotations, `singledispatch` and
+  the private caches of classes and instances fill as they are used. The first three are now left out of the digest, and
+  the caches are filled from the driver's.
+- A Numba function with `parallel=True` that the script had called could not be sent.
+- `type(x) is set` was false for a set that keeps the driver's order. Now its module is imported, or if it is the script's, it is refused.
+- A package's name in a string made workers import it.
+
+Members of an enumeration also lost their attributes, as they did at 212931b.

@@ -38,13 +38,9 @@ def element_read_with_others_and_then_alone_has_one_value():
     assert second in (first, None), f"the same element was {first}, and then {second}"
 
 
-@known_bug
 @case("wrong")
 def change_that_spares_the_first_block_is_noticed():
-    """A file changes, which matters to one line alone, and that is read in another block.
-
-    Cause: worker/rechecking.py repeats only the first block of an earlier read.
-    """
+    """A file changes, which matters to one line alone, and that is read in another block."""
 
     def calibrated(line):
         return line + float(Path("calibration.txt").read_text()) * (line[0] == 500)
@@ -55,6 +51,92 @@ def change_that_spares_the_first_block_is_noticed():
 
     first, second = read_before_and_after_a_change(calibrated, first_read)
     assert second in (first, None), f"the same element was {first}, and then {second}"
+
+
+@case("wrong")
+def file_that_is_written_again_as_it_was_is_no_change():
+    """Nor is a log that the function itself reads and adds to."""
+
+    def calibrated(line):
+        with open("log", "a") as log:
+            log.write(Path("log").read_text()[:1] or "x")
+        return line + float(Path("calibration.txt").read_text())
+
+    with sk.Mesh((2, 2)):
+        rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
+        sk.to_zarr(rows, "raw.zarr", chunks=(100, 2000))
+        raw = sk.open_zarr("raw.zarr")
+        y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
+        for row in (500, 501, 1500, 500):
+            Path("calibration.txt").write_text("1")
+            assert y[row].to_numpy()[0] == row + 1
+
+
+@known_bug
+@case("wrong")
+def change_that_is_read_in_c_and_spares_the_first_block_is_noticed():
+    """A NetCDF file changes, which matters to one line alone, and that is read in another block.
+
+    Cause: worker/files_read.py sees only the files that are opened through Python.
+    """
+    import netCDF4
+
+    def write(offset):
+        with netCDF4.Dataset("offset.nc", "w") as file:
+            file.offset = offset
+
+    def calibrated(line):
+        with netCDF4.Dataset("offset.nc") as file:
+            return line + file.offset * (line[0] == 500)
+
+    def first_read(y):
+        write(1.0)
+        y[501].to_numpy()
+        first = y[500:503].to_numpy()[0, 0]
+        write(2.0)
+        return first
+
+    first, second = read_before_and_after_a_change(calibrated, first_read)
+    assert second in (first, None), f"the same element was {first}, and then {second}"
+
+
+@known_bug
+@case("wrong")
+def large_replicas_of_a_function_that_differs_by_worker_are_equal():
+    """A function draws an offset once in each process, and its replicated result is over 64 MiB.
+
+    Cause: ops/replicas.py does not compare such shards, and each worker does repeat itself.
+    """
+    import functools
+
+    import numpy as np
+
+    offset = functools.cache(lambda: float(os.getpid()))
+    with sk.Mesh(2), contextlib.suppress(RuntimeError):
+        x = sk.zeros(9 * 2**20, placements=(sk.Replicate(),))
+        y = sk.apply_gufunc(lambda a: a + offset(), "(n)->(n)", x, output_dtypes=float).persist()
+        firsts = np.asarray(sk.local_map(lambda _, a: a[:1], y, placements=(sk.Shard(0),)))
+        assert firsts[0] == firsts[1], f"the replicas begin with {firsts}"
+
+
+@known_bug
+@case("wrong")
+def option_that_the_script_sets_in_c_holds_on_workers():
+    """The script itself, and not a module, has SciPy raise its errors, and a function catches one.
+
+    Cause: ops/shipping/preambles.py can run a module's first lines again, but not the script's.
+    """
+    import scipy.special
+
+    def with_a_default(a):
+        try:
+            return a * scipy.special.gammaln(0)
+        except scipy.special.SpecialFunctionError:
+            return a
+
+    with scipy.special.errstate(singular="raise"), sk.Mesh(2), contextlib.suppress(RuntimeError):
+        y = sk.apply_gufunc(with_a_default, "()->()", sk.ones(4), output_dtypes=float)
+        assert float(y.max()) == with_a_default(1.0)
 
 
 @known_bug

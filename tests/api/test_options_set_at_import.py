@@ -44,7 +44,7 @@ SETTING = {
     "helper": "def f():\n from precise import precision\n precision(50)\nf()" + USES_PRECISE,
     "another module": "import options" + USES_PRECISE,
     "decorator": "import precise\n@precise.register\ndef scheme(): return N\nN = 50" + USES_PRECISE,
-    "warnings": "import warnings\nwarnings.filterwarnings('error', 'bad')"
+    "warnings": "import warnings\nwarnings.simplefilter('error', (UserWarning, FutureWarning))"
     + CATCHES.format("warnings.warn('bad fit')"),
     "scipy": "import scipy.special\nOLD = scipy.special.seterr(singular='raise')"
     + CATCHES.format("scipy.special.gammaln(0)"),
@@ -79,6 +79,23 @@ def test_the_rest_of_the_module_is_not_run_and_is_still_the_drivers(tmp_path):
     text = "import precise\nprecise.precision(50)\nopen('results', 'w').close()\nGAIN = 1\n"
     text += "def scale(a): return a * GAIN * precise.answer()"
     assert printed(tmp_path, text, "physics.GAIN, scale = 2, physics.scale") == "100.0"
+
+
+def test_code_that_a_module_registers_sees_the_drivers_settings(tmp_path):
+    line = "physics.N, scale = 60, physics.scale"
+    assert printed(tmp_path, SETTING["decorator"], line) == "60.0"
+
+
+def test_a_module_that_sets_no_option_is_not_run(tmp_path):
+    text = """
+import configparser, logging, sys, scipy.io, cloudpickle
+open('results', 'w').close()
+scipy.io.savemat('table.mat', {})
+logging.basicConfig(level=configparser.ConfigParser().get('log', 'level', fallback='ERROR'))
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+def scale(a): return a * len(scipy.io.whosmat('table.mat')) + 2
+"""
+    assert printed(tmp_path, text) == "2.0"
 
 
 def test_harm_that_comes_before_the_option_is_refused(tmp_path):

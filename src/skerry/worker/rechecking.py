@@ -15,6 +15,7 @@ import numpy as np
 from skerry.plan.kernel import TileFunction
 from skerry.plan.steps import Recheck
 from skerry.units import MiB
+from skerry.worker import files_read
 
 Blocks = Sequence[np.ndarray]
 
@@ -40,15 +41,22 @@ def recording() -> Iterator[None]:
 
 
 def check_witness(application: bytes, function: Callable[[Blocks], Blocks]) -> None:
+    files_read.require_unchanged(application)
     if application in _witnesses:
         blocks, results = _witnesses[application]
-        check_same(results, _digest(function([block.copy() for block in blocks])))
+        with files_read.watching(application):
+            check_same(results, _digest(function([block.copy() for block in blocks])))
 
 
 def remembered(application: bytes, function: Callable[[Blocks], Blocks], blocks: Blocks) -> Any:
     """Call `function`, which may write to `blocks`, and compare with any earlier such call."""
-    if not _is_recording:
+    if not (_is_recording or files_read.is_watched(application)):
         return function(blocks)
+    with files_read.watching(application):
+        return _recorded(application, function, blocks) if _is_recording else function(blocks)
+
+
+def _recorded(application: bytes, function: Callable[[Blocks], Blocks], blocks: Blocks) -> Any:
     key = application, _digest(blocks)
     is_witness = application not in _witnesses and _nbytes(blocks) <= _MOST_WITNESSED
     copies = [block.copy() for block in blocks] if is_witness else []

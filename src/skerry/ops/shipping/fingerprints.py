@@ -227,8 +227,8 @@ class Digester:
                 return self._each(*parts, vars(x))
             # A decorator's wrapper has the user's function, or a registry of them, as attributes.
             # `_clear_cache` leads to the cache of a `singledispatch`, which fills as it is used.
-            own = vars(x) | {"_clear_cache": None} if x.__module__ in self._users else None
-            return x.__module__, x.__qualname__, self._each(own)
+            held = vars(x) | {"_clear_cache": None} if x.__module__ in self._users else None
+            return x.__module__, x.__qualname__, self._each(held)
         if function := python_function_of(x):
             return self._each(function)
         if kind in _HOLDERS or hasattr(kind, "cache_info"):

@@ -15,7 +15,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any
 
-from skerry.ops.shipping import harmless
+from skerry.ops.shipping import harmless, refusals
 from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
 from skerry.ops.shipping.owners import is_users_file
 from skerry.ops.shipping.preambles import Preamble
@@ -24,7 +24,7 @@ from skerry.ops.shipping.surroundings import PACKAGES_WITH_OPTIONS
 
 _SETS_OPTIONS = "one of your modules sets an installed package's options as it is imported"
 _latest: dict[str, ModuleType] = {}  # what was last imported, which the next function may use too
-_preambles_run: dict[str, Preamble] = {}  # the latest of each module
+_preambles_run: dict[str, tuple[Preamble, ModuleType]] = {}  # the latest of each module
 
 
 class Importer:
@@ -71,7 +71,7 @@ class Importer:
             with harmless.import_of(name, _SETS_OPTIONS):
                 SourceFileLoader.exec_module(loader, module)
             if name in self._preambles:
-                _preambles_run[name] = self._preambles[name]
+                _preambles_run[name] = self._preambles[name], module
             return
         if name in self.users and name not in self.fingerprints:
             refuse(
@@ -92,9 +92,11 @@ class Importer:
         self._preambles = {x.module: x for x in preambles}
         try:
             for preamble in preambles:
-                if _preambles_run.get(preamble.module) != preamble:
-                    _run_preamble(preamble)
-                    _preambles_run[preamble.module] = preamble
+                done, module = _preambles_run.get(preamble.module, (None, None))
+                if not (done and done.version == preamble.version and done.lines >= preamble.lines):
+                    module = _run_preamble(preamble)
+                    _preambles_run[preamble.module] = preamble, module
+                vars(module).update(preamble.data or {})
         finally:
             self._preambles = {}
             for name in self.names:
@@ -160,14 +162,14 @@ def _fill_fields(owner: Any, fields: Iterable[tuple[str, bytes]]) -> None:
                 setattr(owner, name, value)
 
 
-def _run_preamble(preamble: Preamble) -> None:
+def _run_preamble(preamble: Preamble) -> ModuleType:
     name, tree = preamble.module, ast.parse(preamble.source)
     tree.body = [x for x in tree.body if x.lineno <= preamble.lines]
     try:
         if "." in name:
             importlib.import_module(name.rpartition(".")[0])
         if name in sys.modules:  # Another has just imported it.
-            return
+            return sys.modules[name]
         spec = importlib.util.spec_from_file_location(name, preamble.file)
         assert spec
         sys.modules[name] = module = importlib.util.module_from_spec(spec)
@@ -175,12 +177,14 @@ def _run_preamble(preamble: Preamble) -> None:
             exec(compile(tree, preamble.file, "exec"), vars(module))
     except (Exception, SystemExit) as error:
         refuse(
-            f"your module {name} sets an installed package's options as it is imported, so each "
+            refusals.take()
+            or f"your module {name} sets an installed package's options as it is imported, so each "
             f"worker runs it as far as that, which raised {error!r}. Set them inside the function, "
             f"or at the top of the module"
         )
     if preamble.lines <= preamble.source.count("\n"):  # Whatever imports it needs all of it.
         del sys.modules[name]
+    return module
 
 
 class _Loader(SourceFileLoader):

@@ -162,11 +162,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _filters(self) -> Iterator[Any]:
         """They decide whether a warning is raised, and so whether the user's code catches it."""
-        for action, message, category, *place in warnings.filters:
-            if category in self._classes:
-                yield action, message, category, *place
-            elif category.__module__ != "__main__" and not is_users(category.__module__):
-                yield action, message, (category.__module__, category.__name__), *place
+        for action, message, categories, *place in warnings.filters:
+            for category in categories if isinstance(categories, tuple) else [categories]:
+                if category in self._classes:
+                    yield action, message, category, *place
+                elif category.__module__ != "__main__" and not is_users(category.__module__):
+                    yield action, message, (category.__module__, category.__name__), *place
 
     def _dump_what_is_named(self) -> None:
         """Each thing that is sent may name more."""

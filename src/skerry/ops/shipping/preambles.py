@@ -15,17 +15,21 @@ from collections.abc import Collection, Iterator
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from skerry.ops.shipping.owners import attributes_of, is_users, package_of
+from skerry.ops.shipping.owners import attributes_of, is_ordinary, is_users, package_of
+from skerry.ops.shipping.settings import is_plain
 
-_SETTING = re.compile(
-    r"_*(set(?!default$)|(un)?register|config|use(_|$)|enable|disable|define|load_definitions"
-    r"|install|patch|.*_limits?$)",
-    re.IGNORECASE,
+# The names of the functions that change options, and of the objects that hold them.
+_SETTER = re.compile(
+    r"_*(set(?!default$|ting)|(un)?register|configure|use(_|$)|enable|disable|define"
+    r"|load_definitions|install(_|$)|patch|.*_limits?$)"
 )
+_HOLDER = re.compile(r".*(config|option|setting|regist|default|param|context).*", re.IGNORECASE)
+_OUTPUT = re.compile(r"(save|dump|write|to_|close|show|print|retrieve|download).*")
 # Their options go with each function, or are the process's own affair.
 _LEFT_OUT = {
     *("skerry", "numpy", "xarray", "pandas", "warnings", "decimal", "os", "builtins", "__main__"),
     *("logging", "atexit", "signal", "faulthandler", "multiprocessing", "functools", "abc"),
+    "cloudpickle",
 }
 _DRAWING = {"matplotlib", "seaborn", "cartopy", "cmocean", "holoviews", "plotly", "bokeh", "tqdm"}
 _DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef, ast.Lambda
@@ -37,12 +41,15 @@ class Preamble(NamedTuple):
     source: str
     lines: int  # how many of the source's are to be run
     version: bytes  # It is new each time that the driver loads the module.
+    # If it hands the package code of its own, all of it is run, and that code gets these globals.
+    data: dict[str, Any] | None = None
 
 
 class _Effect(NamedTuple):
     package: str
     is_setting: bool  # If not, it is some other call whose result is thrown away.
     line: int  # on which its statement of the top level ends
+    hands_over_code: bool
 
 
 class _Reading(NamedTuple):
@@ -50,7 +57,6 @@ class _Reading(NamedTuple):
     whole: Preamble
     effects: list[_Effect]
     imports: set[str]
-    first_definition: int  # its line
 
 
 _readings: dict[str, _Reading] = {}
@@ -70,15 +76,16 @@ def preambles_of(users: list[str], reached: set[str], used: Collection[str]) -> 
         left += more
     preambles = []
     for name, reading in readings.items():
-        lines = [
-            line
-            for package, is_setting, line in reading.effects
-            if package in used or (is_setting and name in reached and package not in _DRAWING)
+        effects = [
+            x
+            for x in reading.effects
+            if x.package in used or (x.is_setting and name in reached and x.package not in _DRAWING)
         ]
-        if lines and max(lines) >= reading.first_definition:  # What it registers may need the rest.
-            preambles.append(reading.whole)
-        elif lines:
-            preambles.append(reading.whole._replace(lines=max(lines)))
+        if any(x.hands_over_code for x in effects):
+            data = {k: x for k, x in attributes_of(name).items() if is_ordinary(k) and is_plain(x)}
+            preambles.append(reading.whole._replace(data=data))
+        elif effects:
+            preambles.append(reading.whole._replace(lines=max(x.line for x in effects)))
     return preambles
 
 
@@ -95,11 +102,11 @@ def _reading_of(name: str) -> _Reading:
     reader, effects = _Reader(name), list[_Effect]()
     names = dict(attributes)
     for statement in tree.body:
-        found = reader.effects_of(statement, names)
-        effects += (_Effect(*x, statement.end_lineno or 0) for x in found)
-    first = min((x.lineno for x in ast.walk(tree) if isinstance(x, _DEFINITIONS)), default=2**31)
+        if found := set(reader.effects_of(statement, names)):
+            has_code = _may_hand_over_code(statement, names)
+            effects += (_Effect(*x, statement.end_lineno or 0, has_code) for x in found)
     whole = Preamble(name, file, source, source.count("\n") + 1, os.urandom(8))
-    reading = _Reading(spec, whole, effects, reader.imports, first)
+    reading = _Reading(spec, whole, effects, reader.imports)
     if not getattr(spec, "_initializing", False):  # Until then, some of its names are unbound.
         _readings[name] = reading
     return reading
@@ -137,8 +144,11 @@ class _Reader:
         self, callee: ast.expr, names: dict[str, Any], is_bare: bool
     ) -> Iterator[tuple[str, bool]]:
         if package := _package_behind(callee, names):
-            is_setting = any(map(_SETTING.match, _path_of(callee)))
-            if is_setting or (is_bare and not _is_standard(package)):
+            path = _path_of(callee)
+            is_holders = is_bare and not _is_standard(package) and any(map(_HOLDER.match, path))
+            is_setting = is_holders or bool(_SETTER.match(path[-1]))
+            is_plainly_not = _is_standard(package) or package in _DRAWING or _OUTPUT.match(path[-1])
+            if is_setting or (is_bare and not is_plainly_not):
                 yield package, is_setting
         called = _value_of(_path_of(callee), names)
         called = vars(called).get("__init__") if isinstance(called, type) else called
@@ -162,6 +172,15 @@ class _Reader:
             home = ".".join(filter(None, [above if node.level else "", node.module]))
             self.imports.update(_with_parents(f"{home}.{alias.name}"))
             names.setdefault(alias.asname or alias.name, attributes_of(home).get(alias.name))
+
+
+def _may_hand_over_code(statement: ast.stmt, names: dict[str, Any]) -> bool:
+    for node in ast.walk(statement):
+        value = names.get(node.id) if isinstance(node, ast.Name) else None
+        owner = value if issubclass(type(value), type | FunctionType) else type(value)
+        if isinstance(node, _DEFINITIONS) or is_users(getattr(owner, "__module__", None)):
+            return True
+    return False
 
 
 def _body_of(function: Any) -> list[ast.stmt]:
@@ -189,7 +208,7 @@ def _path_of(node: ast.expr) -> list[str]:
 
 
 def _value_of(path: list[str], names: dict[str, Any]) -> Any:
-    value = names.get(path[0])
+    value: Any = names.get(path[0])
     for name in path[1:]:
         value = inspect.getattr_static(value, name, None)
     return value.__func__ if type(value) in (staticmethod, classmethod) else value
