@@ -9,6 +9,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 
+from skerry import booting
 from skerry.api import chunks as labels
 from skerry.api import lazy, memory_order, wrappers
 from skerry.api.handle import Handle
@@ -65,7 +66,10 @@ def operation(
             return other(*args, **kwargs)
         if hook := _hook():
             return hook(bracketed, args, kwargs)
-        program = _find_program(args) or program_for((), kwargs)
+        if not (program := _find_program(args) or _find_program(kwargs.values())):
+            if booting.is_worker and (namesake := wrappers.namesake_of(bracketed)):
+                return _on_blocks(namesake, args, kwargs)
+            program = default_mesh()._program
         program.refuse_handlers()
         try:
             with program.lock:
@@ -173,6 +177,14 @@ def publish(namespace: dict[str, Any], also: Iterable[str] = (), but: Iterable[s
         if name[0] != "_" and getattr(x, "__module__", None) == namespace["__name__"]
     )
     namespace["__all__"] = [name for name in (*defined, *also) if name not in but]
+
+
+def _on_blocks(namesake: Callable[..., _R], args: tuple[Any, ...], kwargs: dict[str, Any]) -> _R:
+    """A function that was sent to the workers may have taken us for its array namespace, as
+    xarray's `quantile` does. What it has there are NumPy's blocks, and no mesh."""
+    ours = {"stable": True} if namesake is np.argsort else {}  # the one default that shows
+    given = {key: x for key, x in kwargs.items() if key not in ("placements", "mesh")}
+    return namesake(*args, **ours | given)
 
 
 def _find_program(arguments: Iterable[Any]) -> Program | None:
