@@ -50,6 +50,8 @@ Each of these ran at 212931b, and has a test at the end of `tests/api/test_shipp
   the caches are filled from the driver's.
 - A Numba function with `parallel=True` that the script had called could not be sent.
 - `type(x) is set` was false for a set that keeps the driver's order. Now its module is imported, or if it is the script's, it is refused.
+- `importlib.resources` and `pkgutil.get_data` could not find the files of the user's package. Stand-ins now have a spec.
+- A module with `xr.Dataset({"w": ...})` was taken to write a file.
 - A package's name in a string made workers import it.
 
 Members of an enumeration also lost their attributes, as they did at 212931b.

@@ -536,9 +536,10 @@ MODEL = Model()
         ("import enum\nSea = enum.IntFlag('Sea', 'A B C')", "int(Sea.A | Sea.B) - 1"),
         ("class Sea: pass", "2 + len(Sea.__annotations__)"),
         ("@functools.singledispatch\ndef f(x): return 2", "f(0)"),
+        ("import xarray as xr\nFLOW = xr.Dataset({'w': 2})", "int(FLOW.w)"),
         (LAZY, "MODEL.run()"),
     ],
-    ids=["flags", "annotations", "dispatch", "caches"],
+    ids=["flags", "annotations", "dispatch", "velocity", "caches"],
 )
 def test_an_imported_module_that_the_script_has_used_is_not_refused(
     mesh, module, definition, factor
@@ -579,3 +580,18 @@ def test_a_set_is_never_taken_for_something_else(mesh, module):
     assert mapped(lambda a: a * len(str(seas))) == len(str(seas))
     with pytest.raises(TypeError, match="Use `isinstance`"):
         mapped(lambda a: a * (type(seas) is set))
+
+
+@pytest.mark.parametrize(
+    "statement, text",
+    [
+        ("from importlib import resources", "resources.files('seas').joinpath('k').read_text()"),
+        ("from importlib.resources import files", "(files(__package__) / 'k').read_text()"),
+        ("import pkgutil", "pkgutil.get_data('seas', 'k')"),
+    ],
+)
+def test_a_function_finds_the_data_of_its_package(mesh, module, tmp_path, statement, text):
+    module("", "seas.__init__")
+    (tmp_path / "checkout/seas/k").write_text("3")
+    model = module(f"{statement}\ndef scale(a): return a * float({text})", "seas.model")
+    assert mapped(model.scale) == 3

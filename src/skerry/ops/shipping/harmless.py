@@ -132,6 +132,8 @@ def _lines_that_write(code: CodeType) -> frozenset[int]:
     lines = set()
     for first, last in spans:
         said = set[str]().union(*(words.get(line, ()) for line in range(first, last + 1)))
-        if said & _WRITING_IN_C or (said & _OPENING_IN_C and "w" in said):
+        # xarray's `Dataset` is no file, and its "w" is a velocity.
+        is_xarrays = said & {"xr", "xarray"} and not said & {"nc", "netCDF4", "h5py", "h5netcdf"}
+        if said & _WRITING_IN_C or (said & _OPENING_IN_C and "w" in said and not is_xarrays):
             lines.add(first)
     return frozenset(lines)

@@ -7,6 +7,7 @@ for missing. Those that were not sent raise as soon as they are used.
 import importlib
 import sys
 from collections.abc import Iterable, Iterator
+from importlib.util import spec_from_file_location
 from types import ModuleType
 from typing import Any, NoReturn
 
@@ -53,6 +54,11 @@ def stand_in(name: str, names: Iterable[str], basics: dict[str, Any]) -> ModuleT
     vars(module).update({x: Unsent(f"{name}.{x}") for x in names} | basics)
     if name != "__main__":
         sys.modules[name] = module
+        if file := basics.get("__file__"):  # This is how a package's files of data are found.
+            folders = basics.get("__path__")
+            module.__spec__ = spec_from_file_location(
+                name, file, submodule_search_locations=folders
+            )
     return module
 
 

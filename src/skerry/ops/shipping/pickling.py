@@ -55,6 +55,7 @@ _BASICS = ("__file__", "__package__", "__version__", "__all__")  # Every stand-i
 _MACHINERY = {"__builtins__", "__loader__", "__spec__", "__path__"}
 # These only spare a function a refusal. Whatever else imports a module is met by `importing`.
 _IMPORTING = {"import_module", "__import__", "modules", "resolve_name", "locate"}
+_FINDING_DATA = "importlib", "pkgutil", "pkg_resources"
 _UNPICKLING = {"pickle", "cloudpickle", "dill", "joblib", "torch", "shelve", "read_pickle"}
 _UNFORESEEABLE = _IMPORTING | _UNPICKLING | {"allow_pickle", "entry_points", "eval", "exec"}
 # The classes that take accessors. A function need not name them, as it is handed their instances.
@@ -294,7 +295,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _importable_by(self, function: FunctionType, modules: list[str]) -> list[str]:
         """Those of `modules` that it may import as it runs, going by the parts of their names."""
         mentions = mentions_of(function.__code__)
-        is_dynamic = mentions.names & _IMPORTING
+        is_dynamic = mentions.names & _IMPORTING or _finds_package_data(function)
         if not (mentions.imports or is_dynamic):
             return []
         parts = {*mentions.names, *(function.__globals__.get("__package__") or "").split(".")}
@@ -423,6 +424,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 name = value.__name__ if type(value) is ModuleType else "sys"
                 if package_of(name) not in SHARED and name in sys.modules and not is_users(name):
                     yield name
+
+
+def _finds_package_data(function: FunctionType) -> bool:
+    """Whether it may look for a package's files by the package's name, which imports that."""
+    mentions = mentions_of(function.__code__)
+    held = (function.__globals__.get(name) for name in mentions.globals)
+    homes = [str(_home_of(x)) for x in held if type(x) in (ModuleType, FunctionType)]
+    return any(home.startswith(_FINDING_DATA) for home in (*homes, *mentions.imports))
 
 
 def _home_of(owner: Any) -> Any:
