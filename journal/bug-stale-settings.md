@@ -43,7 +43,8 @@ A changed setting that used to be ignored is refused.
 
 ## What the fix broke
 
-Each of these ran at 212931b, and has a test at the end of `tests/api/test_shipping.py`.
+These ran at 212931b, but for an instance with a `cached_property`. Their tests are at the end of `tests/api/test_shipping.py`,
+and that of the last is `test_workers_save_and_load_without_importing_zarr`.
 
 - A module that workers import was refused once the script had used it, since flags, annotations, `singledispatch` and
   the private caches of classes and instances fill as they are used. The first three are now left out of the digest, and
