@@ -129,6 +129,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The runs of the check of promises](promise-checks.md)
 - [Reading the fixes for looks, persist, reads and spill](reading-looking-fixes.md)
 - [A second reading of the security fixes](reading-security-fixes.md)
+- [Reading the fixes for users' functions](reading-shipping-fixes.md)
+- [A reading of the store's fixes](reading-store-fixes.md)
 
 ### Data was lost
 
@@ -157,6 +159,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`cholesky` does not raise, and a scalar wraps when it is stored](bug-errors-that-never-came.md). **Partly fixed.**
+- [Options that a module sets in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
+- [One persisted array has a different value on each worker](bug-replicas-of-a-function.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A file that was replaced after opening is decoded with the old scale](bug-stale-description.md). **Partly fixed.**
 - [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md). **Partly fixed.**
@@ -181,7 +185,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write to a region goes on into a store that has replaced its own](bug-region-write-into-a-replaced-store.md)
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
-- [One persisted array has a different value on each worker](bug-replicas-of-a-function.md)
 - [The first and last rows were swapped on a long mesh axis](bug-rows-swapped-on-a-long-axis.md)
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
