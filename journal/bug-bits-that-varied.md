@@ -14,7 +14,7 @@ reordered. The draws had a sum or a matrix product in them. A loop's constant we
 
 ## Fix
 
-A view keeps its layout for life. A diagonal is reduced at once. `dirichlet` adds integers, and
+A view keeps its layout until its root moves, which is noted at the write so that no read can matter. A diagonal is reduced at once. `dirichlet` adds integers, and
 `multivariate_normal` adds in one order. Such a `where` is left to NumPy. A complex product by
 group always takes NumPy's loop for single elements, where the width of a tile used to choose.
 

@@ -13,7 +13,7 @@ Of two NaNs, NumPy's vector loop keeps one and its scalar loop the other, and ti
 ## Fix
 
 Every rolling kernel and every transform makes its NaNs alike, as reductions and products already did.
-So does the square of a complex number, which a sweep of 66 expressions over NaNs and zeros of both signs then found.
+So does the square of a complex number, which a sweep of 65 expressions over NaNs and zeros of both signs then found.
 The rule checker's data do not yet have NaNs of both signs, so another such kernel could remain.
 
 ## Cost

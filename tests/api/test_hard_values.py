@@ -168,6 +168,23 @@ def test_a_views_layout_does_not_show_whether_its_base_was_collected(mesh, write
         gc.enable()
 
 
+def test_a_views_layout_does_not_show_whether_it_was_read_while_its_base_lay_elsewhere(
+    mesh, tmp_path
+):
+    pytest.importorskip("zarr").create_array(tmp_path, data=np.ones((400, 240)), chunks=(10, 10))
+
+    def layout(read):
+        x = sk.open_zarr(tmp_path)
+        view = x[:130]
+        for new in sk.ones(x.shape, placements=(Shard(1), Shard(1))), sk.open_zarr(tmp_path):
+            np.negative(new, out=x)
+            if read:
+                view.to_numpy()
+        return view._get().layout
+
+    assert layout(True) == layout(False)
+
+
 def test_a_large_group_of_singles_keeps_a_tiny_spread(mesh):
     data = np.float32(288) + np.spacing(np.float32(288)) * (np.arange(40_000) % 4).astype("f4")
     spread = reduce_groups(sk.asarray(data), np.zeros(40_000, int), 1, "std")

@@ -119,14 +119,15 @@ class Handle:
         "_fortran",
         "_is_lazy",
         "_is_scalar",
+        "_keeps_layout",
         "_locked",
         "_permuted",
         "_program",
         "_read_only",
-        "_root_layout",
         "_sources",
         "_spec",
         "_value",
+        "_was_view",
     )
 
     def __init__(self, value: Value) -> None:
@@ -135,9 +136,8 @@ class Handle:
         self._family: Family | None = None
         self._chain: tuple[View, ...] = ()
         self._copies: MutableMapping[int, np.ndarray] | None = None  # see `copies`
-        self._root_layout: Layout | None = (
-            None  # when this was taken from it, if it is or was a view
-        )
+        self._was_view = False  # or still is
+        self._keeps_layout = False  # a view, whose root has lain as it did when this was taken
         self._sources: tuple[weakref.ref[Handle], ...] = ()  # of a view that counts as a copy
         self._is_lazy = False  # see `lazy`
         self._read_only = False
@@ -159,11 +159,10 @@ class Handle:
             raise ValueError(
                 "this array was given up by redistribute(donate=True); use that call's result"
             )
-        value, root_layout = self._through(self._chain), _settled(self._family.root)
-        if self._root_layout is root_layout and not (self._windows or value.layout.partial):
+        value = self._through(self._chain)
+        if self._keeps_layout and not (self._windows or value.layout.partial):
             value = operations.align(value, _settled(value, self._spec))
-        if self._chain:
-            self._root_layout = root_layout
+        self._keeps_layout = bool(self._chain)
         self._family.fresh.add(id(self))
         self._value, self._spec = value, value.spec
         self._family.leave(id(self))  # in case its relatives went while it was out of date
@@ -196,7 +195,7 @@ class Handle:
         self._family.doubtful |= chain[-1].doubtful
         member._chain, member._permuted = chain, self._permuted
         member._fortran, member._locked = self._fortran, self._locked
-        member._root_layout = _settled(self._family.root)
+        member._was_view = member._keeps_layout = True
         member._read_only = self._read_only or chain[-1].put is None
         return member
 
@@ -240,8 +239,11 @@ class Handle:
             assert view.put
             written[len(wholes)] = new
             new = view.put(wholes.pop(), new)
-        if chain or self._root_layout is not None:
+        if chain or self._was_view:
             new = operations.align(new, _settled(root))
+        elif family and _settled(new) is not _settled(root):
+            for relative in self._relatives():  # even if the root moves back before they are read
+                relative._keeps_layout = False
         # Ctrl-C may come between any two lines, so no member keeps a value once the root changes.
         if family:
             for member in [family.members[key]() for key in family.fresh if key in family.members]:
