@@ -66,6 +66,18 @@ class Family:
             if x is not None and x._chain and [v.key for v in x._chain] == keys[: len(x._chain)]
         }
 
+    def replace_root(self, new: Value) -> None:
+        """Ctrl-C may come between any two lines, so no member keeps a value once the root changes.
+        A move is noted now, since the root may have moved back by the time that a view is read."""
+        has_moved = _settled(new) is not _settled(self.root)
+        keys = self.members if has_moved else self.fresh
+        for member in [self.members[key]() for key in keys if key in self.members]:
+            if member is not None:
+                member._value = None
+                member._keeps_layout &= not has_moved
+        self.fresh.clear()
+        self.root = new
+
     def join(self, member: "Handle") -> None:
         leave = partial(_leave, weakref.ref(self), id(member))
         # This adds the callback without running any Python, which could swallow a Ctrl-C.
@@ -241,16 +253,8 @@ class Handle:
             new = view.put(wholes.pop(), new)
         if chain or self._was_view:
             new = operations.align(new, _settled(root))
-        elif family and _settled(new) is not _settled(root):
-            for relative in self._relatives():  # even if the root moves back before they are read
-                relative._keeps_layout = False
-        # Ctrl-C may come between any two lines, so no member keeps a value once the root changes.
         if family:
-            for member in [family.members[key]() for key in family.fresh if key in family.members]:
-                if member is not None:
-                    member._value = None
-            family.fresh.clear()
-            family.root = new
+            family.replace_root(new)
         if not self._chain:
             if family:
                 family.fresh.add(id(self))
