@@ -21,7 +21,7 @@ All are fixed. One refusal is new and stays: a block's coordinate of floats does
 - About 90 selections and 40 computed results, each with up to eleven ways of writing, beside Dask. Nothing lost its
   laziness on the way. The differences that remain are in docs/xarray.md; a broadcast or a window is read-only, as NumPy's is.
 - `persist` of ten kinds of selection, with the file then deleted.
-- 1,343 random programs of whole assignments, through views and aliases, of files, partials and broadcasts.
+- 321 programs of the campaign on new seeds, and 1,343 random ones of whole assignments, through views and aliases, of files, partials and broadcasts.
 - 65 expressions over NaNs and zeros of both signs in four dtypes, fused and not, whole and selected.
 - About 150 edge cases of products, fits, factorisations, `einsum`, diagonals and `interp`.
 - Calling, inspecting and shipping a function whose code was redirected. `map_blocks` that was imported by name before the
