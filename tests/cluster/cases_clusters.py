@@ -423,6 +423,47 @@ def chain_of_short_operations_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
+@known_bug
+@case("promise", seconds=300, long=True)
+@isolated
+def chain_on_an_unread_file_outlives_the_time_limit():
+    """So does a chain that begins with a large file, which nothing has read yet."""
+    import zarr
+
+    import skerry as sk
+
+    def step(block):
+        spin(0.25 * len(block) / 1000)
+        return block + 1
+
+    slurm(1)
+    zarr.create_array("in.zarr", shape=(2000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+        x = sk.open_zarr("in.zarr", placements=(sk.Shard(0),))
+        for _ in range(400):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        assert float(x.mean()) == 401
+
+
+@known_bug
+@case("promise", seconds=300, long=True)
+@isolated
+def chain_that_fills_the_memory_outlives_the_time_limit():
+    """So does a chain whose array takes over a third of `memory_limit`."""
+    import skerry as sk
+
+    def step(block):
+        spin(0.25 * len(block) / 1000)
+        return block + 1
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves", memory_limit="40 MiB"):
+        x = rows(sk, (2000, 2000)).persist()
+        for _ in range(400):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        assert float(x.mean()) == 401
+
+
 @case("promise", seconds=300)
 @isolated
 def recovery_late_in_a_job_does_not_make_the_next_job_futile():

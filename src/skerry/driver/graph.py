@@ -285,8 +285,9 @@ def _bits(node: Node) -> object:
     return node
 
 
-def quietest_cut(nodes: Sequence[Node]) -> int:
-    """Where, in the middle half of a run of nodes, the fewest bytes are needed on both sides."""
+def quietest_cut(nodes: Sequence[Node]) -> tuple[int, int]:
+    """Where, in the middle half of a run of nodes, the fewest bytes are needed on both sides, and
+    how many those are."""
     places = {node: k for k, node in enumerate(nodes)}
     last, uses = dict[Node, int](), dict[Node, int]()
     for k, node in enumerate(nodes):
@@ -304,7 +305,7 @@ def quietest_cut(nodes: Sequence[Node]) -> int:
     # A call's results stay together, or each would come from another run of it.
     while cut < len(nodes) and type(nodes[cut].step) is Pick:
         cut += 1
-    return cut
+    return cut, crossing[cut]
 
 
 _call = tuple.__new__  # several times as quick as the class's own constructor

@@ -44,6 +44,7 @@ BATCH_LENGTH = 2048
 # Small work takes less time than planning it does, so its batches are this many times shorter. All
 # but the first few of a long loop's are then alike, and find their schedule ready.
 _HASTE, _SMALL_WORK = 4, 8 * MiB
+_ELBOW_ROOM = 2  # arrays that must fit beside all that a short batch leaves on the workers
 _MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
 _MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
 _log = logging.getLogger("skerry")
@@ -116,6 +117,7 @@ class Program:
         self._began = 0  # a serial from the start of the running operation
         self._unread: list[Node] = []
         self._haste = _HASTE
+        self._uncut = 0  # how many calls were waiting when there was no room for a short batch
         self._keys: dict[Step, int] = {}
         self._undigested: dict[int, Node] = {}
         self._idle_at, self._aside = -1, False
@@ -133,7 +135,7 @@ class Program:
         if self.callbacks:
             self._run_callbacks()
         count = len(self.graph.fresh)
-        if count * self._haste >= BATCH_LENGTH or count >= self.most_fresh:
+        if count * self._haste >= BATCH_LENGTH or count >= max(self.most_fresh, 2 * self._uncut):
             self._send_older_half()
         self._began = next_serial()
 
@@ -398,11 +400,17 @@ class Program:
         self._collect()
         graph = self.graph
         graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
-        sizes = (x.nbytes for x in graph.fresh if len(x.step.results) == 1)
-        self._haste = _HASTE if max(sizes, default=0) <= _SMALL_WORK else 1
+        largest = max((x.nbytes for x in graph.fresh if len(x.step.results) == 1), default=0)
+        self._haste = _HASTE if largest <= _SMALL_WORK else 1
         count, began = len(graph.fresh), time.monotonic()
-        if count * self._haste >= BATCH_LENGTH // 2 or 2 * count >= self.most_fresh:
-            cut = quietest_cut(graph.fresh)
+        is_long = count * self._haste >= BATCH_LENGTH // 2
+        if is_long or 2 * count >= self.most_fresh:
+            cut, crossing = quietest_cut(graph.fresh)
+            # A short run may have no quiet place, and a job that only just fits must still fit.
+            needed = graph.nbytes + crossing + _ELBOW_ROOM * largest
+            if not is_long and needed > (self.ledger.limit or math.inf):
+                self._uncut = count
+                return
             older, graph.fresh = graph.fresh[:cut], graph.fresh[cut:]
             self._flush([], older)
             self.on_cut(time.monotonic() - began)
@@ -436,7 +444,7 @@ class Program:
                 self.session.wait_for_room()
             with interrupts.held_back():
                 self._send(nodes, planned, idle, payloads)
-        graph.fresh, self._haste = later, self._haste if later else _HASTE
+        graph.fresh, self._haste, self._uncut = later, self._haste if later else _HASTE, 0
         unread = [nodes[k] for k in planned.deferred]
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
@@ -614,5 +622,5 @@ os.register_at_fork(after_in_child=_disown_all)
 
 
 def _joined(digests: list[bytes]) -> bytes | None:
-    """A rank gives none if a disk's silence spoilt the value, which will be different next time."""
+    """A rank gives none if the value has a fault, which may not come again."""
     return b"".join(digests) if all(digests) else None
