@@ -268,8 +268,8 @@ class Executor:
             self._worker,
         )
         is_spoilt = name in self._faults and isinstance(self._faults[name].error, DiskAwayError)
-        if digests is None:
-            worker.digests[name] = b"" if is_spoilt else digest
+        if digests is None:  # Nobody can read a value that has a fault, so it may yet change.
+            worker.digests[name] = b"" if name in self._faults else digest
         elif not is_spoilt and not digests.startswith(digest, worker.rank * DIGEST.size):
             raise misuse(
                 "a function gave another result when it was run again, so the arrays cannot be "

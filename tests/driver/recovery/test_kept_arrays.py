@@ -1,6 +1,8 @@
 """Cancelling and recovery cost no array its values, wherever those came from."""
 
+import contextlib
 import os
+import threading
 import time
 
 import numpy as np
@@ -8,6 +10,7 @@ import psutil
 import pytest
 
 import skerry as sk
+from skerry.driver import local_map
 from skerry.driver.recovery import copies, lineage, supervisor
 from tests.chaos.test_cancelling import DATA, ROWS, cut_short, gated
 
@@ -65,15 +68,26 @@ def test_a_long_loop_runs_a_function_of_two_results_once_for_each_call():
         assert not x.to_numpy().any()
 
 
-def test_a_local_map_that_has_returned_is_not_run_again_after_a_cancellation(tmp_path):
+def test_a_local_map_that_has_returned_is_not_run_again_after_a_cancellation(tmp_path, monkeypatch):
+    """One rank is paused for a while as the results become arrays, and the other is not."""
+
+    def with_a_pause(*arguments):
+        (worker := psutil.Process(mesh.workers[0].pid)).suspend()
+        threading.Timer(0.5, worker.resume).start()
+        return adopted(*arguments)
+
     def model(comm):
         with open(tmp_path / f"runs-{comm.rank}", "a") as runs:
             runs.write("x")
         return np.array([os.getpid()])
 
+    adopted = local_map._adopted
     with sk.Mesh((2,)) as mesh:
-        for _ in range(20):
-            pids = sk.local_map(model, placements=ROWS)
+        for turn in range(20):
+            with monkeypatch.context() as patch:
+                patch.setattr(local_map, "_adopted", adopted if turn else with_a_pause)
+                pids = sk.local_map(model, placements=ROWS)
+            time.sleep(0 if turn else 0.2)
             mesh.cancel()
             assert pids.to_numpy().tolist() == [worker.pid for worker in mesh.workers]
         assert (tmp_path / "runs-0").read_text() == "x" * 20
@@ -87,3 +101,22 @@ def test_an_array_that_carries_an_oserror_does_not_keep_a_mesh_from_giving_way()
         assert float(good.sum()) == 45
         with pytest.raises(FileNotFoundError):
             bad.to_numpy()
+
+
+def test_an_array_whose_error_does_not_come_again_costs_no_other_its_values(tmp_path):
+    def regrid(rows):
+        return rows * np.load(tmp_path / "weights.npy")
+
+    with sk.Mesh((2,)) as mesh:
+        good = sk.arange(10.0)
+        bad = sk.apply_gufunc(regrid, "()->()", good, output_dtypes=float)
+        with pytest.raises(FileNotFoundError):
+            bad.to_numpy()
+        np.save(tmp_path / "weights.npy", 2.0)
+        assert mesh.release()
+        assert float(good.sum()) == 45 and float(bad.sum()) == 90
+        np.save(tmp_path / "weights.npy", 3.0)  # Now that it has been read, it may not change.
+        psutil.Process(mesh.workers[0].pid).kill()
+        with contextlib.suppress(sk.MeshError):
+            mesh.recover()
+            assert float(bad.sum()) == 90
