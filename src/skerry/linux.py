@@ -11,6 +11,7 @@ import resource
 import select
 import signal
 import socket
+import time
 from pathlib import Path
 from typing import IO, Any
 
@@ -124,6 +125,11 @@ def _userfaultfd() -> int:
     descriptor: int = _libc.syscall(call, os.O_CLOEXEC | _UFFD_USER_MODE_ONLY)
     features = (ctypes.c_uint64 * 3)(_UFFD_API, _UFFD_FEATURE_WP_ASYNC)
     return -1 if _libc.ioctl(descriptor, ctypes.c_ulong(_UFFDIO_API), features) else descriptor
+
+
+def processor_time(pid: int) -> int:
+    """In nanoseconds, where /proc counts only whole ticks. It reads the process's own clock."""
+    return time.clock_gettime_ns(~pid << 3 | 2)  # as `clock_getcpuclockid` numbers it
 
 
 def stat_of(pid: int) -> list[str]:

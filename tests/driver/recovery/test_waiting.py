@@ -12,7 +12,7 @@ import pytest
 import zarr
 
 import skerry as sk
-from skerry.io.formats import silence
+from skerry.io.formats import sandbox, silence
 from skerry.net.watchdog import comes_true
 
 
@@ -87,3 +87,12 @@ def test_what_a_function_started_ends_with_the_mesh(agent_is_killed):
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             model.kill()
+
+
+@pytest.mark.measured
+def test_a_slow_file_that_keeps_answering_is_not_given_up(monkeypatch):
+    """Each of its reads takes the sandbox far less than one of the kernel's ticks."""
+    sandbox.call(exec, "")
+    monkeypatch.setattr(silence, "PATIENCE", 3)
+    reads = "import time\nfor _ in range(14): time.sleep(0.5)"
+    silence.unless_silent("slow.nc", lambda: sandbox.call(exec, reads), bool)

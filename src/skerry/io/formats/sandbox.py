@@ -19,7 +19,7 @@ from collections.abc import Callable, Collection
 from typing import Any, TypeVar
 
 from skerry.booting import python_command
-from skerry.linux import stat_of
+from skerry.linux import processor_time
 from skerry.net import values
 from skerry.net.wire import Garbled
 from skerry.units import GiB, MiB
@@ -81,9 +81,9 @@ def _call(function: Callable[..., _T], arguments: tuple[Any, ...]) -> _T:
 
 
 def work_done() -> int:
-    """A number that rises for as long as the process computes."""
+    """A number that rises whenever the process computes, if only to ask for its next bytes."""
     with contextlib.suppress(KeyError, OSError):
-        return sum(map(int, stat_of(_sandboxes[os.getpid()].pid)[11:13]))
+        return processor_time(_sandboxes[os.getpid()].pid)
     return 0
 
 
