@@ -32,3 +32,4 @@ may take 16 GiB, or half of the free room. This was not timed.
 tests/driver/recovery/cases_hangs.py: `ctrl_c_loses_a_large_asarray`,
 `cancelled_array_is_dropped_though_the_mesh_has_a_store`. tests/driver/recovery/test_kept_arrays.py: the two
 on the driver's disk.
+Still open, in tests/driver/recovery/cases_signals.py: `ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped`.

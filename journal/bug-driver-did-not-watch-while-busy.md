@@ -19,8 +19,11 @@ behind stops after its present pass. An opening in which nothing arrives for 22 
 removal of old checkpoints looks too.
 
 The trial of a function stays on the main thread, and a signal breaks into it. What still does not look is a
-trial on another thread, the trial of xarray's `map_blocks` on empty arrays, and the calls that xarray itself
-makes to open a file.
+trial on another thread, which no signal reaches, and the calls that xarray itself makes to open a file, which come
+before any of ours.
+
+At first a NetCDF file's progress was counted in the kernel's ticks of 10 ms, so a slow one that kept answering
+could be given up. It is now counted in nanoseconds.
 
 ## Cost
 
@@ -31,5 +34,7 @@ on tape may, must be opened again.
 
 tests/driver/recovery/cases_hangs.py: `long_plan_hides_a_dead_worker`, `hung_file_hides_a_dead_worker`.
 tests/driver/cases_core.py: `a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned`.
-tests/driver/recovery/test_waiting.py: the two on a silent file, and the one on a trial.
-tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker`.
+tests/driver/recovery/test_waiting.py: the two on a silent file, the one on a slow file, and the one on a trial.
+tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker`,
+`trial_of_xarrays_map_blocks_hides_a_dead_worker`. Still open there:
+`xarrays_own_open_of_a_hung_file_hides_a_dead_worker`, `trial_on_another_thread_hides_a_dead_worker`.

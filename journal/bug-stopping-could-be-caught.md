@@ -1,6 +1,6 @@
 # A dying or cancelled worker gives a row of NaN
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -18,19 +18,31 @@ On SIGTERM, and on any exception once a collective has begun, the rank tells its
 Nothing is raised. A process that a function forks gets the default action for SIGTERM back.
 
 A cancellation must stay an exception, since the worker lives on. So a stream looks for one again after each
-tile, before anything can be written. A function that catches a cancellation with a bare `except:` and keeps
-its fallback in a cache of its own is still not seen.
+tile, before anything can be written.
+
+A function could also keep its fallback in a package's cache, which outlives the cancelled work. So the worker reads
+the bytecode of the frames that it would unwind, and raises nothing while one of them would swallow the exception. It
+tries again as that frame returns or goes round a loop. What a context manager will do cannot be foreseen. If one has
+swallowed it, as the exception's traceback shows, that worker refuses every function until it is replaced. To replace
+workers after every catch was rejected, since fits under a bare `except:` are common and finished arrays may not be
+safe to compute again.
+
+The driver breaks into the trial of a function in the same way, and forbears for 5 s. After that it must report the
+failure, so a cache in the script's own process can still take a fallback, as it can from Ctrl-C. Compiled code that
+clears the exception is not seen either.
 
 ## Cost
 
-A function's `finally` blocks no longer run when the mesh fails, as they never did after SIGKILL.
+A function's `finally` blocks no longer run when the mesh fails, as they never did after SIGKILL. A cancellation
+waits for the end of a `try` with a bare `except:`, as it does for a call into compiled code.
 
 ## Tests
 
 tests/driver/recovery/cases_hangs.py: `sigterm_to_a_worker_becomes_a_wrong_value`,
 `crash_elsewhere_puts_a_wrong_row_in_the_users_file`, `ctrl_c_puts_a_wrong_row_in_the_users_file`.
 tests/cluster/cases_clusters.py: `disagreement_fails_the_mesh_though_the_function_catches_it`.
-tests/driver/recovery/test_caught_failures.py: the first four.
-Still open, in tests/driver/recovery/cases_signals.py: `caught_cancellation_stays_in_a_modules_cache`.
+tests/driver/recovery/cases_signals.py: `caught_cancellation_stays_in_a_modules_cache`.
+tests/driver/recovery/test_caught_failures.py: the first four, and the last four. tests/net/test_catching.py.
 
-The case on Ctrl-C is a race. It also passed six times in six without the fix, on a quiet machine, so it does not prove it.
+The case on Ctrl-C is a race, which mostly passes without the fix.
+`test_a_stand_in_for_a_cancelled_row_never_reaches_the_users_file` is the same without the race.

@@ -124,6 +124,7 @@ def _serve(
                 channel.send(frame(Done(0, {rank: values.encode(free // len(settings.ranks))})))
             elif isinstance(message, Work) and not message.batch:
                 board[Slot.BATCH] = message.number
+                interrupts.look_for_swallowed()
                 replies = {rank: values.encode(executor.inventory())}
                 channel.send(frame(Done(message.number, replies)))
             elif isinstance(message, Work):

@@ -16,6 +16,7 @@ from types import FrameType
 from typing import TypeVar
 
 from skerry.errors import Cancelled, MeshError
+from skerry.net.catching import would_swallow
 from skerry.net.signals import held_back as held_back
 from skerry.net.signals import held_back_at_locks as held_back_at_locks
 from skerry.net.signals import is_at_a_lock, send_again
@@ -24,6 +25,7 @@ from skerry.net.watchdog import TICK
 
 _OURS = f"{Path(__file__).parents[1]}/"
 _NUDGE = signal.SIGURG  # It is ignored unless there is a handler, and few libraries use it.
+_FORBEARANCE = 5  # nudges for which a function that would swallow `_Unwind` may run on
 _T = TypeVar("_T")
 
 
@@ -41,19 +43,21 @@ def watched(call: Callable[[], _T], look: Callable[[], object]) -> _T:
     is_main = threading.current_thread() is threading.main_thread()
     if not is_main or signal.getsignal(_NUDGE) is not signal.SIG_DFL:
         return call()
-    is_running, is_nudged, main, ended = True, False, threading.get_ident(), threading.Lock()
+    is_running, nudges, main, ended = True, 0, threading.get_ident(), threading.Lock()
 
     def watch() -> None:
-        nonlocal is_nudged
+        nonlocal nudges
         while not ended.acquire(timeout=TICK):
             try:
                 look()
             except (MeshError, Cancelled):
-                is_nudged = True
+                nudges += 1
                 signal.pthread_kill(main, _NUDGE)
 
     def unwind(_: int, frame: FrameType | None) -> None:
-        if is_running and is_nudged and not _is_delicate(frame):
+        if not (is_running and nudges) or _is_delicate(frame):
+            return
+        if nudges > _FORBEARANCE or not any(map(would_swallow, _within_call(frame))):
             raise _Unwind
 
     ended.acquire()
@@ -65,19 +69,23 @@ def watched(call: Callable[[], _T], look: Callable[[], object]) -> _T:
         is_running = False
         ended.release()
         signal.signal(_NUDGE, signal.SIG_DFL)
-        if is_nudged:
+        if nudges:
             try:
                 look()
             except BaseException as error:
                 raise error from None
 
 
+def _within_call(frame: FrameType | None) -> list[FrameType]:
+    frames = (x for x, _ in traceback.walk_stack(frame))
+    return list(itertools.takewhile(lambda x: x.f_code.co_filename != __file__, frames))
+
+
 def _is_delicate(frame: FrameType | None) -> bool:
     """Whether it is in our own code or an import, or is taking or leaving a lock."""
-    files = [x.f_code.co_filename for x, _ in traceback.walk_stack(frame)]
-    within_call = itertools.takewhile(__file__.__ne__, files)
-    is_importing = any("<frozen importlib" in file for file in within_call)
-    return is_importing or is_at_a_lock(frame) or (bool(files) and files[0].startswith(_OURS))
+    is_importing = any("<frozen importlib" in x.f_code.co_filename for x in _within_call(frame))
+    is_ours = frame is not None and frame.f_code.co_filename.startswith(_OURS)
+    return is_importing or is_ours or is_at_a_lock(frame)
 
 
 @functools.cache

@@ -1,12 +1,22 @@
 """Leaving a kernel or a user's function in the middle, when its work has been cancelled.
 
 Such code has no cancellation points, so the agent keeps signalling until the worker has left it.
+The worker lives on with its modules' caches, so no function may take that for its own failure.
 """
 
+import dis
+import inspect
+import itertools
 import signal
+import sys
+import traceback
 from pathlib import Path
 from types import FrameType
+from typing import Any
 
+from skerry.errors import Cancelled
+from skerry.net.catching import has_handler, would_swallow
+from skerry.ops.shipping import refusals
 from skerry.worker.context import Worker
 
 SIGNAL = signal.SIGURG  # it is ignored until there is a handler, and few libraries use it
@@ -14,14 +24,67 @@ SIGNAL = signal.SIGURG  # it is ignored until there is a handler, and few librar
 _OURS = f"{Path(__file__).parents[1]}/"
 _KERNELS = f"{_OURS}ops/"  # which keep no state from one instruction to the next
 _DELICATE = ("<frozen importlib", "/weakref.py", "/threading.py")
+_LOOP = dis.opmap["FOR_ITER"]
+_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_SWALLOWED = (
+    "the function {} caught the cancellation of earlier work, so what it has cached on this "
+    "worker may be wrong. Get new workers with mesh.release(), or open a new mesh"
+)
+_raised: list[Cancelled] = []  # since the last `look_for_swallowed`
 
 
 def listen(worker: Worker) -> None:
-    def interrupt(_: int, frame: FrameType | None) -> None:
-        if _is_in_a_kernel(frame):
-            worker.cancellation_point()
+    signal.signal(SIGNAL, lambda _, frame: _interrupt(worker, frame))
 
-    signal.signal(SIGNAL, interrupt)
+
+def look_for_swallowed() -> None:
+    """Whether a context manager will swallow an exception is known only once it has.
+
+    A traceback begins where its exception was last caught, unless a later one took its place.
+    """
+    replaced = [error.__context__ for error in _raised]
+    for error in _raised:
+        if (last := error.__traceback__) and error not in replaced:
+            code = last.tb_frame.f_code
+            if not code.co_filename.startswith(_OURS) and has_handler(code, last.tb_lasti):
+                refusals.refuse_all(_SWALLOWED.format(code.co_qualname))
+    _raised.clear()
+
+
+def _interrupt(worker: Worker, frame: FrameType | None) -> None:
+    if not (worker.is_cancelled() and _is_in_a_kernel(frame)):
+        return
+    if guards := list(filter(would_swallow, _users_frames(frame))):
+        return _follow(worker, guards[-1])
+    try:
+        worker.cancellation_point()
+    except Cancelled as error:
+        _raised.append(error)
+        raise
+
+
+def _follow(worker: Worker, guard: FrameType) -> None:
+    """Try again as it returns or goes round a loop, since few signals would land outside its `try`.
+    At any other line, the exception might skip the start of a `finally`."""
+
+    def trace(frame: FrameType, event: str, _: Any) -> Any:
+        if event == "return":
+            sys.settrace(None)
+            _interrupt(worker, frame.f_back)
+        elif event == "line" and frame.f_code.co_code[frame.f_lasti] == _LOOP:
+            _interrupt(worker, frame)  # Python stops tracing if this raises.
+        return trace
+
+    if not (sys.gettrace() or guard.f_code.co_flags & _RESUMABLE):
+        guard.f_trace = trace
+        sys.settrace(lambda *_: None)
+
+
+def _users_frames(frame: FrameType | None) -> list[FrameType]:
+    """Those of other people's code within the running kernel, from the inside out."""
+    frames = [(x, x.f_code.co_filename) for x, _ in traceback.walk_stack(frame)]
+    within = itertools.takewhile(lambda x: _KERNELS in x[1] or _OURS not in x[1], frames)
+    return [x for x, file in within if not file.startswith(_OURS)]
 
 
 def _is_in_a_kernel(frame: FrameType | None) -> bool:

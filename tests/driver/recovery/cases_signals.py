@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import sys
+import threading
 import time
 from concurrent.futures import CancelledError
 from pathlib import Path
@@ -14,9 +15,13 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.driver.recovery import lineage
+from tests.chaos.test_cancelling import DATA, cut_short, gated
 from tests.driver.recovery.cases_hangs import (
     by_rows,
+    ends_on_a_thread,
     has_just_locked,
+    kill_a_worker,
     once_there_is,
     shared_store,
     signal_at,
@@ -65,14 +70,12 @@ def ctrl_c_in_xarrays_to_zarr_hangs_nothing_later():
         sweep(lambda: data.to_zarr(f"{next(names)}.zarr", consolidated=False), stride=3)
 
 
-@known_bug
 @case("wrong", seconds=90)
 def caught_cancellation_stays_in_a_modules_cache():
     """A failure never becomes a value, whatever the user's code catches.
 
     A package loads its weights once, and falls back on NaN under a bare `except:`. The load is
-    cancelled. That result is thrown away, but the package lives on in the worker, and its cache
-    gives NaN to the next. A worker whose function has caught a cancellation should be replaced.
+    cancelled. The package lives on in the worker, and its cache must not give NaN to the next call.
     """
     flag = Path("has-begun").absolute()
 
@@ -108,6 +111,73 @@ def trial_of_map_blocks_hides_a_dead_worker():
         pid = mesh.workers[0].pid
         with contextlib.suppress(sk.MeshError):
             sk.map_blocks(slowly, sk.ones((4, 4)))
+
+
+@case("hang", seconds=90, measured=True)
+def trial_of_xarrays_map_blocks_hides_a_dead_worker():
+    """xarray's `map_blocks` tries its function on empty arrays, and watches the mesh meanwhile."""
+
+    def slowly(block):
+        os.kill(pid, signal.SIGKILL)
+        time.sleep(60)
+
+    with sk.Mesh(1) as mesh, within(31, "no error 30 s after the worker was killed"):
+        pid = mesh.workers[0].pid
+        with contextlib.suppress(sk.MeshError):
+            xr.map_blocks(slowly, xr.DataArray(sk.ones((4, 4))))
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+def xarrays_own_open_of_a_hung_file_hides_a_dead_worker():
+    """A crash raises within 30 s, though xarray is waiting for a file that does not answer."""
+    xr.Dataset({"v": ("x", np.ones(3))}).to_zarr("in.zarr")
+    os.unlink(stuck := "in.zarr/zarr.json")
+    os.mkfifo(stuck)
+    with sk.Mesh(1) as mesh:
+        threading.Timer(1, kill_a_worker, [mesh]).start()
+        try:
+            with within(31, "no error 30 s after the worker was killed"):
+                with contextlib.suppress(sk.MeshError, OSError):
+                    xr.open_zarr("in.zarr", chunked_array_type="skerry")
+        finally:  # Its reader must be let go, or the process could not end.
+            with contextlib.suppress(OSError):
+                os.close(os.open(stuck, os.O_WRONLY | os.O_NONBLOCK))
+
+
+@known_bug
+@case("hang", seconds=90, measured=True, long=True)
+def trial_on_another_thread_hides_a_dead_worker():
+    """A crash raises within 30 s, though a slow function is being tried on another thread."""
+
+    def slowly(rows):
+        os.kill(pid, signal.SIGKILL)
+        time.sleep(60)
+
+    def work():
+        with contextlib.suppress(sk.MeshError):
+            sk.apply_gufunc(slowly, "(i)->(i)", x)
+
+    with sk.Mesh(1) as mesh:
+        pid, x = mesh.workers[0].pid, sk.ones((4, 4))
+        assert ends_on_a_thread(31, work), "no error 30 s after the worker was killed"
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped():
+    """An array that was cut short is computed when it is next needed, even late in a long job."""
+    lineage.MOST_NODES = 200
+    with sk.Mesh(2):
+        x = sk.asarray(np.tile(DATA, (8, 1)) * (np.arange(3200) > 0)[:, None])
+        for _ in range(600):
+            x = x * 1.0
+            total = float(x.sum())
+        x = gated(x, folder := Path.cwd())
+        with cut_short(folder):
+            float(x.sum())
+        (folder / "open").touch()
+        assert float(x.sum()) == total + x.size
 
 
 if __name__ == "__main__":

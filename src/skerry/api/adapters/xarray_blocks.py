@@ -14,6 +14,8 @@ from skerry.api.adapters.wrapping import mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
+from skerry.driver import interrupts
+from skerry.errors import MeshError
 from skerry.ops.arguments import own_copy
 from skerry.ops.captured import Casting
 from skerry.ops.per_block import Grid, Result
@@ -152,7 +154,10 @@ def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[st
 
     try:
         args = [empty(x) if isinstance(x, _LABELLED) else own_copy(x) for x in given]
-        result = func(*args, **own_copy(dict(kwargs)))
+        call = functools.partial(func, *args, **own_copy(dict(kwargs)))
+        result = interrupts.watched(call, mesh_of(given)._program.look_for_failure)
+    except MeshError:
+        raise
     except Exception as error:
         raise ValueError(
             "the function failed when it was tried on empty arrays; pass template= to say what "

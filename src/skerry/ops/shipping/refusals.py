@@ -3,6 +3,7 @@
 from typing import NoReturn
 
 _made: list[str] = []
+_lasting: list[str] = []
 
 
 def refuse(reason: str) -> NoReturn:
@@ -10,8 +11,13 @@ def refuse(reason: str) -> NoReturn:
     raise RuntimeError(reason)
 
 
+def refuse_all(reason: str) -> None:
+    """Every function from now on, for as long as this process lasts."""
+    _lasting.append(reason)
+
+
 def take() -> str | None:
     """The first since this was last called."""
-    first = _made[0] if _made else None
+    first = next(iter(_lasting + _made), None)
     _made.clear()
     return first
