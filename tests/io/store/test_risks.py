@@ -5,6 +5,7 @@ import os
 import shutil
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,8 +14,9 @@ import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.catalog import Interrupted
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.disks.keys import key_of
+from skerry.io.store.disks.keys import key_of, readers_key
 from skerry.io.store.places import open_store
+from skerry.io.store.standalone import Standalone
 from skerry.tools.cli import main
 from tests.io.store.cases_store import Servers
 from tests.io.store.support import chunk_files, eventually, field, same_bits
@@ -81,6 +83,31 @@ def test_a_save_whose_record_has_been_deleted_is_not_taken_for_one_never_made(tm
     assert main(["store", "verify", str(tmp_path)]) == 0
 
 
+def test_a_record_is_not_called_lost_while_a_voter_that_may_have_it_is_away(tmp_path, capsys):
+    saved_in(tmp_path, 2)
+    damage_record(tmp_path / "machine-0")
+    (tmp_path / "machine-1").rename(tmp_path / "away")
+    assert main(["store", "verify", str(tmp_path)]) == 1
+    said = capsys.readouterr().out
+    assert "x\t?\t?\tNOT ANSWERING: machine-1" in said and "--force" not in said
+
+
+def test_a_damaged_list_of_readers_fails_verify_until_it_is_repaired(own_surroundings, capsys):
+    """With the other machine lost, nobody else could load the save."""
+    with Servers(repair_after=600, a=1, b=2, c=3) as servers:
+        servers.start("abc")
+        with contextlib.closing(store := Standalone(url := servers.url("a"))):
+            save(store, 1)
+            store.share("x", ["bob"])
+        servers.stop("abc")
+        servers.start("bc")  # Without the first, nothing is repaired for 600 s.
+        Path("b/records", readers_key(key_of("x", store.person.name))).write_bytes(b"?")
+        assert main(["store", "verify", url := servers.url("b")]) == 1
+        assert "its list of readers on b is damaged" in capsys.readouterr().out
+        servers.start("a")
+        assert main(["store", "repair", url]) == 0
+
+
 def test_chunks_on_disks_that_do_not_answer_are_not_called_lost(tmp_path, capsys):
     saved_in(tmp_path, 2)
     shutil.rmtree(tmp_path / "machine-0/versions")
@@ -122,6 +149,37 @@ def test_a_copied_pin_keeps_its_age(tmp_path, monkeypatch):
         with store.catalog() as catalog:
             repair.repair(catalog, deep=False)
         assert 7100 < Disk(f"{tmp_path}/B").pins()[pin.name] < 7800
+
+
+def test_a_pin_that_few_voters_have_is_kept_while_its_chunks_are_only_away(tmp_path, monkeypatch):
+    """The newcomers lack the pin of a suspended driver, and the disks with its chunks are off."""
+    monkeypatch.setattr("skerry.io.store.pins._RENEWAL", 1000)
+    with contextlib.closing(store_at(tmp_path, "ABCDEFG")) as store:
+        save(store, 1)
+        pin = store.pin("x")
+        save(store, 2)
+        homes = pin.version.arrays["a"].homes[0]
+        keeper, *newcomers = sorted(set("ABCDEFG") - set(homes))
+        for disk in newcomers:
+            (tmp_path / disk / "pins" / pin.name).unlink()
+        with store.catalog() as catalog:
+            catalog.fleet.pass_over(homes)
+            repair.repair(catalog, deep=False)
+        assert (tmp_path / keeper / "pins" / pin.name).exists()
+
+
+def test_a_save_that_was_never_finished_or_was_removed_is_simply_not_there(tmp_path):
+    """A requeued job starts afresh on `FileNotFoundError`, though chunks have been left behind."""
+    with contextlib.closing(store_at(tmp_path, "AB")) as store:
+        with pytest.raises(Interrupted), store.catalog() as catalog, catalog.saving("x") as draft:
+            for _ in "running", "abandoned":
+                catalog.fleet.ask("AB", "begin", {f"{draft.folder}/zarr.json": ""})
+                assert load(store) is None
+                repair.tidy(catalog, abandoned_after=-1.0)
+        save(store, 1)
+        pin = store.pin("x")
+        store.remove("x")
+        assert load(store) is None and (tmp_path / "A/versions" / pin.version.folder).exists()
 
 
 def test_an_open_mesh_mends_a_link_that_a_dead_driver_left(tmp_path):
