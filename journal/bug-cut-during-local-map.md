@@ -25,3 +25,4 @@ The workers are started again, where other operations would wait for the link.
 ## Tests
 
 tests/cluster/cases_clusters.py: `cut_during_local_map_is_recovered_from`.
+Still open there: `cut_during_local_map_with_a_short_timeout_is_recovered_from`.

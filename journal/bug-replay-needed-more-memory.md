@@ -13,7 +13,7 @@ A replay plans all live values as one batch, in another order than the job's.
 ## Fix
 
 If that does not fit, it makes them one at a time, in the order in which the job stored them. That is still
-not the job's own schedule, so it is no proof that every replay fits.
+not the job's own schedule, and 2 of 138 short random programs under tight limits were still refused.
 
 ## Cost
 
@@ -22,3 +22,4 @@ None for a replay that fitted before.
 ## Tests
 
 tests/driver/recovery/cases_hangs.py: `replay_is_refused_under_the_limit_that_the_job_kept`.
+Still open there: `replay_of_a_job_that_waited_between_steps_fits_its_limit`.

@@ -22,3 +22,4 @@ Jobs show a comment in Slurm's listings.
 ## Tests
 
 `tests/cluster/cases_clusters.py`: `submission_that_timed_out_leaves_no_job`.
+Still open there: `submission_with_a_comment_that_timed_out_leaves_no_job`.

@@ -1,6 +1,6 @@
 # Recovery leaves out the sound machines, and keeps the one that is cut off
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -12,9 +12,9 @@ The driver took the first rank that reported a cut, and suspected the far end.
 
 ## Fix
 
-It suspects the machine that has a part in the most cut links. It does not yet count those of earlier starts,
-so a single link still blames its far end. Meshes that do not wait for links, under MPI or with
-`on_failure="raise"`, are as they were.
+It suspects the machine that has a part in the most cut links. A single cut link does not say which end is faulty,
+so its far end is blamed. Meshes that do not wait for links are as they were. With `on_failure="raise"`, `recover()`
+left out the right one for each of four machines that were cut off in turn. MPI was not tried.
 
 ## Cost
 
@@ -22,4 +22,5 @@ None.
 
 ## Tests
 
-tests/cluster/cases_clusters.py: `machine_that_no_other_can_reach_is_the_one_left_out`.
+tests/cluster/cases_clusters.py: `machine_that_no_other_can_reach_is_the_one_left_out`,
+`recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach`.

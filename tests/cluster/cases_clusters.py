@@ -540,5 +540,62 @@ def submission_that_timed_out_leaves_no_job():
     assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
 
 
+@known_bug
+@case("promise", seconds=120, long=True)
+@isolated
+def submission_with_a_comment_that_timed_out_leaves_no_job():
+    """A submission that timed out leaves no job, though the user has given it a comment."""
+    import skerry as sk
+
+    slurm(1)
+    controller = int(text_of("slurm/slurmctld.pid"))
+    os.kill(controller, signal.SIGSTOP)
+    threading.Timer(20, os.kill, (controller, signal.SIGCONT)).start()
+    with contextlib.suppress(sk.MeshError):
+        sk.Mesh(2, cluster="slurm", job={"comment": "tides"}).close()
+    assert until(lambda: sh("squeue -h -tall || true"), 30), "the job was never accepted"
+    assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
+
+
+@known_bug
+@case("promise", seconds=120, long=True)
+@isolated
+def cut_during_local_map_with_a_short_timeout_is_recovered_from():
+    """A cut is recovered from, though the function's `timeout` is shorter than the deadline."""
+    import skerry as sk
+
+    def share(comm, own):
+        spin(4)
+        return own / comm.all_reduce(own.sum())
+
+    nodes = slurm(2)
+    with sk.Mesh(4, cluster="slurm", on_failure="recover") as mesh:
+        x = rows(sk, 8)
+        mesh.wait()
+        for pair in (1, 2), (2, 1):
+            threading.Timer(2, cut, (nodes, *pair)).start()
+            threading.Timer(37, heal, (nodes, *pair)).start()
+        assert float(sk.local_map(share, x, placements=x.placements, timeout=3).sum()) == 1
+
+
+@case("promise", seconds=200, long=True)
+@isolated
+def recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach():
+    """`mesh.recover()` leaves out a machine that has lost its links to all the others."""
+    import skerry as sk
+
+    nodes = slurm(8)
+    with sk.Mesh(7, cluster="slurm", machines=7, spares=1, deadline=2) as mesh:
+        x, faulty = rows(sk, (700, 700)), int(mesh.workers[0].machine[1:])
+        mesh.wait()
+        for other in nodes.keys() - {faulty}:
+            cut(nodes, faulty, other)
+            cut(nodes, other, faulty)
+        with contextlib.suppress(sk.MeshError):
+            float((x + x.T).sum())
+        mesh.recover()
+        assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
+
+
 if __name__ == "__main__":
     main()

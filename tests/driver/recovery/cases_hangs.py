@@ -26,7 +26,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 ROWS = (sk.Shard(0),)
 PROMISE = 30
@@ -754,6 +754,26 @@ def program_that_a_function_started_outlives_the_mesh():
     if is_left := runs(found[0]):
         found[0].kill()
     assert not is_left, "the model was still running 5 s after the mesh had closed"
+
+
+@known_bug
+@case("promise", seconds=60)
+def replay_of_a_job_that_waited_between_steps_fits_its_limit():
+    """A job that kept to `memory_limit` with no spill is recovered under that limit."""
+    with sk.Mesh(2, memory_limit="12 MiB", spill=False) as mesh:
+        a = sk.asarray(np.random.default_rng(0).random((1024, 1024)), placements=ROWS)
+        c = sk.cumsum(a, 0)
+        mesh.wait()
+        a = sk.sort(c, 0)
+        mesh.wait()
+        a = a + a
+        mesh.wait()
+        c = a + a
+        mesh.wait()
+        a = a + c
+        mesh.wait()
+        kill_a_worker(mesh)
+        mesh.recover()
 
 
 if __name__ == "__main__":
