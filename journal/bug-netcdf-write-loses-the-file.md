@@ -1,6 +1,6 @@
 # A NetCDF write lost the old file, or what another program wrote
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 ## How it showed
 
@@ -23,10 +23,16 @@ written together through drafts. A template over a source is refused.
 A template is filled where it lies, but the file that it replaces is kept until then, and comes back if that fails
 (`test_a_delayed_netcdf_that_fails_brings_the_old_file_back`).
 
+`mode="a"` with `compute=False` wrote in the only copy, so a failure left old variables half overwritten. Its template is
+now a copy too. One that joins a file which this script still has open, or has yet to fill, is written in place.
+
+NetCDF 3 has no lock, so an append took the file from under its writer, even the script's own delayed write. The append
+now looks in `/proc` for a process that has the file open for writing. One on another machine cannot be seen, and loses
+what it writes after our rename. Appending in place would spare it, but would lose the old variables at any failure.
+
 ## Cost
 
-A sync for each file. An append to a file that is open for writing is refused. NetCDF 3 has no lock, so there we see
-only a change that falls within our own write.
+A sync for each file. An append to a file that is open for writing is refused. A delayed append copies the file.
 
 ## Tests
 
@@ -34,3 +40,7 @@ only a change that falls within our own write.
 `netcdf_append_takes_no_file_from_a_program_that_is_writing_it`, `a_delayed_netcdf_write_spares_its_own_source`,
 `save_mfdataset_is_guarded_however_it_was_imported`. `tests/io/cases_disks.py`:
 `a_power_cut_after_a_netcdf_append_spares_the_old_variables`, `netcdf_write_goes_where_xarray_reads`.
+`tests/io/formats/test_crossed_writes.py`: `test_a_delayed_netcdf_append_that_fails_leaves_the_old_file`,
+`test_an_append_takes_no_netcdf_3_template_from_its_delayed_write`. `cases_files.py`:
+`netcdf_3_append_takes_no_file_from_a_writer_on_this_machine`, and
+`netcdf_3_append_takes_no_file_from_a_writer_on_another_machine`, which is expected to fail.

@@ -24,7 +24,11 @@ that another job has partly written meanwhile. Metadata is prepared in full befo
 leaves a record by which the next writer undoes it if it was cut off. A template blanks whatever lies beyond the old
 end. Workers are stopped whatever exception leaves the wait for them.
 
-A lease cannot stop a request that a paused driver had already begun, and nothing keeps out a program that does not use
+Variables that two jobs may both lengthen, which are coordinates and NumPy variables, must get the same values from both.
+At first only their lengths were compared, so the second append silently replaced the first. A delayed write now checks
+its array's compressors and fill value too, and a write counts as its own source if it reads any array that it changes.
+
+A lease [cannot stop a request](bug-late-copy-in-an-object-store.md) that a paused driver had already begun, and nothing keeps out a program that does not use
 Skerry.
 
 ## Cost
@@ -43,4 +47,4 @@ chunks took 13 s (7 to 9 s). Ctrl-C waits for publishing. Of two appends at once
 `an_append_that_fails_as_it_commits_leaves_the_old_length`. `tests/io/cases_disks.py`:
 `adding_a_variable_does_not_undo_another_jobs_attributes`. `tests/driver/recovery/cases_hangs.py`:
 `machine_that_wakes_writes_over_a_finished_file`. All of `tests/io/formats/test_publishing.py`, which cuts off, fails
-and interrupts each kind of write at each step.
+and interrupts each kind of write at each step. `tests/io/formats/test_crossed_writes.py`.

@@ -22,7 +22,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -406,6 +406,26 @@ def spill_that_is_damaged_while_it_is_written_over_is_noticed():
             del x
             least = float(y.persist().min())
             assert least == 1, f"the least of numbers from 1 up is {least}"
+
+
+@known_bug
+@case("hang", seconds=120)
+def a_write_to_a_frozen_file_system_raises_within_30_s():
+    """As one to a silent object store does.
+
+    Cause: the driver makes its drafts and publishes them in the caller's thread, with no deadline.
+    A thread that was given up would go on publishing at the thaw, after its write had raised.
+    """
+    with drive(), sk.Mesh((1,)), ThreadPoolExecutor() as threads:
+        x = sk.ones(9)
+        subprocess.run(["fsfreeze", "--freeze", "drive"], check=True)
+        try:
+            write = threads.submit(sk.to_zarr, x, "drive/a.zarr")
+            assert isinstance(write.exception(32), (sk.MeshError, sk.StoreError))
+        except TimeoutError:
+            raise AssertionError("the write had neither returned nor raised after 32 s") from None
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", "drive"], check=True)
 
 
 if __name__ == "__main__":

@@ -224,7 +224,7 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
     from skerry.io.formats.metadata_last import MetadataLast
 
     own: dict[int, MetadataLast] = {}  # by the identities of their stores
-    staged = []
+    staged, locations = [], [zarrs.location(target.store_path) for _, target, _ in jobs]
     with contextlib.ExitStack() as stack:
         for value, target, ranges in jobs:
             sinks.refuse_if_saved(zarrs.location(target.store_path))
@@ -237,7 +237,7 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
                     stack.enter_context(own[id(array.store)].abandoned_on_error())
                 attempt = own[id(array.store)]
             target_there = ZarrTarget(attempt.stage(array, ranges))
-            attempt.reads_itself |= sinks.is_read_from(value, [target_there.location])
+            attempt.reads_itself |= sinks.is_read_from(value, locations)
             staged.append(sinks.Job(value, target_there, ranges))
         sinks.write(*staged)
         for attempt in own.values():
@@ -279,7 +279,8 @@ def refuse_a_template_over_a_source(arrays: Sequence[Array], location: str) -> N
     if are_read_from(arrays, location, ANYWHERE):
         raise ValueError(
             f"compute=False would overwrite {location.rstrip('/')} now, and the data may have yet "
-            f"to be read from there; write to another place, or leave out compute=False"
+            f"to be read from there; write to another place, or leave out compute=False. If the "
+            f"data does not come from there, delete it first"
         )
 
 

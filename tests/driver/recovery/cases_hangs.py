@@ -6,6 +6,7 @@ which Python 3.11 itself runs handlers: as a function begins, and just after a c
 
 import contextlib
 import ctypes
+import glob
 import itertools
 import logging
 import mmap
@@ -56,8 +57,10 @@ def kill_a_worker(mesh):
 
 
 def once_there_is(path, act):
+    """The path may have wildcards."""
+
     def watch():
-        while not path.exists():
+        while not glob.glob(str(path), recursive=True, include_hidden=True):
             time.sleep(0.01)
         time.sleep(0.2)
         act()
@@ -158,7 +161,7 @@ def machine_that_wakes_writes_over_a_finished_file():
     how = {"chunks": (100, 1000), "compressors": zarr.codecs.ZstdCodec(level=15)}
     with one_machine() as (address, signal_all):
         with contextlib.suppress(sk.MeshError), sk.Mesh((1,), cluster=address, deadline=4):
-            once_there_is(Path("out.zarr/c/0/0"), lambda: signal_all(signal.SIGSTOP))
+            once_there_is(Path("out.zarr/**/c/0/0"), lambda: signal_all(signal.SIGSTOP))
             sk.to_zarr(sk.random.default_rng(0).integers(0, 999, (40_000, 1000)), "out.zarr", **how)
         with sk.Mesh((1,)):
             sk.to_zarr(sk.full((40_000, 1000), -1), "out.zarr", overwrite=True, **how)

@@ -20,6 +20,7 @@ import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -431,11 +432,15 @@ def a_paused_machine_writes_nothing_when_it_wakes():
 @case("lost", seconds=60)
 def no_worker_goes_on_writing_once_a_timeout_has_been_raised():
     """Whatever a signal's handler raises during a write, no chunk lands afterwards."""
+
+    def has_chunks(path):  # in place or in a draft
+        return any(path.glob("sst/**/c"))
+
     with sk.Mesh((2,)):
         for error in KeyboardInterrupt, TimeoutError:
             archive(path := Path(error.__name__), 1, sst=np.full((4000, 4), np.nan))
             signal.signal(signal.SIGALRM, mock.Mock(side_effect=error))
-            when((path / "sst/c").exists, lambda: os.kill(os.getpid(), signal.SIGALRM))
+            when(partial(has_chunks, path), lambda: os.kill(os.getpid(), signal.SIGALRM))
             with contextlib.suppress(error):
                 dataset(sst=sk.ones((4000, 4))).to_zarr(path, mode="r+")
                 raise Skipped("the write ended before the signal came")
@@ -733,6 +738,88 @@ def a_damaged_index_does_not_end_the_mesh_with_another_engine():
         with contextlib.suppress(sk.StoreError):
             float(xr.open_dataset("ocean.nc", engine="h5netcdf", chunks={}, **SKERRY).sst.sum())
         assert int(other.sum()) == 45
+
+
+def append_beside_a_netcdf_3_writer(*elsewhere):
+    """Our script runs under the command `elsewhere`."""
+    dataset(sst=noise(4, 5)).to_netcdf("ocean.nc", format="NETCDF3_64BIT")
+    other = (
+        "import netCDF4\n"
+        "with netCDF4.Dataset('ocean.nc', 'a') as file:\n"
+        "    input('open\\n')\n"
+        "    file['sst'][:] = 7\n"
+    )
+    ours = (
+        "import contextlib, skerry as sk, xarray as xr\n"
+        "with sk.Mesh((1,)), contextlib.suppress(sk.StoreError):\n"
+        "    xr.Dataset({'mask': ('x', sk.ones(5))}).to_netcdf('ocean.nc', mode='a')\n"
+    )
+    with subprocess.Popen([sys.executable, "-c", other], **PIPES) as model:
+        assert model.stdout.readline() == "open\n"
+        subprocess.run([*elsewhere, sys.executable, "-c", ours], check=True)
+        model.communicate("\n")
+    assert model.returncode == 0
+    assert (xr.load_dataset("ocean.nc").sst == 7).all(), "what the other program wrote is lost"
+
+
+@case("lost", seconds=90)
+def netcdf_3_append_takes_no_file_from_a_writer_on_this_machine():
+    """A program that has a NetCDF 3 file open, which takes no lock, loses nothing by our append."""
+    append_beside_a_netcdf_3_writer()
+
+
+@known_bug
+@case("lost", seconds=90)
+def netcdf_3_append_takes_no_file_from_a_writer_on_another_machine():
+    """Nor does one whose process we cannot see.
+
+    Cause: io/formats/file_drafts.py renames a copy over the file, and nothing tells it of that
+    writer. Appending in place would lose the old variables whenever the append failed.
+    """
+    elsewhere = ["unshare", "--pid", "--fork", "--mount-proc"]
+    if subprocess.run([*elsewhere, "true"]).returncode:
+        raise Skipped("it needs a namespace of its own for processes")
+    append_beside_a_netcdf_3_writer(*elsewhere)
+
+
+@known_bug
+@case("lost", seconds=90)
+def a_copy_that_was_sent_before_a_pause_spoils_no_later_write():
+    """A script that is paused as it publishes to S3 changes nothing once its lease has lapsed.
+
+    Cause: io/formats/trees.py `Objects._each` checks the lease before each request, and cannot
+    recall one. It would take a copy that is conditional on its target, which obstore lacks.
+    """
+    import obstore
+
+    from skerry.io.formats import folders, trees
+
+    is_paused, woken, copy = threading.Event(), threading.Event(), trees.Objects._copy
+
+    async def late(tree, source, target):
+        if "/c/" in target and not is_paused.is_set():
+            is_paused.set()
+            await asyncio.to_thread(woken.wait)
+        await copy(tree, source, target)
+
+    def write(value):
+        dataset(sst=sk.full((2, 2), value, device=mesh)).to_zarr(store, mode="r+")
+
+    with s3_server(), sk.Mesh((1,)) as mesh, ThreadPoolExecutor() as threads:
+        bucket = obstore.store.S3Store("ocean", client_options={"allow_http": True})
+        archive(store := zarr.storage.ObjectStore(bucket), 2, sst=np.zeros((2, 2)))
+        trees.Objects._copy, folders.PATIENCE = late, 0.5
+        folders.renewing = lambda _: contextlib.nullcontext()  # as a paused script cannot
+        with sk.Mesh((1,)) as second:
+            first = threads.submit(write, 1.0)
+            try:
+                until(is_paused.is_set)
+                mesh = second
+                write(2.0)
+            finally:
+                woken.set()
+            first.exception()
+        assert (stored(store).sst == 2).all(), "the write that had returned was overwritten"
 
 
 if __name__ == "__main__":

@@ -76,7 +76,8 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
     where = call["store"]
     if isinstance(where, (str, os.PathLike)):
         where = _normalize_path(where)
-    place = zarrs.sync(make_store_path(where, storage_options=call["storage_options"]))
+    how = "r+" if mode == "r+" and isinstance(where, str) else None  # which makes no folder
+    place = zarrs.sync(make_store_path(where, mode=how, storage_options=call["storage_options"]))
     if not zarrs.is_shared(place.store):
         return original(**call)
     target = place / (call["group"] or "")
@@ -168,7 +169,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
     path = call[name] = _normalize_path(call[name])
     if not call["compute"]:
         _check_template(arrays, path)
-        with file_drafts.template_at(path) if call["mode"] == "w" else contextlib.nullcontext():
+        with file_drafts.template_at(path, _adds_to_a_file(call["mode"])):
             return original(**call)
     if call.get("multifile"):
         return (postponed := _Postponed(original, call)), postponed
@@ -181,13 +182,17 @@ def _check_template(arrays: list[Any], path: str) -> None:
         refuse_a_template_over_a_source(arrays, location_of_file(destination))
 
 
-def _draft_of(path: Any, mode: str, datasets: Any) -> contextlib.AbstractContextManager[Any]:
+def _adds_to_a_file(mode: str) -> bool:
     """Only "w" replaces a file. Any other mode must see the old one, to add to it or to refuse."""
+    return mode not in ("w", "ws")
+
+
+def _draft_of(path: Any, mode: str, datasets: Any) -> contextlib.AbstractContextManager[Any]:
     nodes = (node for data in datasets for node in _nodes_of(data))
     has_dasks = any(
         is_dasks(x._data) for node in nodes for x in getattr(node, "variables", {}).values()
     )
-    return file_drafts.draft_of_file(_normalize_path(path), mode not in ("w", "ws"), has_dasks)
+    return file_drafts.draft_of_file(_normalize_path(path), _adds_to_a_file(mode), has_dasks)
 
 
 class _Postponed:

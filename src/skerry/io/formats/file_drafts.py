@@ -7,6 +7,7 @@ descriptor. It is synced, given the old file's permissions, and renamed under a 
 import contextlib
 import errno
 import fcntl
+import glob
 import os
 import secrets
 import shutil
@@ -20,6 +21,7 @@ from typing import Any
 from skerry.errors import StoreError
 from skerry.io.formats import folders
 from skerry.io.formats.folders import OLD, closing
+from skerry.linux import allow_many_files
 
 _ACCESS_LISTS = "system.posix_acl_access", "system.nfs4_acl"
 _MOST_LINKS = 40
@@ -49,6 +51,7 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
         yield path
         return
     (above, name), hidden = os.path.split(final), folders.temporary_name("draft")
+    allow_many_files()  # `save_mfdataset` has a draft open for each of its files
     own = os.path.basename(path)  # the draft keeps this name, from which the format is chosen
     with contextlib.ExitStack() as stack:
         parent = stack.enter_context(closing(os.open(above, os.O_PATH | os.O_DIRECTORY)))
@@ -78,7 +81,7 @@ class Template:
     """A file that is made now, in place of an old one, and filled later. Until then the old one is
     kept beside it, in a folder that is not named as litter. It goes when this object does."""
 
-    def __init__(self, final: str) -> None:
+    def __init__(self, final: str, copy: bool) -> None:
         above, self._name = os.path.split(final)
         self._parent, aside = os.open(above, os.O_PATH | os.O_DIRECTORY), OLD + secrets.token_hex(4)
         self._kept = contextlib.ExitStack()
@@ -96,12 +99,21 @@ class Template:
                 _copy_permissions(self._parent, self._name, file)
                 folders.sync(file)
         folders.sync(self._folder)
-        with draft_of_file(final, copy=False) as draft:  # so that the two are different files
-            os.close(os.open(draft, os.O_CREAT, 0o666))
+        try:
+            with draft_of_file(final, copy) as draft:  # so that the two are different files
+                os.close(os.open(draft, os.O_CREAT, 0o666))
+        except Exception:
+            if copy:  # then the file has its old content, whichever of the two it is
+                self._release()
+            raise
         self._inode = os.lstat(self._name, dir_fd=self._parent).st_ino
 
+    @property
+    def is_unfilled(self) -> bool:
+        return self._release.alive
+
     def note_version(self) -> None:
-        if self._release.alive:
+        if self.is_unfilled:
             self._version = _version(self._parent, self._name)
 
     def put_back(self) -> None:
@@ -114,7 +126,7 @@ class Template:
         """For the block that fills it. `close` makes the library write all that it holds."""
         if self._has_failed or os.stat(self._final).st_ino != self._inode:
             raise StoreError(f"the template at {self._final} has been replaced; write it anew")
-        if not self._release.alive:  # it has been filled before
+        if not self.is_unfilled:
             yield
             return
         is_alone = _version(self._parent, self._name) == self._version
@@ -140,13 +152,17 @@ _kept_for_good: list[Template] = []
 
 
 @contextlib.contextmanager
-def template_at(path: str) -> Iterator[None]:
-    """For a block in which xarray empties the file at `path`, and writes all but its data."""
+def template_at(path: str, copy: bool) -> Iterator[None]:
+    """For a block in which xarray writes all but the data of the file at `path`, which starts as a
+    `copy` of the old one if that is wanted. Another group of a template joins it where it lies."""
     final = destination_of(path)
     if not (os.path.isfile(final) and os.access(final, os.W_OK)):
         yield
         return
-    template = templates[path] = _unfilled[path] = Template(final)
+    if copy and (_is_written_by("self", final) or _is_unfilled(path)):
+        yield
+        return
+    template = templates[path] = _unfilled[path] = Template(final, copy)
     try:
         yield
     except BaseException:
@@ -154,6 +170,19 @@ def template_at(path: str) -> Iterator[None]:
         template.put_back()
         raise
     template.note_version()
+
+
+def _is_unfilled(path: str) -> bool:
+    return (template := _unfilled.get(path)) is not None and template.is_unfilled
+
+
+def _is_written_by(processes: str, final: str) -> bool:
+    """Whether any of them has the file open for writing. They are a pattern of names in /proc."""
+    for descriptor in glob.iglob(f"/proc/{processes}/fd/*"):
+        with contextlib.suppress(OSError):  # it has been closed meanwhile
+            if os.readlink(descriptor) == final and os.lstat(descriptor).st_mode & stat.S_IWUSR:
+                return True
+    return False
 
 
 def note_template(path: str) -> None:
@@ -209,9 +238,12 @@ def _closed_folder(parent: int, name: str) -> Iterator[int]:
 
 @contextlib.contextmanager
 def _kept_from_writers(parent: int, name: str, path: Any) -> Iterator[int]:
-    """HDF5 locks a file that it writes. Such a writer would go on in a file that had no name."""
+    """A writer would go on in a file that had no name. HDF5 locks a file that it writes, and
+    NetCDF 3 does not, so its writers are looked for among this machine's processes."""
     with closing(os.open(name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=parent)) as old:
-        if folders.try_lock(old, fcntl.LOCK_SH) is False:
+        processes = "[0-9]*" if os.pread(old, 3, 0) == b"CDF" else "self"
+        final = os.readlink(f"/proc/self/fd/{old}")
+        if folders.try_lock(old, fcntl.LOCK_SH) is False or _is_written_by(processes, final):
             raise StoreError(f"{path} is open for writing elsewhere; close it, and append again")
         try:
             yield old

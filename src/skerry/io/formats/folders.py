@@ -145,7 +145,8 @@ def renewing(renew: Callable[[], None]) -> Iterator[None]:
 @contextlib.contextmanager
 def claimed(folder: int, name: str = CLAIM) -> Iterator[None]:
     """Only one writer at a time runs the block. The claim is a lock on a file in `folder`, so it
-    ends with its holder's process, and is never taken from one that is only paused."""
+    ends with its holder's process, and is never taken from one that is only paused. On some mounts
+    a lock does not reach other machines, so the file also says which machine made it."""
     with closing(_take_claim(folder, name)) as claim:
         try:
             with renewing(lambda: os.utime(name, dir_fd=folder, follow_symlinks=False)):
@@ -173,16 +174,32 @@ def _take_claim(folder: int, name: str) -> int:
             if is_new:  # whoever may write in the folder must be able to take it over
                 with contextlib.suppress(OSError):
                     os.fchmod(claim, 0o666)
-            status, is_free = os.fstat(claim), try_lock(claim, fcntl.LOCK_EX)
+            status = os.fstat(claim)
+            is_silent = not is_new and silence.is_too_long((status.st_ino, status.st_mtime_ns))
+            may_try = is_new or is_silent or _was_made_here(claim)
+            is_free = may_try and try_lock(claim, fcntl.LOCK_EX)
             if is_free or (is_free is None and is_new):
                 with contextlib.suppress(FileNotFoundError):  # its last holder has removed it
                     if os.path.samestat(status, os.lstat(name, dir_fd=folder)):
+                        with contextlib.suppress(OSError):  # the first sign of life
+                            os.write(claim, _kernel()) if is_new else os.utime(claim)
                         stack.pop_all()
                         return claim
-            elif silence.is_too_long((status.st_ino, status.st_mtime_ns)):
+            elif is_silent:
                 raise StoreError(
                     f"another program has stopped while it holds "
                     f"{os.path.realpath(path_of(folder, name))}, so nothing was written. Let it "
                     f"finish, or end it and delete that file. Then write again"
                 )
         time.sleep(0.02)
+
+
+def _kernel() -> bytes:
+    """It is the same for all the processes that are sure to see each other's locks."""
+    return Path("/proc/sys/kernel/random/boot_id").read_bytes()
+
+
+def _was_made_here(claim: int) -> bool:
+    with contextlib.suppress(OSError):
+        return os.pread(claim, 64, 0) == _kernel()
+    return False

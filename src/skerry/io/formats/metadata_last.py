@@ -78,8 +78,8 @@ class MetadataLast(WrapperStore[Any]):
 
     def overwritten(self) -> list[str]:
         """The locations of the arrays, other than coordinates, whose old elements will change."""
-        arrays = (draft.array for draft in self._drafts.values() if draft.overwrites)
-        return [zarrs.location(x.store_path) for x in arrays if not _is_coordinate(x)]
+        drafts = (x for x in self._drafts.values() if x.overwrites and not _is_coordinate(x.array))
+        return [zarrs.location(x.array.store_path) for x in drafts if x.has_other_values()]
 
     def hold_metadata_of(self, array: Any) -> None:
         """Only the array's own, where zarr would also make a group of every folder above it."""
@@ -169,7 +169,8 @@ class MetadataLast(WrapperStore[Any]):
         elif nodes := [*self._drafts, *map(posixpath.dirname, self._held)]:
             for draft in self._drafts.values():  # the claim would make its folder again
                 self.tree.check_is_untouched(draft.key)
-            with trees.claimed(self.tree, nodes, groups.outside(self._store)):
+            # Down to the arrays' own group, which another job may have as the root of its store.
+            with trees.claimed(self.tree, [*self._drafts] or nodes, groups.outside(self._store)):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
                 self._publish(uninterrupted)
         self._held.clear()
@@ -247,6 +248,10 @@ class MetadataLast(WrapperStore[Any]):
                     refuse_if_half_replaced(self.tree, folder)
             if now != before and name != ".zmetadata":
                 self._held[key] = self._merged(key, before, now, ours)
+                have_both_appended = before and _shape(key, now) != _shape(key, before)
+                draft = self._drafts.get(folder)
+                if have_both_appended and draft and draft.has_other_values():
+                    raise _overtaken(self.tree, folder)
         for folder, draft in self._drafts.items():
             key = _key_of(draft.array)
             now = self._held.get(key) or self.tree.read(key)
@@ -464,13 +469,16 @@ def _check_is_current(tree: Tree, array: Any, stored: bytes | None) -> None:
     if stored is not None:
         now = zarr.AsyncArray(json.loads(stored), array.store_path)
         fits = now.ndim == array.ndim and all(map(operator.le, array.shape, now.shape))
-        if fits and (now.chunks, now.shards, now.dtype) == (
-            array.chunks,
-            array.shards,
-            array.dtype,
-        ):
+        if fits and _same(_encoding(now), _encoding(array)):
             return
     raise _overtaken(tree, array.path)
+
+
+def _encoding(array: Any) -> dict[str, Any]:
+    """All that says how its chunks are named and written."""
+    files = array.metadata.to_buffer_dict(default_buffer_prototype())
+    document = json.loads(files[posixpath.basename(_key_of(array))].to_bytes())
+    return _layout(document, "shape", "dimension_names")
 
 
 def _merged_attributes(old: Any, theirs: Any, ours: Any) -> dict[str, Any]:

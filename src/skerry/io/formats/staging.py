@@ -15,6 +15,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import zarr
 from zarr.storage import MemoryStore, StorePath, WrapperStore
 
@@ -204,6 +205,18 @@ class ChunkDraft:
             for region in self.regions
         )
 
+    def has_other_values(self) -> bool:
+        """Whether any element that is staged differs from the one that is in place."""
+        stored = zarrs.placed_at(self.array, StorePath(self._tree.store, self._folder))
+        for region in self.regions:
+            for index in itertools.product(*map(_chunks_of, region, self._grain)):
+                part = map(_common, region, self._box(index, self.array.shape))
+                key = tuple(map(span, part))
+                ours, theirs = np.asarray(self.array[key]), np.asarray(stored[key])
+                if not np.array_equal(ours, theirs, equal_nan=ours.dtype.kind in "fcmM"):
+                    return True
+        return False
+
     def keep(self) -> None:
         """From now on the draft may have the only copy of values that came from the array."""
         if self.overwrites:
@@ -254,8 +267,9 @@ def refuse_if_half_published(tree: Tree, folder: str) -> None:
             draft = tree.name_of(join(folder, name))
             raise StoreError(
                 f"an earlier write to {tree.name_of(folder)} was cut off, so some chunks are old "
-                f"and some new. To finish it, copy the files in {draft}/{_CHUNKS} over the "
-                f"array's, and delete those that {draft}/{_ABSENT} names. Then delete {draft}"
+                f"and some new. Unless they have been written again since, finish it: copy the "
+                f"files in {draft}/{_CHUNKS} over the array's, and delete those that "
+                f"{draft}/{_ABSENT} names. In either case, then delete {draft}"
             )
 
 

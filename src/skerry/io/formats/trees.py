@@ -353,13 +353,20 @@ class Objects(Tree):
     async def _copy(self, source: str, target: str) -> None:
         size = self._sizes.get(source, 0)
         if self._is_fsspec:  # its other calls take a name with brackets for a pattern
-            copy = self._inner.fs._cp_file(self._path(source), self._path(target))
+            copy = self._copy_with_fsspec(self._path(source), self._path(target))
         elif size > _LARGEST_COPY:
             content = await answered(self._inner.store.get_async(source), self.store)
             copy = self._inner.store.put_async(target, content.stream())
         else:
             copy = self._inner.store.copy_async(source, target)
         await answered(copy, self.store, PATIENCE + size / _SLOWEST)
+
+    async def _copy_with_fsspec(self, source: str, target: str) -> None:
+        files = self._inner.fs
+        try:
+            await files._cp_file(source, target)
+        except NotImplementedError:  # as over SFTP
+            await files._pipe_file(target, await files._cat_file(source))
 
     def delete(self, folder: str, keys: Iterable[str]) -> None:
         self._each(lambda key: self._delete(join(folder, key)), keys)
@@ -425,24 +432,36 @@ class Objects(Tree):
             self.clear_up(withdraw)
 
     def _take_claim(self, claims: str, own: str) -> None:
+        """Of those that see each other, all but the first by name withdraw until they see none.
+        Left to chance, none of a hundred would ever be alone."""
         silences: dict[str, folders.Silence] = defaultdict(folders.Silence)
-        key = join(claims, own)
+        key, is_next = join(claims, own), True
         while True:
             began = _now()
-            try:
-                self.write(key, secrets.token_bytes(8))
-            except Exception as error:
-                if type(error).__name__ == "PermissionDeniedError":  # as obstore calls it
-                    raise PermissionError(str(error)) from None
-                raise
+            if is_next:
+                self._write_lease(key)
             if not (others := set(self.keys(claims)) - {own}):
-                self._renewed[key] = began
-                return
-            self.wait(zarrs.delete_key(self.store, key))
+                if is_next:
+                    self._renewed[key] = began
+                    return
+                is_next = True
+                continue
+            if is_next and min(others) < own:
+                is_next = False
+                self.wait(zarrs.delete_key(self.store, key))
             for other in others:
-                if silences[other].is_too_long(self.read(join(claims, other))):
+                sign = self.read(join(claims, other))  # None may be of one that is coming back
+                if silences[other].is_too_long(sign) and sign is not None:
                     self.wait(zarrs.delete_key(self.store, join(claims, other)))
             time.sleep(0.05 + secrets.randbelow(450) / 1000)
+
+    def _write_lease(self, key: str) -> None:
+        try:
+            self.write(key, secrets.token_bytes(8))
+        except Exception as error:
+            if type(error).__name__ == "PermissionDeniedError":  # as obstore calls it
+                raise PermissionError(str(error)) from None
+            raise
 
     def kept(self, draft: str) -> str:
         return draft

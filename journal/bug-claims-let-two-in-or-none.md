@@ -1,0 +1,31 @@
+# The claim on a Zarr store let two writers in, or none
+
+Kind: lost. State: fixed.
+
+## How it showed
+
+Of 100 jobs that filled regions of one store at S3's latencies, 2 had published after 32 s. Two jobs could publish at
+once on a mount whose locks do not reach other machines, or if one named a group in S3 as a store of its own.
+
+## Cause
+
+All who saw another's lease withdrew and tried again, so with many none was ever alone. A lease that was absent whenever
+it was read passed for a dead one's, and could be deleted just as it came back. A free `flock` was taken for a dead
+holder. A write to a group claimed only the root.
+
+## Fix
+
+The first lease by name stays, and the others wait without one. Only a lease that is there can be silent. A claim's
+file says which machine made it, and another machine takes it over only after 20 s of silence. Claims reach down to the
+group of the arrays that are written.
+
+## Cost
+
+After a writer is killed as it publishes, the next waits 20 s if it is on another machine. Where locks do not reach, a
+writer that is paused for longer than that loses its claim. Those 100 jobs now publish at about two a second.
+
+## Tests
+
+`tests/io/formats/test_crossed_writes.py`: `test_many_jobs_all_get_the_claim_on_distant_objects`,
+`test_a_lease_that_had_only_been_withdrawn_is_not_deleted_as_it_comes_back`,
+`test_a_claim_holds_where_locks_reach_no_other_machine`, `test_a_group_is_claimed_by_whichever_root_it_is_reached`.

@@ -1,0 +1,258 @@
+"""Writes at which two things cross: other jobs, other machines, templates and odd stores."""
+
+import fcntl
+import os
+import resource
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import dask
+import numpy as np
+import obstore
+import pytest
+import xarray as xr
+import zarr
+from fsspec import AbstractFileSystem
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+from fsspec.implementations.local import LocalFileSystem
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+from skerry.io.formats import folders, trees
+from tests.io.formats.test_failed_writes import MAPS, SKERRY, damaged, overlapping  # noqa: F401
+from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
+from tests.io.formats.test_replacing import files
+
+pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
+ENGINES = "netcdf4", "h5netcdf", "scipy"
+
+
+class Partly:
+    """A dataset of which only one variable goes to the mesh."""
+
+    def __init__(self, ds, name):
+        self.ds, self.name = ds, name
+
+    def chunk(self, **_):
+        return self.ds.assign({self.name: self.ds[self.name].variable.chunk(**SKERRY)})
+
+
+def test_an_append_of_numpy_variables_is_not_lost_to_another(mesh, tmp_path, monkeypatch):
+    target, mask = archive(tmp_path / "out"), ("x", np.ones(2))
+    xr.Dataset({"mask": mask}).to_zarr(target, mode="a")
+    months = [Partly(dataset(OLD + k, k).assign(mask=mask), "mask") for k in (5, 10)]
+    with overlapping(monkeypatch) as start:
+        first, second = (start(month, target, append_dim="time") for month in months)
+        assert first() is None
+        assert "another program" in str(second())
+    assert_array_equal(zarr.open(target)["sst"], np.concatenate([OLD, OLD + 5]))
+
+
+@pytest.mark.parametrize("second_start", [5, 50])
+def test_jobs_may_lengthen_their_own_variables_only_for_the_same_dates(
+    mesh, tmp_path, monkeypatch, second_start
+):
+    target, how = archive(tmp_path / "out"), {"append_dim": "time", "safe_chunks": False}
+    with overlapping(monkeypatch) as start:
+        first = start(dataset(OLD, 5)[["sst"]], target, **how)
+        second = start(dataset(OLD, second_start)[["salt"]], target, **how)
+        assert first() is None
+        assert second() is None if second_start == 5 else "another program" in str(second())
+    assert_array_equal(zarr.open(target)["time"], np.arange(10))
+
+
+@pytest.mark.parametrize("other", [{"compressors": None}, {"fill_value": 1.0}])
+def test_a_delayed_write_does_not_fill_an_array_that_is_encoded_otherwise(mesh, tmp_path, other):
+    delayed = ours(np.nan * OLD).to_zarr(target := tmp_path / "out", mode="w", compute=False)
+    encoding = {name: {"chunks": (2, 2), **other} for name in ("sst", "salt")}
+    dataset(OLD).to_zarr(target, mode="w", encoding=encoding)
+    with pytest.raises(sk.StoreError, match="another program"):
+        delayed.compute()
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD))
+
+
+def test_a_template_may_write_a_coordinate_again_as_it_is(mesh, tmp_path):
+    names = np.array(["a", "bc"], object)
+    whole = dataset(OLD).assign_coords(depth=0.5, lat=("x", [np.nan, 60]), sea=("x", names))
+    whole[["sst"]].to_zarr(target := tmp_path / "out")
+    added = Partly(whole.assign(salt=whole.salt.variable.chunk())[["salt"]], "salt").chunk()
+    with pytest.raises(ValueError, match="compute=False would overwrite"):
+        added.assign_coords(depth=1.5).to_zarr(target, mode="a", compute=False)
+    added.to_zarr(target, mode="a", compute=False).compute()
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), whole)
+
+
+def test_half_swapped_variables_are_not_taken_for_sources(mesh, tmp_path, monkeypatch):
+    def swap():
+        ds = xr.open_zarr(target, **SKERRY).drop_vars("time")
+        ds.rename(sst="salt", salt="sst").to_zarr(target, mode="r+")
+
+    target = archive(tmp_path / "out")
+    with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="not yet in place"):
+        patch.setattr(trees, "_move", None)
+        swap()
+    with pytest.raises(sk.StoreError, match="was cut off"):
+        swap()
+
+
+def test_a_write_to_a_region_of_nothing_makes_no_folder(mesh, tmp_path):
+    with pytest.raises(FileNotFoundError, match="does not exist"):
+        ours(OLD).to_zarr(tmp_path / "typo", region={"time": slice(5)})
+    assert not os.listdir(tmp_path)
+
+
+def test_a_store_that_cannot_copy_is_written(mesh, tmp_path, monkeypatch):
+    """As fsspec's for SFTP and FTP cannot."""
+    monkeypatch.setattr(LocalFileSystem, "cp_file", AbstractFileSystem.cp_file)
+    options = {"asynchronous": True, "skip_instance_cache": True}
+    remote = AsyncFileSystemWrapper(LocalFileSystem(auto_mkdir=True), **options)
+    remote.protocol = "remote"  # so the driver uses it as it would an object store
+    store = zarr.storage.FsspecStore(remote, path=str(archive(tmp_path / "out")))
+    ours(OLD[:2]).to_zarr(store, mode="w")
+    ours(OLD[2:], 2).to_zarr(store, append_dim="time")
+    xr.testing.assert_identical(xr.open_zarr(store, chunks=None), dataset(OLD))
+
+
+def test_many_jobs_all_get_the_claim_on_distant_objects():
+    """Each is in the listing for so long that it is never alone there by luck."""
+    store, inside, most = zarr.storage.ObjectStore(obstore.store.MemoryStore()), [], []
+    give_up = time.monotonic() + 100
+
+    class Distant(trees.Objects):
+        def keys(self, folder):
+            assert time.monotonic() < give_up, f"only {len(most)} had their turn"
+            time.sleep(0.15)
+            return super().keys(folder)
+
+        def write(self, key, content):
+            super().write(key, content)
+            time.sleep(0.15)
+
+    def publish(_):
+        with Distant(store).claimed("g"):
+            inside.append(None)
+            time.sleep(0.01)
+            most.append(len(inside))
+            inside.pop()
+        if len(most) == 5:
+            Distant.keys, Distant.write = trees.Objects.keys, trees.Objects.write
+
+    with ThreadPoolExecutor(40) as threads:
+        list(threads.map(publish, range(40)))
+    assert most == [1] * 40
+
+
+def test_a_lease_that_had_only_been_withdrawn_is_not_deleted_as_it_comes_back(monkeypatch):
+    store, reads = zarr.storage.ObjectStore(obstore.store.MemoryStore()), []
+    rival = f"{trees.LEASES}/0"
+
+    class Unlucky(trees.Objects):
+        def read(self, key):
+            if reads.append(key) or len(reads) == 4:
+                raise KeyboardInterrupt
+
+    store.store.put(rival, b"")
+    monkeypatch.setattr(folders, "PATIENCE", 0.01)
+    with pytest.raises(KeyboardInterrupt), Unlucky(store).claimed(""):
+        pass
+
+
+def test_a_group_is_claimed_by_whichever_root_it_is_reached(mesh, objects, monkeypatch):  # noqa: F811
+    """A job that opens the group as a store of its own knows nothing of the root above it."""
+    archive(objects, group="g", mode="w")
+    claims, claimed = [], trees.Objects.claimed
+    monkeypatch.setattr(trees.Objects, "claimed", lambda *x: claims.append(x[1]) or claimed(*x))
+    ours(OLD, 5).to_zarr(objects, group="g", append_dim="time", safe_chunks=False)
+    assert claims == ["", "g"]
+
+
+def test_a_claim_holds_where_locks_reach_no_other_machine(tmp_path, monkeypatch):
+    """As on Lustre with `localflock`, or NFS with `nolock`."""
+    order, is_held, folder = [], threading.Event(), os.open(tmp_path, os.O_RDONLY)
+
+    def elsewhere():
+        with folders.claimed(folder):
+            monkeypatch.setattr(folders, "_kernel", lambda: b"ours", raising=False)
+            is_held.set()
+            time.sleep(0.5)
+            order.append("first")
+
+    monkeypatch.setattr(fcntl, "flock", lambda *_: None)
+    with folders.closing(folder), ThreadPoolExecutor(1) as thread:
+        first = thread.submit(elsewhere)
+        assert is_held.wait(60)
+        with folders.claimed(folder):
+            order.append("second")
+        first.result()
+    assert order == ["first", "second"]
+
+
+@pytest.mark.parametrize("is_here", [True, False])
+def test_a_dead_writers_claim_is_taken_over(tmp_path, monkeypatch, is_here):
+    """At once if it ran on this machine, and otherwise once it has been silent for long enough."""
+    script = (
+        "import os; from skerry.io.formats import folders\n"
+        "with folders.claimed(os.open('.', os.O_RDONLY)): os._exit(0)"
+    )
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+    if is_here:
+        monkeypatch.setattr(time, "sleep", None)
+    else:
+        (tmp_path / folders.CLAIM).write_text("another machine")
+        monkeypatch.setattr(folders, "PATIENCE", 0.1)
+    with folders.closing(os.open(tmp_path, os.O_RDONLY)) as folder, folders.claimed(folder):
+        pass
+    assert not os.listdir(tmp_path)
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_a_delayed_netcdf_append_that_fails_leaves_the_old_file(damaged, tmp_path, engine):  # noqa: F811
+    (folder := tmp_path / "out").mkdir()
+    old = xr.load_dataset(tmp_path / "in", engine="zarr", drop_variables="sst")
+    old["sst"] = damaged.sst.dims, -MAPS
+    old.to_netcdf(path := folder / "a.nc", engine=engine)
+    before, how = files(folder), {"mode": "a", "engine": engine, "compute": False}
+    both = old.assign(sst=-old.sst, salt=damaged.sst).chunk(**SKERRY)
+    with pytest.raises(sk.StoreError, match="cannot be read"):
+        both.to_netcdf(path, **how).compute()
+    assert files(folder) == before
+    old.rename(sst="salt").chunk(**SKERRY).to_netcdf(path, **how).compute()
+    xr.testing.assert_equal(xr.load_dataset(path, engine=engine), old.assign(salt=old.sst))
+    assert os.listdir(folder) == ["a.nc"]
+
+
+@pytest.mark.parametrize("engine", ENGINES[:2])
+@pytest.mark.parametrize("modes", ["wa", "aa"])
+def test_delayed_writes_of_two_groups_fill_one_file(mesh, tmp_path, engine, modes):
+    dataset(OLD).to_netcdf(path := tmp_path / "a.nc", engine=engine)
+    writes = [
+        ours(OLD + k).to_netcdf(path, mode, group=f"g{k}", engine=engine, compute=False)
+        for k, mode in enumerate(modes)
+    ]
+    dask.compute(writes)
+    for k in 0, 1:
+        assert_array_equal(xr.load_dataset(path, group=f"g{k}", engine=engine).sst, OLD + k)
+
+
+def test_an_append_takes_no_netcdf_3_template_from_its_delayed_write(mesh, tmp_path):
+    path, how = tmp_path / "a.nc", {"engine": "netcdf4", "format": "NETCDF3_64BIT"}
+    delayed = ours(OLD)[["sst"]].to_netcdf(path, compute=False, **how)
+    with pytest.raises(sk.StoreError, match="open for writing"):
+        ours(OLD)[["salt"]].to_netcdf(path, mode="a", **how)
+    delayed.compute()
+    assert_array_equal(xr.load_dataset(path).sst, OLD)
+
+
+def test_more_files_are_saved_at_once_than_the_soft_limit_has_descriptors_for(mesh, tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    in_use = len(os.listdir("/proc/self/fd"))
+    paths = [tmp_path / f"{day}.nc" for day in range(60)]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (in_use + 100, limits[1]))
+    try:
+        xr.save_mfdataset([ours(OLD)] * len(paths), paths)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert sorted(tmp_path.iterdir()) == sorted(paths)
