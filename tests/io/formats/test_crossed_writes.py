@@ -256,3 +256,24 @@ def test_more_files_are_saved_at_once_than_the_soft_limit_has_descriptors_for(me
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     assert sorted(tmp_path.iterdir()) == sorted(paths)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_coordinate_may_appear_just_before_we_make_it(
+    mesh, tmp_path, monkeypatch, version, has_begun
+):
+    """Another job, which adds its own variable, publishes once xarray has seen what there is."""
+    target, create = tmp_path / "out", xr.backends.ZarrStore._create_new_array
+    xr.Dataset().to_zarr(target, zarr_format=version)
+    if has_begun:
+        (target / "time").mkdir()
+
+    def overtaken(*arguments, **options):
+        monkeypatch.undo()
+        dataset(OLD)[["salt"]].to_zarr(target, mode="a")
+        return create(*arguments, **options)
+
+    monkeypatch.setattr(xr.backends.ZarrStore, "_create_new_array", overtaken)
+    ours(OLD)[["sst"]].to_zarr(target, mode="a")
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None, consolidated=True), dataset(OLD))

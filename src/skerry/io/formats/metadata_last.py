@@ -45,6 +45,8 @@ class MetadataLast(WrapperStore[Any]):
         self.reads_itself = False  # some of the values come from the arrays that are written
         self._held: dict[str, bytes | None] = {}
         self._seen: dict[str, bytes | None] = {}  # metadata, as it was when we first looked
+        self._members: dict[str, Container[str]] = {}  # of each group, when we first listed it
+        self._is_publishing = False
         self._drafts: dict[str, ChunkDraft] = {}  # by their arrays' folders
         self._replacement: tuple[str, str, SyncedStore] | None = None
 
@@ -98,13 +100,21 @@ class MetadataLast(WrapperStore[Any]):
         return await (call if isinstance(self.tree, Disk) else zarrs.answered(call, self._store))
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
+        """Until we publish, metadata stays as we first saw it, or xarray would find an array in
+        the way that it had just found absent."""
         if key in self._held:
             return None if (held := self._held[key]) is None else buffer_of(held)
         if not self.is_holding or posixpath.basename(key) not in METADATA:
             return await self._store.get(key, prototype, byte_range)
         content = await self._answer(self._store.get(key, prototype, byte_range))
-        self._seen.setdefault(key, None if content is None else content.to_bytes())
-        return content
+        group, name = posixpath.split(posixpath.dirname(key))
+        is_later = bool(name) and name not in self._members.get(group, {name})
+        seen = self._seen.setdefault(
+            key, None if content is None or is_later else content.to_bytes()
+        )
+        if self._is_publishing:
+            return content
+        return None if seen is None else buffer_of(seen)
 
     async def exists(self, key: str) -> bool:
         if self.is_holding and posixpath.basename(key) in METADATA:
@@ -149,7 +159,8 @@ class MetadataLast(WrapperStore[Any]):
 
         depth = len(prefix.strip("/").split("/")) if prefix else 0
         held = [key.split("/")[depth] for key in self._held_under(prefix)]
-        for name in dict.fromkeys([*held, *await self._answer(stored())]):
+        self._members.setdefault(prefix.strip("/"), set(names := await self._answer(stored())))
+        for name in dict.fromkeys([*held, *names]):
             if not (trees.is_ours(name) or self.tree.has_planted_link(join(prefix, name))):
                 yield name
 
@@ -178,6 +189,7 @@ class MetadataLast(WrapperStore[Any]):
         self._discard_drafts()
 
     def _publish(self, uninterrupted: Guard) -> None:
+        self._is_publishing = True
         for folder, draft in self._drafts.items():
             self.tree.check_is_untouched(draft.key)
             if self.reads_itself:
