@@ -76,7 +76,7 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
     where = call["store"]
     if isinstance(where, (str, os.PathLike)):
         where = _normalize_path(where)
-    how = "r+" if mode == "r+" and isinstance(where, str) else None  # which makes no folder
+    how: Any = mode if mode == "r+" and isinstance(where, str) else None  # which makes no folder
     place = zarrs.sync(make_store_path(where, mode=how, storage_options=call["storage_options"]))
     if not zarrs.is_shared(place.store):
         return original(**call)

@@ -95,8 +95,8 @@ class Template:
         try:
             os.link(self._name, self._name, src_dir_fd=self._parent, dst_dir_fd=self._folder)
         except OSError:  # some file systems have no links, or allow none to another person's file
-            copy = shutil.copyfile(final, folders.path_of(self._folder, self._name))
-            with closing(os.open(copy, os.O_RDONLY)) as file:
+            kept = shutil.copyfile(final, folders.path_of(self._folder, self._name))
+            with closing(os.open(kept, os.O_RDONLY)) as file:
                 _copy_permissions(self._parent, self._name, file)
                 folders.sync(file)
         folders.sync(self._folder)
