@@ -94,6 +94,15 @@ def test_a_fit_over_years_is_as_accurate_as_numpys(mesh, columns, weighted):
     assert abs(np.vander(years, 5) @ fitted - exact).max() < 1e-3
 
 
+@pytest.mark.parametrize("dtype", ["c8", "c16"])
+def test_the_nans_of_a_complex_square_do_not_depend_on_the_selection(mesh, dtype):
+    parts = np.random.default_rng(0).choice([np.nan, -np.nan, np.inf, 1], (60, 2 * 703))
+    x = sk.asarray(parts.view(complex).astype(dtype))
+    whole = (x**2).to_numpy()
+    for key in np.s_[3:41, 5:50], np.s_[::3, ::-2], np.s_[:, 7:8], np.s_[7, 8]:
+        assert (x[key] ** 2).to_numpy().tobytes() == whole[key].tobytes()
+
+
 def test_one_singular_matrix_raises_at_the_call(mesh):
     singular, calls = sk.ones((3, 3)), np.linalg
     sides = sk.ones(3), sk.ones((3, 100_000)), sk.ones((50_000, 3, 1))
@@ -157,6 +166,23 @@ def test_a_views_layout_does_not_show_whether_its_base_was_collected(mesh, write
         assert layout(True) == layout(False)
     finally:
         gc.enable()
+
+
+def test_a_views_layout_does_not_show_whether_it_was_read_while_its_base_lay_elsewhere(
+    mesh, tmp_path
+):
+    pytest.importorskip("zarr").create_array(tmp_path, data=np.ones((400, 240)), chunks=(10, 10))
+
+    def layout(read):
+        x = sk.open_zarr(tmp_path)
+        view = x[:130]
+        for new in sk.ones(x.shape, placements=(Shard(1), Shard(1))), sk.open_zarr(tmp_path):
+            np.negative(new, out=x)
+            if read:
+                view.to_numpy()
+        return view._get().layout
+
+    assert layout(True) == layout(False)
 
 
 def test_a_large_group_of_singles_keeps_a_tiny_spread(mesh):

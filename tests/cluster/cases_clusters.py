@@ -359,25 +359,11 @@ def short_suspension_of_the_job_is_not_a_failure():
             assert float(x.sum()) == 8
 
 
-@known_bug
 @case("crash", seconds=240)
 @isolated
 def head_that_wakes_alone_gives_way_to_the_cluster():
-    """docs/clusters.md: "When it heals the side with fewer machines gives way, and its meshes
-    fail."
-
-    The head's processes are paused until the other two machines have re-formed, and a mesh is
-    running on them. The old head wakes with no followers. The two give way to it all the same,
-    and end every mesh that they have.
-
-    Cause (confirmed by a trial fix): each follower's last call was still waiting in a socket.
-    `Node._status` in node/daemon.py notes such a call as new, so for a few seconds the old head
-    counts followers that have left. `best_head` in cluster/remote/finding.py then prefers it. It
-    failed three times in three. With four machines it passed twice, so the count depends on timing.
-
-    Fix: count only callers that are still there, as by a second exchange, or have a head that
-    finds it was paused for longer than `--patience` step down before it answers.
-    """
+    """A head that was paused until the others had re-formed wakes with no followers. It gives way,
+    and their meshes go on."""
     import psutil
 
     import skerry as sk
@@ -420,6 +406,47 @@ def chain_of_short_operations_outlives_the_time_limit():
         x = rows(sk, (2, 8))
         for _ in range(400):
             x = sk.roll(sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float), 1, axis=0)
+        assert float(x.mean()) == 401
+
+
+@known_bug
+@case("promise", seconds=300, long=True)
+@isolated
+def chain_on_an_unread_file_outlives_the_time_limit():
+    """So does a chain that begins with a large file, which nothing has read yet."""
+    import zarr
+
+    import skerry as sk
+
+    def step(block):
+        spin(0.25 * len(block) / 1000)
+        return block + 1
+
+    slurm(1)
+    zarr.create_array("in.zarr", shape=(2000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+        x = sk.open_zarr("in.zarr", placements=(sk.Shard(0),))
+        for _ in range(400):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        assert float(x.mean()) == 401
+
+
+@known_bug
+@case("promise", seconds=300, long=True)
+@isolated
+def chain_that_fills_the_memory_outlives_the_time_limit():
+    """So does a chain whose array takes over a third of `memory_limit`."""
+    import skerry as sk
+
+    def step(block):
+        spin(0.25 * len(block) / 1000)
+        return block + 1
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves", memory_limit="40 MiB"):
+        x = rows(sk, (2000, 2000)).persist()
+        for _ in range(400):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
         assert float(x.mean()) == 401
 
 
@@ -511,6 +538,63 @@ def submission_that_timed_out_leaves_no_job():
         sk.Mesh(2, cluster="slurm").close()
     assert until(lambda: sh("squeue -h -tall || true"), 30), "the job was never accepted"
     assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
+
+
+@known_bug
+@case("promise", seconds=120, long=True)
+@isolated
+def submission_with_a_comment_that_timed_out_leaves_no_job():
+    """A submission that timed out leaves no job, though the user has given it a comment."""
+    import skerry as sk
+
+    slurm(1)
+    controller = int(text_of("slurm/slurmctld.pid"))
+    os.kill(controller, signal.SIGSTOP)
+    threading.Timer(20, os.kill, (controller, signal.SIGCONT)).start()
+    with contextlib.suppress(sk.MeshError):
+        sk.Mesh(2, cluster="slurm", job={"comment": "tides"}).close()
+    assert until(lambda: sh("squeue -h -tall || true"), 30), "the job was never accepted"
+    assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
+
+
+@known_bug
+@case("promise", seconds=120, long=True)
+@isolated
+def cut_during_local_map_with_a_short_timeout_is_recovered_from():
+    """A cut is recovered from, though the function's `timeout` is shorter than the deadline."""
+    import skerry as sk
+
+    def share(comm, own):
+        spin(4)
+        return own / comm.all_reduce(own.sum())
+
+    nodes = slurm(2)
+    with sk.Mesh(4, cluster="slurm", on_failure="recover") as mesh:
+        x = rows(sk, 8)
+        mesh.wait()
+        for pair in (1, 2), (2, 1):
+            threading.Timer(2, cut, (nodes, *pair)).start()
+            threading.Timer(37, heal, (nodes, *pair)).start()
+        assert float(sk.local_map(share, x, placements=x.placements, timeout=3).sum()) == 1
+
+
+@case("promise", seconds=200, long=True)
+@isolated
+def recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach():
+    """`mesh.recover()` leaves out a machine that has lost its links to all the others."""
+    import skerry as sk
+
+    nodes = slurm(8)
+    with sk.Mesh(7, cluster="slurm", machines=7, spares=1, deadline=2) as mesh:
+        x, faulty = rows(sk, (700, 700)), int(mesh.workers[0].machine[1:])
+        mesh.wait()
+        for other in nodes.keys() - {faulty}:
+            cut(nodes, faulty, other)
+            cut(nodes, other, faulty)
+        with contextlib.suppress(sk.MeshError):
+            float((x + x.T).sum())
+        mesh.recover()
+        assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
 
 
 if __name__ == "__main__":

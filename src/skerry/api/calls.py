@@ -5,13 +5,15 @@ import inspect
 import sys
 import traceback
 from collections.abc import Callable, Iterable
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 import numpy as np
 
+from skerry import booting
 from skerry.api import chunks as labels
-from skerry.api import lazy, memory_order, wrappers
+from skerry.api import lazy, memory_order, on_workers, wrappers
 from skerry.api.handle import Handle
+from skerry.api.wrappers import unmasked
 from skerry.driver import hooks, interrupts, sites
 from skerry.driver.data import transfers
 from skerry.driver.graph import Value
@@ -65,7 +67,10 @@ def operation(
             return other(*args, **kwargs)
         if hook := _hook():
             return hook(bracketed, args, kwargs)
-        program = _find_program(args) or program_for((), kwargs)
+        if not (program := _find_program(args) or _find_program(kwargs.values())):
+            if booting.is_worker and (namesake := wrappers.namesake_of(bracketed)):
+                return cast(_R, on_workers.call(namesake, args, kwargs))
+            program = default_mesh()._program
         program.refuse_handlers()
         try:
             with program.lock:
@@ -135,14 +140,6 @@ def value_of(x: Any) -> Value:
 def is_weak(x: Any) -> bool:
     """Whether it is one of Python's numbers, which take the dtype of the arrays beside them."""
     return type(x) in (int, float, complex)
-
-
-def unmasked(x: Any) -> Any:
-    """`x`, unless making a NumPy array of it would lose something."""
-    wrappers.refuse([x])
-    if np.ma.is_masked(x):
-        raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
-    return x
 
 
 def operands_of(operands: Iterable[Any]) -> list[Any]:

@@ -189,6 +189,12 @@ def persist(x: Array) -> Array:
 
 
 @operation
+def is_unread(x: Array) -> bool:
+    """Whether making `x` would still take reading a file."""
+    return bool(sinks.unread_files(x._get()))
+
+
+@operation
 def compute_together(arrays: Sequence[Array]) -> None:
     """Start on arrays that are about to be read, so that those of one file share a pass over it."""
     sinks.start([x._get() for x in arrays if x._program is arrays[0]._program])
@@ -224,7 +230,7 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
     from skerry.io.formats.metadata_last import MetadataLast
 
     own: dict[int, MetadataLast] = {}  # by the identities of their stores
-    staged = []
+    staged, locations = [], [zarrs.location(target.store_path) for _, target, _ in jobs]
     with contextlib.ExitStack() as stack:
         for value, target, ranges in jobs:
             sinks.refuse_if_saved(zarrs.location(target.store_path))
@@ -237,7 +243,7 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
                     stack.enter_context(own[id(array.store)].abandoned_on_error())
                 attempt = own[id(array.store)]
             target_there = ZarrTarget(attempt.stage(array, ranges))
-            attempt.reads_itself |= sinks.is_read_from(value, [target_there.location])
+            attempt.reads_itself |= sinks.is_read_from(value, locations)
             staged.append(sinks.Job(value, target_there, ranges))
         sinks.write(*staged)
         for attempt in own.values():
@@ -279,7 +285,8 @@ def refuse_a_template_over_a_source(arrays: Sequence[Array], location: str) -> N
     if are_read_from(arrays, location, ANYWHERE):
         raise ValueError(
             f"compute=False would overwrite {location.rstrip('/')} now, and the data may have yet "
-            f"to be read from there; write to another place, or leave out compute=False"
+            f"to be read from there; write to another place, or leave out compute=False. If the "
+            f"data does not come from there, delete it first"
         )
 
 
@@ -289,7 +296,7 @@ def are_read_from(arrays: Sequence[Array], *locations: str) -> bool:
 
 @operation
 def _is_read_from(x: Array, location: str) -> bool:
-    return sinks.is_read_from(x._get(), [location])
+    return sinks.is_read_from(x._get(), [location], or_was=False)
 
 
 def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> None:
@@ -299,6 +306,7 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
-_INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file persist
-ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers write_into"""
+_INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file is_unread
+persist ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers
+write_into"""
 publish(globals(), but=_INTERNAL.split())

@@ -78,9 +78,14 @@ def refuse_if_saved(location: str) -> None:
         raise ValueError(f"{location} belongs to an array that sk.save wrote, which never changes")
 
 
-def is_read_from(value: Value, locations: Sequence[str]) -> bool:
-    """Whether making `value` may yet take reading a Zarr array within any of these folders."""
-    needed = ancestors([value.node], lambda x: x.name is not None and not x.rereadable)
+def is_read_from(value: Value, locations: Sequence[str], or_was: bool = True) -> bool:
+    """Whether making `value` may yet take reading a Zarr array within any of these folders, or it
+    comes from one that was read and persisted."""
+
+    def is_kept(node: Node) -> bool:
+        return node.name is not None and not node.rereadable
+
+    needed = (x for x in ancestors([value.node], is_kept) if or_was or not is_kept(x))
     sources = (source for x in needed for source in getattr(x.step, "locations", ()))
     return any(source.startswith(tuple(locations)) for source in sources)
 
@@ -167,7 +172,7 @@ def _reading(value: Value, grain: Sequence[int], is_shared: bool) -> _Reading | 
         x.step for x in ancestors([value.node], lambda x: x.name is not None) if x.name is None
     ]
     files = [x.grain for x in pending if x.is_file and x.grain]
-    turn = min(x[0] for x in files) if files and is_shared else 0
+    turn = min(x[0] for x in files) if files and is_shared and grain else 0
     block = tuple(map(min, grain, lengths))
     by_chunks = _Reading(0, turn, (min(turn, block[0]), *block[1:]) if turn else block, 0)
     if not files or value.spec.shard_bytes <= BLOCK:

@@ -7,6 +7,7 @@ descriptor. It is synced, given the old file's permissions, and renamed under a 
 import contextlib
 import errno
 import fcntl
+import glob
 import os
 import secrets
 import shutil
@@ -18,10 +19,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from skerry.errors import StoreError
-from skerry.io.formats import folders
+from skerry.io.formats import folders, working_folder
 from skerry.io.formats.folders import OLD, closing
+from skerry.io.store.disks import rights
+from skerry.linux import allow_many_files
 
-_ACCESS_LISTS = "system.posix_acl_access", "system.nfs4_acl"
+_POSIX_LIST, _NFS_LIST = "system.posix_acl_access", "system.nfs4_acl"
 _MOST_LINKS = 40
 
 
@@ -37,7 +40,7 @@ drafts: dict[str, Draft] = {}  # those that are being written, by the paths that
 @contextlib.contextmanager
 def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[Any]:
     """A path for the block to write, which starts as a `copy` of the old file if that is wanted.
-    What is not an ordinary file that may be replaced is given back, to be written or refused.
+    What is not an ordinary file, such as /dev/null, is given back, to be written or refused.
 
     Only this process can use the path, unless it `is_shared`, as it must be with Dask's workers.
     """
@@ -45,13 +48,14 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
         yield path
         return
     final = destination_of(path)
-    if os.path.exists(final) and not (os.path.isfile(final) and os.access(final, os.W_OK)):
+    if os.path.exists(final) and not _may_be_replaced(final):
         yield path
         return
     (above, name), hidden = os.path.split(final), folders.temporary_name("draft")
+    allow_many_files()  # `save_mfdataset` has a draft open for each of its files
     own = os.path.basename(path)  # the draft keeps this name, from which the format is chosen
     with contextlib.ExitStack() as stack:
-        parent = stack.enter_context(closing(os.open(above, os.O_PATH | os.O_DIRECTORY)))
+        parent = stack.enter_context(closing(folders.reach_folder(above)))
         folder = stack.enter_context(_closed_folder(parent, hidden))
         before, given = _version(parent, name), folders.path_of(folder, own)
         if copy and before:
@@ -78,9 +82,9 @@ class Template:
     """A file that is made now, in place of an old one, and filled later. Until then the old one is
     kept beside it, in a folder that is not named as litter. It goes when this object does."""
 
-    def __init__(self, final: str) -> None:
+    def __init__(self, final: str, copy: bool) -> None:
         above, self._name = os.path.split(final)
-        self._parent, aside = os.open(above, os.O_PATH | os.O_DIRECTORY), OLD + secrets.token_hex(4)
+        self._parent, aside = folders.reach_folder(above), OLD + secrets.token_hex(4)
         self._kept = contextlib.ExitStack()
         self._kept.enter_context(closing(self._parent))
         self._folder = self._kept.enter_context(_closed_folder(self._parent, aside))
@@ -91,17 +95,26 @@ class Template:
         try:
             os.link(self._name, self._name, src_dir_fd=self._parent, dst_dir_fd=self._folder)
         except OSError:  # some file systems have no links, or allow none to another person's file
-            copy = shutil.copyfile(final, folders.path_of(self._folder, self._name))
-            with closing(os.open(copy, os.O_RDONLY)) as file:
+            kept = shutil.copyfile(final, folders.path_of(self._folder, self._name))
+            with closing(os.open(kept, os.O_RDONLY)) as file:
                 _copy_permissions(self._parent, self._name, file)
                 folders.sync(file)
         folders.sync(self._folder)
-        with draft_of_file(final, copy=False) as draft:  # so that the two are different files
-            os.close(os.open(draft, os.O_CREAT, 0o666))
+        try:
+            with draft_of_file(final, copy) as draft:  # so that the two are different files
+                os.close(os.open(draft, os.O_CREAT, 0o666))
+        except Exception:
+            if copy:  # then the file has its old content, whichever of the two it is
+                self._release()
+            raise
         self._inode = os.lstat(self._name, dir_fd=self._parent).st_ino
 
+    @property
+    def is_unfilled(self) -> bool:
+        return self._release.alive
+
     def note_version(self) -> None:
-        if self._release.alive:
+        if self.is_unfilled:
             self._version = _version(self._parent, self._name)
 
     def put_back(self) -> None:
@@ -114,7 +127,7 @@ class Template:
         """For the block that fills it. `close` makes the library write all that it holds."""
         if self._has_failed or os.stat(self._final).st_ino != self._inode:
             raise StoreError(f"the template at {self._final} has been replaced; write it anew")
-        if not self._release.alive:  # it has been filled before
+        if not self.is_unfilled:
             yield
             return
         is_alone = _version(self._parent, self._name) == self._version
@@ -140,13 +153,17 @@ _kept_for_good: list[Template] = []
 
 
 @contextlib.contextmanager
-def template_at(path: str) -> Iterator[None]:
-    """For a block in which xarray empties the file at `path`, and writes all but its data."""
+def template_at(path: str, copy: bool) -> Iterator[None]:
+    """For a block in which xarray writes all but the data of the file at `path`, which starts as a
+    `copy` of the old one if that is wanted. Another group of a template joins it where it lies."""
     final = destination_of(path)
-    if not (os.path.isfile(final) and os.access(final, os.W_OK)):
+    if not (os.path.exists(final) and _may_be_replaced(final)):
         yield
         return
-    template = templates[path] = _unfilled[path] = Template(final)
+    if copy and (_is_written_by("self", final) or _is_unfilled(path)):
+        yield
+        return
+    template = templates[path] = _unfilled[path] = Template(final, copy)
     try:
         yield
     except BaseException:
@@ -156,10 +173,33 @@ def template_at(path: str) -> Iterator[None]:
     template.note_version()
 
 
+def _is_unfilled(path: str) -> bool:
+    return (template := _unfilled.get(path)) is not None and template.is_unfilled
+
+
+def _is_written_by(processes: str, final: str) -> bool:
+    """Whether any of them has the file open for writing. They are a pattern of names in /proc."""
+    for descriptor in glob.iglob(f"/proc/{processes}/fd/*"):
+        with contextlib.suppress(OSError):  # it has been closed meanwhile
+            if os.readlink(descriptor) == final and os.lstat(descriptor).st_mode & stat.S_IWUSR:
+                return True
+    return False
+
+
 def note_template(path: str) -> None:
     """xarray has written the last of it, so any change from now on is somebody else's."""
     if template := _unfilled.get(path):
         template.note_version()
+
+
+def _may_be_replaced(final: str) -> bool:
+    """What is another person's is refused here, as by the time it is opened it may be a link."""
+    status = os.lstat(final)
+    if stat.S_ISREG(status.st_mode) and os.access(final, os.W_OK):
+        return True
+    if rights.is_anothers(status):
+        raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), final)
+    return False
 
 
 def is_local(path: Any) -> bool:
@@ -168,7 +208,7 @@ def is_local(path: Any) -> bool:
 
 def destination_of(path: Any) -> str:
     """Where the links at `path` lead. It raises if one of them was planted."""
-    path = os.path.join(os.getcwd(), os.path.expanduser(path))
+    path = os.path.join(working_folder.current(), os.path.expanduser(path))
     for _ in range(_MOST_LINKS):
         folders.refuse_planted_folders(path)
         if not os.path.islink(path):
@@ -176,12 +216,13 @@ def destination_of(path: Any) -> str:
         with closing(os.open(path, os.O_PATH | os.O_NOFOLLOW)) as link:
             owner, text = os.fstat(link), os.readlink("", dir_fd=link)
         next_path = os.path.join(os.path.dirname(path), text)
-        if folders.is_planted(owner, os.lstat(next_path) if os.path.lexists(next_path) else None):
+        if folders.is_planted(owner, next_path, os.W_OK):
             raise folders.planted_link(path)
         path = next_path
     else:
         raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), path)
-    return os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path))
+    with closing(folders.reach_folder(os.path.dirname(path))) as above:
+        return os.path.join(os.readlink(f"/proc/self/fd/{above}"), os.path.basename(path))
 
 
 @contextlib.contextmanager
@@ -209,9 +250,12 @@ def _closed_folder(parent: int, name: str) -> Iterator[int]:
 
 @contextlib.contextmanager
 def _kept_from_writers(parent: int, name: str, path: Any) -> Iterator[int]:
-    """HDF5 locks a file that it writes. Such a writer would go on in a file that had no name."""
+    """A writer would go on in a file that had no name. HDF5 locks a file that it writes, and
+    NetCDF 3 does not, so its writers are looked for among this machine's processes."""
     with closing(os.open(name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=parent)) as old:
-        if folders.try_lock(old, fcntl.LOCK_SH) is False:
+        processes = "[0-9]*" if os.pread(old, 3, 0) == b"CDF" else "self"
+        final = os.readlink(f"/proc/self/fd/{old}")
+        if folders.try_lock(old, fcntl.LOCK_SH) is False or _is_written_by(processes, final):
             raise StoreError(f"{path} is open for writing elsewhere; close it, and append again")
         try:
             yield old
@@ -234,30 +278,36 @@ def _version(parent: int, name: str) -> tuple[int, ...] | None:
 
 
 def _copy_permissions(parent: int, name: str, new: int) -> None:
-    """If the group or the access list cannot be kept, the group gets only what everyone had."""
     try:
-        old = os.lstat(name, dir_fd=parent)
+        old = os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)
     except FileNotFoundError:
         return
-    if not stat.S_ISREG(old.st_mode):
-        raise StoreError(f"{name} was replaced by another program meanwhile; write it again")
+    with closing(old):
+        if not stat.S_ISREG(os.fstat(old).st_mode):
+            raise StoreError(f"{name} was replaced by another program meanwhile; write it again")
+        _make_like(old, new)
+
+
+def _make_like(model: int, new: int) -> None:
+    """If the group or the access list cannot be kept, the group gets only what everyone had."""
+    old = os.fstat(model)
     for owner in -1, old.st_uid:  # only root can keep another person's file theirs
         with contextlib.suppress(OSError):
             os.fchown(new, owner, old.st_gid)
     mode, is_kept = stat.S_IMODE(old.st_mode) & 0o777, os.fstat(new).st_gid == old.st_gid
     with contextlib.suppress(OSError):  # which the folder may have handed down
-        os.removexattr(new, _ACCESS_LISTS[0])
+        os.removexattr(new, _POSIX_LIST)
     with contextlib.suppress(OSError):  # some file systems have no modes
         os.fchmod(new, mode & (0o707 | (mode & 0o7) << 3))
-    path, attributes = folders.path_of(parent, name), []
+    path, attributes = f"/proc/self/fd/{model}", []
     with contextlib.suppress(OSError):
-        attributes = os.listxattr(path, follow_symlinks=False)
+        attributes = os.listxattr(path)
     for attribute in attributes:
-        if attribute.startswith("user.") or (is_kept and attribute in _ACCESS_LISTS):
-            try:
-                os.setxattr(new, attribute, os.getxattr(path, attribute, follow_symlinks=False))
-            except OSError:
-                is_kept &= attribute not in _ACCESS_LISTS
-    if is_kept and not set(attributes) & set(_ACCESS_LISTS):  # a list brings its own mode
+        with contextlib.suppress(OSError):
+            if attribute == _POSIX_LIST:
+                rights.copy_access_list(model, new)
+            elif attribute.startswith("user.") or (is_kept and attribute == _NFS_LIST):
+                os.setxattr(new, attribute, os.getxattr(path, attribute))
+    if is_kept and {_POSIX_LIST, _NFS_LIST}.isdisjoint(attributes):  # a list brings its own mode
         with contextlib.suppress(OSError):
             os.fchmod(new, mode)
