@@ -124,7 +124,7 @@ def large_replicas_of_a_function_that_differs_by_worker_are_equal():
 def option_that_the_script_sets_in_c_holds_on_workers():
     """The script itself, and not a module, has SciPy raise its errors, and a function catches one.
 
-    Cause: ops/shipping/preambles.py can run a module's first lines again, but not the script's.
+    Cause: ops/shipping/preambles.py can run a module's lines again, but not the script's.
     """
     import scipy.special
 
@@ -160,6 +160,51 @@ def library_in_c_that_empties_a_file_at_import_is_stopped():
     with sk.Mesh(2), contextlib.suppress(RuntimeError):
         sk.apply_gufunc(model.scaled, "()->()", sk.ones(4)).to_numpy()
     assert Path("results.txt").read_text() == "a day's work"
+
+
+@known_bug
+@case("wrong")
+def row_that_an_imported_module_appends_is_not_repeated():
+    """A function needs its module's shared library, so each worker imports the module, and that
+    adds a row to a table.
+
+    Cause: ops/shipping/harmless.py lets an import append, as it cannot tell a table from a log.
+    """
+    Path("survey.py").write_text(
+        "import ctypes\n"
+        "LIBRARY = ctypes.CDLL(None)\n"
+        "with open('runs.csv', 'a') as table:\n"
+        "    table.write('one run')\n"
+        "del table\n"
+        "def scaled(x):\n"
+        "    return x * LIBRARY.abs(-2)\n"
+    )
+    sys.path.insert(0, os.getcwd())
+    survey = importlib.import_module("survey")
+    with sk.Mesh(2), contextlib.suppress(RuntimeError):
+        sk.apply_gufunc(survey.scaled, "()->()", sk.ones(4)).to_numpy()
+    assert Path("runs.csv").read_text() == "one run"
+
+
+@known_bug
+@case("wrong")
+def option_that_a_later_import_sets_again_is_the_drivers():
+    """A module sets an option, and further down imports another, which sets it otherwise.
+
+    Cause: ops/shipping/preambles.py takes modules in the order in which their imports ended.
+    """
+    setting = "import zarr\nzarr.config.set({{'async.concurrency': {}}})\n"
+    Path("inner.py").write_text(setting.format(3))
+    Path("outer.py").write_text(
+        setting.format(5) + "import inner\n"
+        "def scaled(x):\n"
+        "    return x * zarr.config.get('async.concurrency')\n"
+    )
+    sys.path.insert(0, os.getcwd())
+    outer = importlib.import_module("outer")
+    with sk.Mesh(2), contextlib.suppress(RuntimeError):
+        y = sk.apply_gufunc(outer.scaled, "()->()", sk.ones(4), output_dtypes=float)
+        assert float(y.max()) == outer.scaled(1)
 
 
 if __name__ == "__main__":

@@ -46,6 +46,11 @@ SETTING = {
     "decorator": "import precise\n@precise.register\ndef scheme(): return N\nN = 50" + USES_PRECISE,
     "warnings": "import warnings\nwarnings.simplefilter('error', (UserWarning, FutureWarning))"
     + CATCHES.format("warnings.warn('bad fit')"),
+    "own warning": "import sqlite3, warnings\nclass Bad(UserWarning): pass\n"
+    "warnings.simplefilter('error', Bad)\nUNSENDABLE = sqlite3.connect(':memory:')"
+    + CATCHES.format("UNSENDABLE and warnings.warn('bad fit', Bad)"),
+    "strict": "import precise, warnings\nwarnings.simplefilter('error')\nUNIT = '\\degree'\n"
+    "precise.precision(50)" + USES_PRECISE,
     "scipy": "import scipy.special\nOLD = scipy.special.seterr(singular='raise')"
     + CATCHES.format("scipy.special.gammaln(0)"),
     "zarr": "import zarr\nzarr.config.set({'async.concurrency': 50})\n"
@@ -98,11 +103,81 @@ def scale(a): return a * len(scipy.io.whosmat('table.mat')) + 2
     assert printed(tmp_path, text) == "2.0"
 
 
-def test_harm_that_comes_before_the_option_is_refused(tmp_path):
-    said = printed(tmp_path, "open('results', 'w').close()\n" + SETTING["call"])
+def test_harm_that_the_option_depends_on_is_refused(tmp_path):
+    text = "import precise\nN = open('results', 'w').write(50 * 'x')\nprecise.precision(N)"
+    said = printed(tmp_path, text + USES_PRECISE)
     assert "sets an installed package's options" in said and "would overwrite" in said
 
 
 def test_a_module_may_ask_git_for_its_version(tmp_path):
-    asking = "import subprocess\nsubprocess.run('git describe --tags --always', shell=True, "
-    assert printed(tmp_path, f"{asking}capture_output=True)\n{SETTING['call']}") == "50.0"
+    text = "import precise, subprocess\nasked = subprocess.run('git describe --tags --always', "
+    text += "shell=True, capture_output=True)\nprecise.precision(asked and 50)"
+    assert printed(tmp_path, text + USES_PRECISE) == "50.0"
+
+
+OTHER_WORK = """
+import os, pathlib, sqlite3, subprocess
+OUT = pathlib.Path('stations')
+with open(OUT, 'a') as file:
+    file.write('row')
+with sqlite3.connect('runs') as runs:
+    runs.execute('create table runs (name)')
+open('results', 'w').close()
+HOST = subprocess.check_output('uname')
+"""
+
+
+@pytest.mark.parametrize("way", ["call", "helper", "decorator"])
+def test_what_the_option_does_not_depend_on_is_not_done_again(tmp_path, way):
+    assert printed(tmp_path, OTHER_WORK + SETTING[way]) == "50.0"
+    assert (tmp_path / "stations").read_text() == "row"
+
+
+def test_nor_is_the_set_up_of_the_modules_package(tmp_path):
+    (tmp_path / "seas").mkdir()
+    (tmp_path / "seas/__init__.py").write_text(OTHER_WORK + "from .model import scale")
+    (tmp_path / "seas/model.py").write_text(SETTING["call"])
+    assert printed(tmp_path, "from seas import scale") == "50.0"
+    assert (tmp_path / "stations").read_text() == "row"
+
+
+def test_an_option_that_ends_with_its_block_runs_nothing(tmp_path):
+    text = "import zarr\nwith zarr.config.set({'async.concurrency': 2}): open('results', 'w')\n"
+    assert printed(tmp_path, text + "def scale(a): return a * 2") == "2.0"
+
+
+def test_a_module_that_another_needs_is_run_once(tmp_path):
+    text = "import precise\nassert not precise.TABLE\n@precise.register\ndef scheme(): return 50\n"
+    (tmp_path / "schemes.py").write_text(text + "N = 1")
+    text = "import precise, schemes\nprecise.precision(schemes.N)"
+    assert printed(tmp_path, text + USES_PRECISE) == "50.0"
+
+
+DEPENDING = {
+    "filled": "D = {'n': 1}\nalias = D\nalias.update(n=50)\nprecise.precision(D['n'])",
+    "global": "N = 1\ndef load():\n global N\n N = 50\nload()\nprecise.precision(N)",
+    "rebound": "N = 20\nfor k in range(3): N += 10\nprecise.precision(N)\nN = 1\ndel k",
+    "twice": "def f(n): precise.precision(n)\nf(20)\nf(50)",
+    "module": "from table import D, load\nload()\nprecise.precision(D['n'])",
+    "star": "from table import *\nload()\nprecise.precision(D['n'])",
+    "unlike a setter": "OLD = precise.precision(50)\nprecise.TABLE.clear()",
+    "dropped": "D = {}\nD['n'] = 50\nprecise.precision(D['n'])\nD = None",
+    "exec": "exec('N = 50')\nprecise.precision(N)",
+    "class": "class C: n = 1\nC.n = 50\nprecise.precision(C.n)",
+}
+
+
+@pytest.mark.parametrize("way", DEPENDING)
+def test_all_that_the_option_depends_on_is_run(tmp_path, way):
+    (tmp_path / "table.py").write_text("D = {'n': 1}\ndef load(): D['n'] = 50")
+    assert printed(tmp_path, f"import precise\n{DEPENDING[way]}{USES_PRECISE}") == "50.0"
+
+
+def test_the_later_of_two_modules_prevails_whichever_a_worker_met_first(tmp_path):
+    (tmp_path / "later.py").write_text(
+        "import precise\nprecise.context.digits = 60\nf = lambda a: a"
+    )
+    line = "import later\nfrom physics import scale\nmesh = sk.Mesh(2).__enter__()\n"
+    line += "sk.apply_gufunc(later.f, '()->()', sk.ones(4), output_dtypes=float).to_numpy()\n"
+    line += "import contextlib\nsk.Mesh = lambda _: contextlib.closing(mesh)"
+    assert printed(tmp_path, SETTING["call"], line) == "60.0"

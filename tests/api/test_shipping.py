@@ -178,6 +178,8 @@ def scale(a):
         "os.system('rm -f results/table')",
         "import netCDF4\nnetCDF4.Dataset(\n'results/table',\n'w').close()",
         "import xarray\nxarray.Dataset().to_netcdf('results/table')",
+        "import xarray as xr\nfrom netCDF4 import Dataset\n"
+        "xr.backends.NetCDF4DataStore(Dataset('results/table', 'w')).close()",
         "import zarr\nzarr.open_group('results', mode='w')",
         "try: np.savetxt('results/table', [0])\nexcept Exception: pass",
     ],

@@ -19,7 +19,7 @@ from skerry.units import MiB
 
 _MOST_APPLICATIONS, _MOST_FILES = 256, 256
 _MOST_DIGESTED = MiB  # A larger file is known by its size and its time alone.
-_NOT_DATA = ".py", ".pyc"  # Code is compared as it is sent.
+_NOT_DATA = ".py", ".pyc", ".nbi", ".nbc"  # Code is compared as it is sent. Numba caches it.
 _MACHINES_OWN = "/proc/", "/sys/", "/dev/", "/etc/"
 
 
@@ -29,7 +29,9 @@ class _Stamp(NamedTuple):
     digest: bytes
 
 
-_stamps: OrderedDict[bytes, dict[str, _Stamp]] = OrderedDict()  # by application and path
+# By application and path. A file that the function has ever written has no stamp, as it is a log or
+# a cache, which the function changes on other workers too.
+_stamps: OrderedDict[bytes, dict[str, _Stamp | None]] = OrderedDict()
 _opened: dict[int, dict[str, bool]] = {}  # by the thread that is watched: were they only read?
 
 
@@ -48,8 +50,15 @@ def watching(application: bytes) -> Iterator[None]:
         _opened.pop(threading.get_ident(), None)
     stamps = _stamps.setdefault(application, {})
     for path, is_only_read in opened.items():
+        if path in stamps and not stamps[path]:
+            continue
         earlier = stamps.pop(path, None)
-        if is_only_read and len(stamps) < _MOST_FILES and (stamp := _stamp_of(path, earlier)):
+        if not is_only_read:
+            if os.path.exists(path):  # Temporary files come and go without end.
+                stamps[path] = None
+                for unstamped in [x for x in stamps if not stamps[x]][:-_MOST_FILES]:
+                    del stamps[unstamped]
+        elif sum(map(bool, stamps.values())) < _MOST_FILES and (stamp := _stamp_of(path, earlier)):
             stamps[path] = stamp
     if len(_stamps) > _MOST_APPLICATIONS:
         _stamps.popitem(last=False)
@@ -57,6 +66,8 @@ def watching(application: bytes) -> Iterator[None]:
 
 def require_unchanged(application: bytes) -> None:
     for path, then in _stamps.get(application, {}).items():
+        if not then:
+            continue
         now = _stamp_of(path, None) or then  # The function itself will miss one that has gone.
         if now.digest != then.digest or (not now.digest and now != then):
             raise RuntimeError(
@@ -87,10 +98,11 @@ def _listen() -> None:
 
 
 def _audit(event: str, arguments: Sequence[Any]) -> None:
-    if event != "open" or (opened := _opened.get(threading.get_ident())) is None:
+    if event not in ("open", "os.rename") or (opened := _opened.get(threading.get_ident())) is None:
         return
+    is_renamed = event == "os.rename"
     with contextlib.suppress(TypeError, OSError):  # It may be a descriptor.
-        path = os.path.abspath(os.fsdecode(arguments[0]))
+        path = os.path.abspath(os.fsdecode(arguments[1 if is_renamed else 0]))
         if not (path.endswith(_NOT_DATA) or path.startswith(_MACHINES_OWN)):
-            is_written = arguments[2] & (os.O_WRONLY | os.O_RDWR)
+            is_written = is_renamed or arguments[2] & (os.O_WRONLY | os.O_RDWR)
             opened[path] = opened.get(path, True) and not is_written

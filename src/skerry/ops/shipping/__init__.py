@@ -7,7 +7,8 @@ user's but through that. The user's own modules are those that are not installed
 - `namespaces` gives each module a stand-in on the worker. What was not sent raises if it is used.
 - `importing` sees every import of one of them, however it is asked for. It runs the module only if
   the driver has sent its `fingerprints`, keeps it `harmless` to files, and compares the outcome.
-- `preambles` are the exception: a module's first lines are run if they set a package's options.
+- `preambles` are the exception: the statements that set a package's options are run, with what
+  `slicing` finds that they need.
 - `surroundings` are the driver's folder, import path, environment and packages' options.
 - `snapshots` put all of that in place for each call, and take it away afterwards.
 

@@ -7,6 +7,7 @@ the user's own lines are also watched for the calls that make those files anew.
 import contextlib
 import dis
 import functools
+import itertools
 import os
 import re
 import sys
@@ -126,14 +127,14 @@ def _lines_that_write(code: CodeType) -> frozenset[int]:
     steps = [(x.positions, x) for x in dis.get_instructions(code) if x.positions]
     spans = {(at.lineno or 0, at.end_lineno or 0) for at, x in steps if x.opname.startswith("CALL")}
     words: dict[int, set[str]] = {}
-    for at, step in steps:
-        if step.opname.startswith("LOAD") and isinstance(step.argval, str):
+    for (_, before), (at, step) in itertools.pairwise(steps):
+        # xarray's `Dataset` is no file, and its "w" is a velocity.
+        is_xarrays = step.argval == "Dataset" and before.argval in ("xr", "xarray")
+        if step.opname.startswith("LOAD") and isinstance(step.argval, str) and not is_xarrays:
             words.setdefault(at.lineno or 0, set()).add(step.argval)
     lines = set()
     for first, last in spans:
         said = set[str]().union(*(words.get(line, ()) for line in range(first, last + 1)))
-        # xarray's `Dataset` is no file, and its "w" is a velocity.
-        is_xarrays = said & {"xr", "xarray"} and not said & {"nc", "netCDF4", "h5py", "h5netcdf"}
-        if said & _WRITING_IN_C or (said & _OPENING_IN_C and "w" in said and not is_xarrays):
+        if said & _WRITING_IN_C or (said & _OPENING_IN_C and "w" in said):
             lines.add(first)
     return frozenset(lines)

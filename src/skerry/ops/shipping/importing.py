@@ -17,7 +17,7 @@ from typing import Any
 
 from skerry.ops.shipping import harmless, refusals
 from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
-from skerry.ops.shipping.owners import is_users_file
+from skerry.ops.shipping.owners import is_users_file, package_of
 from skerry.ops.shipping.preambles import Preamble
 from skerry.ops.shipping.refusals import refuse
 from skerry.ops.shipping.surroundings import PACKAGES_WITH_OPTIONS
@@ -90,10 +90,14 @@ class Importer:
     def run_preambles(self, preambles: list[Preamble]) -> None:
         """What they set stays for the life of the worker, as it does for that of the driver."""
         self._preambles = {x.module: x for x in preambles}
+        changed = set[str]()  # Where two modules set one option, the later must still prevail.
         try:
             for preamble in preambles:
                 done, module = _preambles_run.get(preamble.module, (None, None))
-                if not (done and done.version == preamble.version and done.lines >= preamble.lines):
+                is_done = done and done.version == preamble.version
+                is_done = done and is_done and done.statements >= preamble.statements
+                if not is_done or changed & preamble.packages:
+                    changed |= preamble.packages
                     module = _run_preamble(preamble)
                     _preambles_run[preamble.module] = preamble, module
                 vars(module).update(preamble.data or {})
@@ -164,9 +168,10 @@ def _fill_fields(owner: Any, fields: Iterable[tuple[str, bytes]]) -> None:
 
 def _run_preamble(preamble: Preamble) -> ModuleType:
     name, tree = preamble.module, ast.parse(preamble.source)
-    tree.body = [x for x in tree.body if x.lineno <= preamble.lines]
+    is_whole = len(preamble.statements) == len(tree.body)
+    tree.body = [x for k, x in enumerate(tree.body) if k in preamble.statements]
     try:
-        if "." in name:
+        if "." in name and any(_imports_from(package_of(name), x) for x in ast.walk(tree)):
             importlib.import_module(name.rpartition(".")[0])
         if name in sys.modules:  # Another has just imported it.
             return sys.modules[name]
@@ -179,12 +184,18 @@ def _run_preamble(preamble: Preamble) -> ModuleType:
         refuse(
             refusals.take()
             or f"your module {name} sets an installed package's options as it is imported, so each "
-            f"worker runs it as far as that, which raised {error!r}. Set them inside the function, "
-            f"or at the top of the module"
+            f"worker runs the lines that this needs, which raised {error!r}. Set them inside the "
+            f"function, or in a module of their own"
         )
-    if preamble.lines <= preamble.source.count("\n"):  # Whatever imports it needs all of it.
+    if not is_whole:  # Whatever imports it needs all of it.
         del sys.modules[name]
     return module
+
+
+def _imports_from(package: str, node: ast.AST) -> bool:
+    if isinstance(node, ast.ImportFrom):
+        return bool(node.level) or package_of(node.module) == package
+    return isinstance(node, ast.Import) and any(package_of(x.name) == package for x in node.names)
 
 
 class _Loader(SourceFileLoader):

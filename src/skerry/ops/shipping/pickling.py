@@ -167,7 +167,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             for category in categories if isinstance(categories, tuple) else [categories]:
                 if category in self._classes:
                     yield action, message, category, *place
-                elif category.__module__ != "__main__" and not is_users(category.__module__):
+                elif not self._sends(category.__module__):
                     yield action, message, (category.__module__, category.__name__), *place
 
     def _dump_what_is_named(self) -> None:

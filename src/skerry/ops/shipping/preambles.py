@@ -1,22 +1,25 @@
-"""The first lines of a module of the user's, where those set an installed package's options.
+"""The statements of a module of the user's that set an installed package's options.
 
 A package may keep its options and registries anywhere, even in C, so they can be neither sent nor
-compared. A worker instead runs such a module as far as the last line that seems to set any, and
-that is kept `harmless`. No other module is run for its effects.
+compared. A worker instead runs the statements that seem to set any, with those that they depend on,
+and that is kept `harmless`. Nothing else is run for its effects.
 """
 
 import ast
+import functools
 import inspect
 import os
 import re
 import sys
 import tokenize
-from collections.abc import Collection, Iterator
+import warnings
+from collections.abc import Callable, Collection, Iterator
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from skerry.ops.shipping.owners import attributes_of, is_ordinary, is_users, package_of
 from skerry.ops.shipping.settings import is_plain
+from skerry.ops.shipping.slicing import Slice, Slicer, is_for_scripts
 
 # The names of the functions that change options, and of the objects that hold them.
 _SETTER = re.compile(
@@ -39,16 +42,17 @@ class Preamble(NamedTuple):
     module: str
     file: str
     source: str
-    lines: int  # how many of the source's are to be run
+    statements: frozenset[int]  # the numbers of those of its top level that are to be run
     version: bytes  # It is new each time that the driver loads the module.
-    # If it hands the package code of its own, all of it is run, and that code gets these globals.
+    packages: frozenset[str] = frozenset()  # whose options they set
+    # If it hands a package code of its own, that code gets these globals.
     data: dict[str, Any] | None = None
 
 
 class _Effect(NamedTuple):
     package: str
     is_setting: bool  # If not, it is some other call whose result is thrown away.
-    line: int  # on which its statement of the top level ends
+    statement: int  # of the top level
     hands_over_code: bool
 
 
@@ -57,6 +61,7 @@ class _Reading(NamedTuple):
     whole: Preamble
     effects: list[_Effect]
     imports: set[str]
+    needed_by: Callable[[frozenset[int], frozenset[str], int], Slice]
 
 
 _readings: dict[str, _Reading] = {}
@@ -69,24 +74,41 @@ def preambles_of(users: list[str], reached: set[str], used: Collection[str]) -> 
     since one package may call another.
     """
     readings = {name: _reading_of(name) for name in users}
-    left = list(reached := reached & readings.keys())
-    while left:
-        more = readings[left.pop()].imports & readings.keys() - reached
-        reached |= more
-        left += more
-    preambles = []
+    reached = _with_imported(reached, readings)
+    preambles, imported = [], set[str]()
     for name, reading in readings.items():
         effects = [
             x
             for x in reading.effects
             if x.package in used or (x.is_setting and name in reached and x.package not in _DRAWING)
         ]
-        if any(x.hands_over_code for x in effects):
+        if not effects:
+            continue
+        wanted = frozenset(x.statement for x in effects)
+        packages = frozenset(x.package for x in effects)
+        end, data = max(wanted) + 1, None
+        if any(x.hands_over_code for x in effects):  # That may use what is defined further down.
+            end = len(reading.whole.statements)
             data = {k: x for k, x in attributes_of(name).items() if is_ordinary(k) and is_plain(x)}
-            preambles.append(reading.whole._replace(data=data))
-        elif effects:
-            preambles.append(reading.whole._replace(lines=max(x.line for x in effects)))
-    return preambles
+        statements, imports_users = reading.needed_by(wanted, packages, end)
+        imported |= _with_imported(reading.imports, readings) - {name} if imports_users else set()
+        preambles.append(
+            reading.whole._replace(statements=statements, packages=packages, data=data)
+        )
+    # One that another needs is run in full at once, or it would register things twice.
+    return [
+        x._replace(statements=readings[x.module].whole.statements) if x.module in imported else x
+        for x in preambles
+    ]
+
+
+def _with_imported(modules: set[str], readings: dict[str, _Reading]) -> set[str]:
+    left = list(found := modules & readings.keys())
+    while left:
+        more = readings[left.pop()].imports & readings.keys() - found
+        found |= more
+        left += more
+    return found
 
 
 def _reading_of(name: str) -> _Reading:
@@ -94,6 +116,15 @@ def _reading_of(name: str) -> _Reading:
     spec, file = attributes.get("__spec__"), attributes.get("__file__") or ""
     if name in _readings and _readings[name].spec is spec:
         return _readings[name]
+    with warnings.catch_warnings(action="ignore"):  # A filter may make errors of the parser's.
+        reading = _read(name, spec, file)
+    if not getattr(spec, "_initializing", False):  # Until then, some of its names are unbound.
+        _readings[name] = reading
+    return reading
+
+
+def _read(name: str, spec: Any, file: str) -> _Reading:
+    attributes = attributes_of(name)
     try:
         with tokenize.open(file) as text:
             tree = ast.parse(source := text.read())
@@ -101,15 +132,14 @@ def _reading_of(name: str) -> _Reading:
         tree = ast.parse(source := "")
     reader, effects = _Reader(name), list[_Effect]()
     names = dict(attributes)
-    for statement in tree.body:
+    for number, statement in enumerate(tree.body):
+        reader.followed.clear()
         if found := set(reader.effects_of(statement, names)):
             has_code = _may_hand_over_code(statement, names)
-            effects += (_Effect(*x, statement.end_lineno or 0, has_code) for x in found)
-    whole = Preamble(name, file, source, source.count("\n") + 1, os.urandom(8))
-    reading = _Reading(spec, whole, effects, reader.imports)
-    if not getattr(spec, "_initializing", False):  # Until then, some of its names are unbound.
-        _readings[name] = reading
-    return reading
+            effects += (_Effect(*x, number, has_code) for x in found)
+    whole = Preamble(name, file, source, frozenset(range(len(tree.body))), os.urandom(8))
+    slicer = Slicer(tree if effects else ast.parse(""), attributes)
+    return _Reading(spec, whole, effects, reader.imports, functools.cache(slicer.needed_by))
 
 
 class _Reader:
@@ -117,15 +147,18 @@ class _Reader:
 
     def __init__(self, module: str) -> None:
         self.imports = set(_with_parents(module))
-        self._followed: set[int] = set()
+        self.followed: set[int] = set()  # the functions that one statement has led to
 
     def effects_of(self, node: ast.AST, names: dict[str, Any]) -> Iterator[tuple[str, bool]]:
         """Each package that it acts on, and whether that seems to be a setting."""
         children = list(ast.iter_child_nodes(node))
         if isinstance(node, ast.Import | ast.ImportFrom):
             self._note_import(node, names)
-        elif isinstance(node, ast.If) and ast.unparse(node.test) == "__name__ == '__main__'":
+        elif isinstance(node, ast.If) and is_for_scripts(node):
             children = [*node.orelse]
+        elif isinstance(node, ast.withitem) and isinstance(call := node.context_expr, ast.Call):
+            if _package_behind(call.func, names):  # What it sets ends with the block.
+                children = list(ast.iter_child_nodes(call))
         elif isinstance(node, _DEFINITIONS):
             for decorator in getattr(node, "decorator_list", ()):
                 yield from self._of_call(getattr(decorator, "func", decorator), names, False)
@@ -152,9 +185,9 @@ class _Reader:
                 yield package, is_setting
         called = _value_of(_path_of(callee), names)
         called = vars(called).get("__init__") if isinstance(called, type) else called
-        if type(called) is not FunctionType or id(called) in self._followed:
+        if type(called) is not FunctionType or id(called) in self.followed:
             return
-        self._followed.add(id(called))
+        self.followed.add(id(called))
         if is_users((called := inspect.unwrap(called)).__module__):
             names = dict(getattr(called, "__globals__", {}))
             for statement in _body_of(called):

@@ -51,7 +51,7 @@ class Closing(NamedTuple):
     sources: list[Any]  # random generators and iterators
     uses_random: bool  # Python's module of that name
     float_errors: Any  # as `np.geterr` gives them. The user's code may catch the warning or error
-    filters: list[Any]  # of warnings. An installed category is given by its module and its name
+    filters: list[Any]  # of warnings. An imported category is given by its module and its name
 
 
 class _Unpickler(pickle.Unpickler):
@@ -78,7 +78,7 @@ class Snapshot:
                 importer.reuse()
             pickle.load(file)  # the stand-ins for packages that have compiled modules
             closing = self._load(_Unpickler(file))
-            filters = list(_with_categories(closing.filters))
+            filters = list(_with_categories(closing.filters, opening.users))
             if not opening.by_value:
                 importer.remember()
         self._patches += closing.patches
@@ -162,16 +162,16 @@ class Snapshot:
         sys.modules.update(hidden)
 
 
-def _with_categories(filters: list[Any]) -> Iterator[Any]:
-    """No package is imported just to have its warnings ignored."""
+def _with_categories(filters: list[Any], users: list[str]) -> Iterator[Any]:
+    """No package is imported just to have its warnings ignored, and none of the `users` modules."""
     for action, message, category, *place in filters:
         if isinstance(category, tuple):
             module, name = category
-            if action == "error":
+            if action == "error" and module not in users:
                 with contextlib.suppress(ImportError):
                     importlib.import_module(module)
             category = attributes_of(module).get(name)
-        if category:
+        if isinstance(category, type):
             yield action, message, category, *place
 
 

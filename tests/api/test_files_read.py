@@ -1,0 +1,54 @@
+"""A cache that changes between two reads is no reason to refuse the second."""
+
+import importlib
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import skerry as sk
+
+
+def applied(function):
+    sk.to_zarr(sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000)), "raw.zarr", chunks=(100, 2000))
+    raw = sk.open_zarr("raw.zarr")
+    return sk.apply_gufunc(function, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
+
+
+@pytest.mark.parametrize("way", ["append", "replace"])
+def test_a_function_may_add_to_a_cache_that_workers_share(tmp_path, monkeypatch, way):
+    def noted(line):
+        if (known := Path("seen").read_text()).count(key := f"<{os.getpid()}>") == 0:
+            with open("seen" if way == "append" else key, "a") as file:
+                file.write(key if way == "append" else known + key)
+            if way == "replace":
+                os.replace(key, "seen")
+        return line + 1
+
+    monkeypatch.chdir(tmp_path)
+    Path("seen").touch()
+    with sk.Mesh(2):
+        y = applied(noted)
+        for row in (500, 501, 1500, 500):
+            assert y[row].to_numpy()[0] == row + 1
+            with open("seen", "a") as file:
+                file.write("<another worker>")
+
+
+def test_numba_may_add_to_its_cache(tmp_path, monkeypatch):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "cached_kernels.py").write_text(
+        "import numba\n@numba.njit(cache=True)\ndef plus(a): return a + 1"
+    )
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.syspath_prepend(installed)
+    pytest.importorskip("numba")
+    kernels = importlib.import_module("cached_kernels")
+
+    kernels.plus(np.zeros(2))
+    with sk.Mesh(2):
+        y = applied(lambda line: kernels.plus(line))
+        assert y[500].to_numpy()[0] == 501
+        kernels.plus(1)
+        assert y[501].to_numpy()[0] == 502
