@@ -6,6 +6,7 @@ which Python 3.11 itself runs handlers: as a function begins, and just after a c
 
 import contextlib
 import ctypes
+import glob
 import itertools
 import logging
 import mmap
@@ -26,7 +27,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 ROWS = (sk.Shard(0),)
 PROMISE = 30
@@ -56,8 +57,10 @@ def kill_a_worker(mesh):
 
 
 def once_there_is(path, act):
+    """The path may have wildcards."""
+
     def watch():
-        while not path.exists():
+        while not glob.glob(str(path), recursive=True, include_hidden=True):
             time.sleep(0.01)
         time.sleep(0.2)
         act()
@@ -158,7 +161,7 @@ def machine_that_wakes_writes_over_a_finished_file():
     how = {"chunks": (100, 1000), "compressors": zarr.codecs.ZstdCodec(level=15)}
     with one_machine() as (address, signal_all):
         with contextlib.suppress(sk.MeshError), sk.Mesh((1,), cluster=address, deadline=4):
-            once_there_is(Path("out.zarr/c/0/0"), lambda: signal_all(signal.SIGSTOP))
+            once_there_is(Path("out.zarr/**/c/0/0"), lambda: signal_all(signal.SIGSTOP))
             sk.to_zarr(sk.random.default_rng(0).integers(0, 999, (40_000, 1000)), "out.zarr", **how)
         with sk.Mesh((1,)):
             sk.to_zarr(sk.full((40_000, 1000), -1), "out.zarr", overwrite=True, **how)
@@ -754,6 +757,26 @@ def program_that_a_function_started_outlives_the_mesh():
     if is_left := runs(found[0]):
         found[0].kill()
     assert not is_left, "the model was still running 5 s after the mesh had closed"
+
+
+@known_bug
+@case("promise", seconds=60)
+def replay_of_a_job_that_waited_between_steps_fits_its_limit():
+    """A job that kept to `memory_limit` with no spill is recovered under that limit."""
+    with sk.Mesh(2, memory_limit="12 MiB", spill=False) as mesh:
+        a = sk.asarray(np.random.default_rng(0).random((1024, 1024)), placements=ROWS)
+        c = sk.cumsum(a, 0)
+        mesh.wait()
+        a = sk.sort(c, 0)
+        mesh.wait()
+        a = a + a
+        mesh.wait()
+        c = a + a
+        mesh.wait()
+        a = a + c
+        mesh.wait()
+        kill_a_worker(mesh)
+        mesh.recover()
 
 
 if __name__ == "__main__":
