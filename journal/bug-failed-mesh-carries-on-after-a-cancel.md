@@ -1,6 +1,6 @@
 # A mesh says that it has failed, and then carries on without a recovery
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -17,8 +17,8 @@ calls `Program.check`. In the campaign it came while the background thread was i
 
 ## Fix
 
-None has been tried. Either `__enter__` settles first, under the lock, or `Supervisor.check` does not raise a failure that
-settling is about to put right. The other callers of `Program.check` that hold no lock need the same look.
+`__enter__` leaves the question to the first operation while a cancellation is unsettled. To settle there would make it wait for
+other threads. The other callers that hold no lock check only a mesh that is closed.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`tests/history/cases_found.py`: `mesh_that_has_said_it_failed_returns_no_array`, which is expected to fail.
+`tests/history/cases_found.py`: `mesh_that_has_said_it_failed_returns_no_array`.

@@ -117,3 +117,8 @@ news of that fault. With that, the record of seed 4402 also breaks P6 once, in i
 
 An analyst's call may name beforehand the errors that would be honest answers, such as a refusal of a second writer. The seconds in which an
 analyst asks nothing of its mesh do not count towards the 30 in which it must be told.
+
+## A rule of the campaign that had been loosened
+
+When stores came to be swapped member by member, `has_whole_draft` began to excuse a missing target if the *old* array was whole beside it.
+It again asks that all of the new one is there, in the draft or already moved up from it.

@@ -22,3 +22,5 @@ The "warnings" way of setting an option had been changed to a tuple of categorie
 We changed two. `test_harm_that_comes_before_the_option_is_refused` asked for a refusal where the module now runs rightly and
 harms nothing, which a new test checks. It now has the option depend on the harm, with the same assertions. The test that asks
 git has its option depend on the answer, or git would no longer be run.
+
+A second reader checked the two tests that this reading changed, and found them as strict.

@@ -16,7 +16,7 @@ import xarray as xr
 
 import skerry as sk
 from tests.history import world
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -95,7 +95,6 @@ def write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own():
     assert found.tolist() in ([1], [2]), f"the store holds {found}"
 
 
-@known_bug
 @case("promise", seconds=120)
 def mesh_that_has_said_it_failed_returns_no_array():
     """failures.md: "The failed mesh returns no array until it has recovered."

@@ -397,7 +397,9 @@ class Mesh:
             current.leave(self)
 
     def __enter__(self) -> Self:
-        self._program.check()
+        # Workers that are lost during a cancellation are replaced as it is settled.
+        if self._program.closed or not self._program.settle:
+            self._program.check()
         current.enter(self)
         return self
 
