@@ -28,4 +28,7 @@ predict those cuts. This was not timed.
 
 ## Tests
 
+Expected to fail, for calls that suddenly cost more, in tests/cluster/cases_clusters.py:
+`chain_that_suddenly_slows_outlives_the_time_limit`. It must wait for a real limit, so it is marked `long`.
+
 tests/cluster/cases_clusters.py: `chain_of_short_operations_outlives_the_time_limit`.

@@ -25,3 +25,4 @@ The workers are started again, where other operations would wait for the link.
 ## Tests
 
 tests/cluster/cases_clusters.py: `cut_during_local_map_is_recovered_from`.
+Expected to fail there: `cut_that_outlasts_the_timeout_of_local_map_is_recovered_from`.

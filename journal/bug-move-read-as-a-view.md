@@ -4,7 +4,7 @@ Kind: promise. State: open.
 
 ## How it showed
 
-A reshape that moves rows takes 2.02 shards, and a sort along an axis that is split in two takes 2.5. `x = x + x.T` takes 2.05, for a reason of its own: `x` is needed both in place and as a source.
+A reshape that moves rows takes 2.02 shards, and a sort along an axis that is split in two takes 2.5. `x = x + x.T` takes 2.05 on four workers and 2.5 on two, for a reason of its own: `x` is needed both in place and as a source.
 
 ## Cause
 
@@ -20,4 +20,4 @@ None yet.
 
 ## Tests
 
-Expected to fail, in `tests/plan/cases_bounds.py`: `a_reshape_that_moves_rows_passes_two_shards`; and `tests/driver/cases_core.py`: `sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards`.
+Expected to fail, in `tests/plan/cases_bounds.py`: `a_reshape_that_moves_rows_passes_two_shards`, `adding_a_transpose_passes_two_shards`; and `tests/driver/cases_core.py`: `sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards`.

@@ -13,7 +13,8 @@ A replay plans all live values as one batch, in another order than the job's.
 ## Fix
 
 If that does not fit, it makes them one at a time, in the order in which the job stored them. That is still
-not the job's own schedule, so it is no proof that every replay fits.
+not the job's own schedule, and some replays still do not fit. Of about 50 random programs of up to nine
+steps, each under about the least limit that it would run in with `spill=False`, two could not be recovered.
 
 ## Cost
 
@@ -22,3 +23,4 @@ None for a replay that fitted before.
 ## Tests
 
 tests/driver/recovery/cases_hangs.py: `replay_is_refused_under_the_limit_that_the_job_kept`.
+Expected to fail there: `replay_of_arrays_that_share_a_dropped_one_is_refused`.

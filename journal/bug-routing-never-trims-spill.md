@@ -21,3 +21,4 @@ One small read of `/proc` a round, when something is spilled.
 ## Tests
 
 `tests/plan/cases_bounds.py`: `a_mask_of_spill_keeps_to_the_limit_only_by_the_pager`.
+Expected to fail there: `scattered_points_of_spill_keep_to_the_limit_only_by_the_pager`. It too stops the pager.

@@ -12,9 +12,12 @@ The driver took the first rank that reported a cut, and suspected the far end.
 
 ## Fix
 
-It suspects the machine that has a part in the most cut links. It does not yet count those of earlier starts,
-so a single link still blames its far end. Meshes that do not wait for links, under MPI or with
-`on_failure="raise"`, are as they were.
+It suspects the machine that has a part in the most cut links. Of equals, it takes the one that had a part in
+the most cuts that ended earlier starts. One link cannot tell which end is at fault, so the first such cut still
+blames its far end, and may cost one sound machine.
+
+Meshes that do not wait for links, under MPI or with `on_failure="raise"`, are as they were: a rank reports only the
+far end.
 
 ## Cost
 
@@ -22,4 +25,6 @@ None.
 
 ## Tests
 
-tests/cluster/cases_clusters.py: `machine_that_no_other_can_reach_is_the_one_left_out`.
+tests/cluster/cases_clusters.py: `machine_that_no_other_can_reach_is_the_one_left_out`,
+`machine_that_is_cut_off_from_its_one_partner_is_left_out`.
+Expected to fail there: `recovery_by_hand_leaves_out_the_machine_that_is_cut_off`.

@@ -22,7 +22,7 @@ import traceback
 from importlib.util import find_spec
 from pathlib import Path
 
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 SLURM = """\
 ClusterName=lab
@@ -426,6 +426,28 @@ def recovery_late_in_a_job_does_not_make_the_next_job_futile():
         assert float(y.sum()) == 8
 
 
+@known_bug
+@case("promise", seconds=300, long=True)
+@isolated
+def chain_that_suddenly_slows_outlives_the_time_limit():
+    """A chain of short operations outlives its job's time limit, though many quick ones have made
+    its batches long."""
+    import skerry as sk
+
+    def step(row):
+        spin(0.25)
+        return row + 1
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+        x = rows(sk, (2, 8))
+        for _ in range(5000):
+            x = sk.roll(x, 1, axis=0)
+        for _ in range(400):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        assert float(x.mean()) == 401
+
+
 @case("promise", seconds=120)
 @isolated
 def cut_during_local_map_is_recovered_from():
@@ -447,6 +469,33 @@ def cut_during_local_map_is_recovered_from():
         assert float(sk.local_map(share, x, placements=x.placements).sum()) == 1
 
 
+@known_bug
+@case("promise", seconds=120)
+@isolated
+def cut_that_outlasts_the_timeout_of_local_map_is_recovered_from():
+    """So it does if the function's `timeout` runs out before the cut has been noticed."""
+    import skerry as sk
+
+    def share(comm, own):
+        if comm.rank == 0:
+            has_begun.touch()
+        until(is_cut.exists, 30)
+        return own / comm.all_reduce(own.sum())
+
+    def cut_for_a_while():
+        until(has_begun.exists, 30)
+        for pair in (1, 2), (2, 1):
+            cut(nodes, *pair)
+            threading.Timer(20, heal, (nodes, *pair)).start()
+        is_cut.touch()
+
+    nodes, has_begun, is_cut = slurm(2), Path("has-begun").absolute(), Path("is-cut").absolute()
+    with sk.Mesh(4, cluster="slurm", on_failure="recover"):
+        x = rows(sk, 8)
+        threading.Thread(target=cut_for_a_while).start()
+        assert float(sk.local_map(share, x, placements=x.placements, timeout=5).sum()) == 1
+
+
 @case("promise", seconds=200)
 @isolated
 def machine_that_no_other_can_reach_is_the_one_left_out():
@@ -463,6 +512,50 @@ def machine_that_no_other_can_reach_is_the_one_left_out():
             cut(nodes, other, faulty)
         assert float((x + x.T).sum()) == 2 * 700 * 700
         assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
+
+
+@case("promise", seconds=200)
+@isolated
+def machine_that_is_cut_off_from_its_one_partner_is_left_out():
+    """So it does on a mesh of two machines, where each start shows only one cut link."""
+    import skerry as sk
+
+    nodes = slurm(5)
+    options = {"machines": 2, "spares": 3, "on_failure": "recover", "deadline": 2}
+    with sk.Mesh(2, cluster="slurm", **options) as mesh:
+        x, faulty = rows(sk, (700, 700)), int(mesh.workers[0].machine[1:])
+        mesh.wait()
+        for other in nodes.keys() - {faulty}:
+            cut(nodes, faulty, other)
+            cut(nodes, other, faulty)
+        assert float((x + x.T).sum()) == 2 * 700 * 700
+        left = {worker.machine for worker in mesh.workers}
+        assert f"n{faulty}" not in left, f"n{faulty} is cut off, and the mesh is on {left}"
+
+
+@known_bug
+@case("promise", seconds=200)
+@isolated
+def recovery_by_hand_leaves_out_the_machine_that_is_cut_off():
+    """So does `recover()`, by its second try, on a mesh that raises at the first cut link."""
+    import skerry as sk
+
+    def count(comm):
+        spin(8 * comm.rank)  # The machine that is cut off is the first to wait, and so to report.
+        return comm.all_reduce(1.0)
+
+    nodes = slurm(4)
+    with sk.Mesh(2, cluster="slurm", machines=2, spares=2, deadline=2) as mesh:
+        faulty = int(mesh.workers[0].machine[1:])
+        for other in nodes.keys() - {faulty}:
+            cut(nodes, faulty, other)
+            cut(nodes, other, faulty)
+        for _ in range(2):
+            with contextlib.suppress(sk.MeshError):
+                sk.local_map(count, placements=(sk.Replicate(),))
+            mesh.recover()
+        left = {worker.machine for worker in mesh.workers}
+        assert f"n{faulty}" not in left, f"n{faulty} is cut off, and the mesh is on {left}"
 
 
 @case("promise", seconds=90)
@@ -497,6 +590,24 @@ def submission_that_timed_out_leaves_no_job():
         sk.Mesh(2, cluster="slurm").close()
     assert until(lambda: sh("squeue -h -tall || true"), 30), "the job was never accepted"
     assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
+
+
+@case("promise", seconds=120)
+@isolated
+def submission_with_its_own_comment_that_timed_out_leaves_no_job():
+    """So does one whose `job=` sets `comment`. Another job with the same comment is left alone."""
+    import skerry as sk
+
+    slurm(1)
+    sh("sbatch --hold --job-name=skerry --comment=tides -o /dev/null --wrap true")
+    controller = int(text_of("slurm/slurmctld.pid"))
+    os.kill(controller, signal.SIGSTOP)
+    threading.Timer(20, os.kill, (controller, signal.SIGCONT)).start()
+    with contextlib.suppress(sk.MeshError):
+        sk.Mesh(2, cluster="slurm", job={"comment": "tides"}).close()
+    comments = lambda: sh("squeue -h -tall -o%k || true").split()  # noqa: E731
+    assert until(lambda: comments() == ["tides"] * 2, 30), "the job was never accepted"
+    assert until(lambda: sh("squeue -h -o%A") == "1", 30), f"left: {sh('squeue -h -o%A,%T')}"
 
 
 if __name__ == "__main__":

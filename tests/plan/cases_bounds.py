@@ -163,6 +163,23 @@ def a_reshape_that_moves_rows_passes_two_shards():
 
 @known_bug
 @case("promise", seconds=90, measured=True)
+def adding_a_transpose_passes_two_shards():
+    """The bound. `x = x + x.T` takes 2.5 shards on two workers, and 2.05 on four. Each block is
+    needed both in place and as a source, so none is released as it is sent.
+
+    Fix: swap mirrored blocks in pairs, and write each sum over its operand.
+    """
+    with sk.Mesh(2) as mesh:
+        base, x = idle(mesh), noise((6000, 6000), ROWS[:1])
+        mesh.wait()
+        x = x + x.T
+        mesh.wait()
+        shards = grown(mesh, base) / (x.nbytes / 2)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
 def a_full_spill_disk_lets_workers_grow_without_bound():
     """The limit. docs/memory.md: "If the disk fills anyway, that one result raises `StoreError`".
     If the disk fills after the mesh has opened, and stored arrays must make way for new ones, then
@@ -199,6 +216,19 @@ def unique_and_isin_are_refused_where_they_should_spill():
         assert sk.unique(flags).to_numpy().tolist() == [0, 1, 2, 3, 4]
 
 
+@known_bug
+@case("promise", seconds=90)
+def a_qr_is_refused_for_the_factor_that_was_dropped():
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can". This runs
+    if `q` is kept. A step's results go to disk together, but only one that is read or kept can be
+    chosen for that, and the blocks of `r` are too small to be.
+
+    Fix: give a result that nobody reads a live range, in `Account.lives`.
+    """
+    with sk.Mesh((2, 2), memory_limit=64 * MiB, dry_run=True):
+        sk.linalg.qr(noise((8_000_000, 8)))[1].persist()
+
+
 @case("promise", seconds=120, measured=True)
 def a_time_series_of_a_cold_spill_maps_all_of_it():
     """The limit, for a spill that has left the cache. It needs a file system with large folios."""
@@ -231,6 +261,28 @@ def a_mask_of_spill_keeps_to_the_limit_only_by_the_pager():
         mesh._program.tell(Task(stop))
         base, x = idle(mesh), sk.asarray(np.broadcast_to(1.0, (400, 400, 400)))
         assert float(x[x > 0].max()) == 1
+        growth = grown(mesh, base)
+    assert growth <= 32 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 32"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def scattered_points_of_spill_keep_to_the_limit_only_by_the_pager():
+    """The same, where one round of the exchange touches most of a shard's pages.
+
+    Fix: take from a spilled shard in parts, and trim between them.
+    """
+
+    def stop(worker, shards):
+        from skerry.worker.spill import Spill
+
+        Spill._page_out = lambda *_: None
+
+    with sk.Mesh(2, memory_limit=32 * MiB) as mesh:
+        mesh._program.tell(Task(stop))
+        base, x = idle(mesh), sk.asarray(np.broadcast_to(1.0, 50_000_000))
+        points = np.random.default_rng(0).integers(0, x.size, 200_000)
+        assert float(x[sk.asarray(points)].max()) == 1
         growth = grown(mesh, base)
     assert growth <= 32 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 32"
 

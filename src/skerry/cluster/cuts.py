@@ -16,7 +16,12 @@ _log = logging.getLogger("skerry")
 
 
 class Cuts:
-    def __init__(self, agents: Sequence[AgentInfo], deadline: float) -> None:
+    def __init__(
+        self, agents: Sequence[AgentInfo], deadline: float, earlier: Sequence[str]
+    ) -> None:
+        """`earlier` names the machines at both ends of each cut that ended an earlier start."""
+        self._earlier = Counter({x.machine: earlier.count(x.name) for x in agents})
+        self.ends: tuple[str, ...] = ()  # the same, for this start
         self._agent_of = {rank: agent for agent in agents for rank in agent.workers}
         self._deadline = deadline
         self.healed = 0  # how many links have come back
@@ -44,11 +49,16 @@ class Cuts:
             )
         self.held += elapsed
         self.present = Failed(f"{reason}, and has not come back", near.site, suspect=suspect)
-        return self.present if self.held >= _HOLD * self._deadline else None
+        if self.held < _HOLD * self._deadline:
+            return None
+        self.ends = self._agent_of[near.rank].name, far.name
+        return self.present
 
     def _suspect(self, cut_off: Sequence[Reading]) -> tuple[Reading, int]:
-        """The machine that has a part in the most cuts, and one of those. Of equals, a far end."""
+        """The machine that has a part in the most cuts, and one of those. Of equals, the one that
+        had a part in the most earlier cuts, and then a far end."""
         ends = [(self._agent_of[x.cut].machine, self._agent_of[x.rank].machine) for x in cut_off]
         counts = Counter(machine for link in set(map(frozenset, ends)) for machine in link)
-        suspect = max((link[side] for side in (0, 1) for link in ends), key=counts.__getitem__)
+        machines = (link[side] for side in (0, 1) for link in ends)
+        suspect = max(machines, key=lambda machine: (counts[machine], self._earlier[machine]))
         return next(x for x, link in zip(cut_off, ends, strict=True) if suspect in link), suspect

@@ -87,7 +87,7 @@ class Session:
         launcher.end_last_session = self._end_if_unused
         try:
             self.agents = tuple(launcher.start(secret, deadline))
-            self.cuts = Cuts(self.agents, deadline)
+            self.cuts = Cuts(self.agents, deadline, launcher.cut_ends)
             start = start._replace(agents=self.agents, fan_out=FAN_OUT)
             if failure := self._relay.connect(start):
                 self._launcher.note_failure(failure.suspect)
@@ -229,6 +229,7 @@ class Session:
         with self._lock:
             if self.failure is None:
                 self._launcher.note_failure(suspect)
+                self._launcher.cut_ends += self.cuts.ends
                 self.lasting, self.cause, self.failure = lasting, reason, reason
                 self._relay.broadcast(Stop(reason))
                 self._ring()

@@ -26,7 +26,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 ROWS = (sk.Shard(0),)
 PROMISE = 30
@@ -730,6 +730,23 @@ def replay_is_refused_under_the_limit_that_the_job_kept():
         kill_a_worker(mesh)
         mesh.recover()
         assert float(total) == before and noise.shape == x.shape
+
+
+@known_bug
+@case("promise", seconds=60)
+def replay_of_arrays_that_share_a_dropped_one_is_refused():
+    """So it does when two live arrays both come from a third, which the job has dropped."""
+    with sk.Mesh((2,), memory_limit="14 MiB", spill=False) as mesh:
+        x = sk.random.default_rng(0).random((1024, 1024), placements=ROWS).persist()
+        ordered = sk.sort(x, 0).persist()
+        anomaly = (ordered - x.mean()).persist()
+        x = ordered + anomaly
+        x.persist()
+        del ordered
+        before = float(x.sum())
+        kill_a_worker(mesh)
+        mesh.recover()
+        assert float(x.sum()) == before
 
 
 @case("promise", seconds=60)

@@ -65,11 +65,15 @@ def status_of(job: str, patience: float | None = _ANSWER) -> JobStatus | None:
     return JobStatus("FORGOTTEN", "", 0.0, "", "") if "Invalid job id" in complaint else None
 
 
-def job_with_comment(comment: str) -> str | None:
-    """The number of our job that has it, if the controller answers and there is one."""
+def marked_job(mark: str, comment: str) -> str | None:
+    """The number of our job that has this comment, with the mark in that or in its script, if the
+    controller answers and there is one."""
     jobs = ask("squeue", "--noheader", f"--user={os.getuid()}", "--format=%A|%k", patience=None)
     rows = (line.partition("|") for line in jobs.splitlines())
-    return next((number for number, _, found in rows if found == comment), None)
+    for number in (number for number, _, found in rows if found == comment):
+        if mark == comment or mark in ask("scontrol", "write", "batch_script", number, "-"):
+            return number
+    return None
 
 
 def _seconds(duration: str) -> float:

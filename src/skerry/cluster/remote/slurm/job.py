@@ -76,7 +76,7 @@ class SlurmJob:
         self._is_ours = not _fits_this_job(request)
         self._id = "" if self._is_ours else os.environ["SLURM_JOB_ID"]
         self._state: Waiting | Granted | Ended = Waiting("Slurm has not answered yet")
-        self._unanswered = ""  # the comment of a submission that may have been accepted late
+        self._unanswered = ""  # the mark of a submission that may have been accepted late
         self._step: Step | None = None
         self._salloc: subprocess.Popen[str] | None = None
         self._ends = math.inf  # by the monotonic clock
@@ -171,15 +171,13 @@ class SlurmJob:
         mark = f"skerry-{secrets.token_hex(8)}"  # A comment among the arguments overrules it.
         options = "--parsable", "--no-requeue", "--output=/dev/null", f"--comment={mark}"
         command = "sbatch", *options, *script.arguments
-        environment = commands.environment()
-        sent = subprocess.run(
-            command, input=script.text, capture_output=True, text=True, env=environment
-        )
+        text, environment = f"{script.text}# {mark}\n", commands.environment()
+        sent = subprocess.run(command, input=text, capture_output=True, text=True, env=environment)
         if not sent.returncode and (number := re.search(r"^\d+", sent.stdout, re.MULTILINE)):
             self._id = number[0]
             return None
         said = _quoted(sent.stderr.splitlines())
-        if "timed out" in said and "comment" not in self._options:
+        if "timed out" in said:
             self._unanswered = mark
         if "contact slurm controller" in said or "timed out" in said:
             return Ended(f"Slurm's controller cannot be reached:{said}")
@@ -286,7 +284,8 @@ class SlurmJob:
         if self._step:
             self._step.stop()
         for _ in attempts(_LATE_ANSWER, _COMPLETING) if self._unanswered else ():
-            if number := commands.job_with_comment(self._unanswered):
+            comment = self._options.get("comment") or self._unanswered
+            if number := commands.marked_job(self._unanswered, comment):
                 self._id = number
                 break
         if not (self._is_ours and self._id):
