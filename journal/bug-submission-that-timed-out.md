@@ -21,4 +21,5 @@ Jobs show a comment in Slurm's listings. After a timeout with a comment of the u
 
 ## Tests
 
-`tests/cluster/cases_clusters.py`: `submission_that_timed_out_leaves_no_job`, `submission_with_its_own_comment_that_timed_out_leaves_no_job`.
+`tests/cluster/cases_clusters.py`: `submission_that_timed_out_leaves_no_job`, `submission_with_its_own_comment_that_timed_out_leaves_no_job`,
+`submission_with_a_comment_that_timed_out_leaves_no_job`.

@@ -409,21 +409,45 @@ def chain_of_short_operations_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
-@case("promise", seconds=300)
+@known_bug
+@case("promise", seconds=300, long=True)
 @isolated
-def recovery_late_in_a_job_does_not_make_the_next_job_futile():
-    """docs/slurm.md: if Slurm ends the job, `on_failure="recover"` submits another by itself. It
-    raises only if "the next would do no better".
-    """
+def chain_on_an_unread_file_outlives_the_time_limit():
+    """So does a chain that begins with a large file, which nothing has read yet."""
+    import zarr
+
     import skerry as sk
 
+    def step(block):
+        spin(0.25 * len(block) / 1000)
+        return block + 1
+
     slurm(1)
-    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves", on_failure="recover") as mesh:
-        x = rows(sk, 8)
-        time.sleep(mesh.time_left - 20)
-        os.kill(mesh.workers[1].pid, signal.SIGKILL)
-        y = sk.local_map(lambda comm, a: spin(54) or a, x, placements=x.placements)
-        assert float(y.sum()) == 8
+    zarr.create_array("in.zarr", shape=(2000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+        x = sk.open_zarr("in.zarr", placements=(sk.Shard(0),))
+        for _ in range(400):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        assert float(x.mean()) == 401
+
+
+@known_bug
+@case("promise", seconds=300, long=True)
+@isolated
+def chain_that_fills_the_memory_outlives_the_time_limit():
+    """So does a chain whose array takes over a third of `memory_limit`."""
+    import skerry as sk
+
+    def step(block):
+        spin(0.25 * len(block) / 1000)
+        return block + 1
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves", memory_limit="40 MiB"):
+        x = rows(sk, (2000, 2000)).persist()
+        for _ in range(400):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        assert float(x.mean()) == 401
 
 
 @known_bug
@@ -448,6 +472,23 @@ def chain_that_suddenly_slows_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
+@case("promise", seconds=300)
+@isolated
+def recovery_late_in_a_job_does_not_make_the_next_job_futile():
+    """docs/slurm.md: if Slurm ends the job, `on_failure="recover"` submits another by itself. It
+    raises only if "the next would do no better".
+    """
+    import skerry as sk
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves", on_failure="recover") as mesh:
+        x = rows(sk, 8)
+        time.sleep(mesh.time_left - 20)
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        y = sk.local_map(lambda comm, a: spin(54) or a, x, placements=x.placements)
+        assert float(y.sum()) == 8
+
+
 @case("promise", seconds=120)
 @isolated
 def cut_during_local_map_is_recovered_from():
@@ -467,33 +508,6 @@ def cut_during_local_map_is_recovered_from():
             threading.Timer(2, cut, (nodes, *pair)).start()
             threading.Timer(37, heal, (nodes, *pair)).start()
         assert float(sk.local_map(share, x, placements=x.placements).sum()) == 1
-
-
-@known_bug
-@case("promise", seconds=120)
-@isolated
-def cut_that_outlasts_the_timeout_of_local_map_is_recovered_from():
-    """So it does if the function's `timeout` runs out before the cut has been noticed."""
-    import skerry as sk
-
-    def share(comm, own):
-        if comm.rank == 0:
-            has_begun.touch()
-        until(is_cut.exists, 30)
-        return own / comm.all_reduce(own.sum())
-
-    def cut_for_a_while():
-        until(has_begun.exists, 30)
-        for pair in (1, 2), (2, 1):
-            cut(nodes, *pair)
-            threading.Timer(20, heal, (nodes, *pair)).start()
-        is_cut.touch()
-
-    nodes, has_begun, is_cut = slurm(2), Path("has-begun").absolute(), Path("is-cut").absolute()
-    with sk.Mesh(4, cluster="slurm", on_failure="recover"):
-        x = rows(sk, 8)
-        threading.Thread(target=cut_for_a_while).start()
-        assert float(sk.local_map(share, x, placements=x.placements, timeout=5).sum()) == 1
 
 
 @case("promise", seconds=200)
@@ -536,26 +550,32 @@ def machine_that_is_cut_off_from_its_one_partner_is_left_out():
 @known_bug
 @case("promise", seconds=200)
 @isolated
-def recovery_by_hand_leaves_out_the_machine_that_is_cut_off():
-    """So does `recover()`, by its second try, on a mesh that raises at the first cut link."""
+def recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut():
+    """So does `recover()`, by its second try, on a mesh that raises at the first cut link. The
+    faulty machine loses its links while its partner computes, so it is the first to report."""
     import skerry as sk
 
     def count(comm):
-        spin(8 * comm.rank)  # The machine that is cut off is the first to wait, and so to report.
+        comm.all_reduce(1.0)
+        if comm.rank == 0:
+            for other in others:
+                cut({faulty: ()}, faulty, other)
+        spin(20 * comm.rank)
         return comm.all_reduce(1.0)
 
     nodes = slurm(4)
     with sk.Mesh(2, cluster="slurm", machines=2, spares=2, deadline=2) as mesh:
         faulty = int(mesh.workers[0].machine[1:])
-        for other in nodes.keys() - {faulty}:
-            cut(nodes, faulty, other)
-            cut(nodes, other, faulty)
+        others = sorted(nodes.keys() - {faulty})
         for _ in range(2):
             with contextlib.suppress(sk.MeshError):
                 sk.local_map(count, placements=(sk.Replicate(),))
+            for other in others:
+                heal(nodes, faulty, other)
             mesh.recover()
-        left = {worker.machine for worker in mesh.workers}
-        assert f"n{faulty}" not in left, f"n{faulty} is cut off, and the mesh is on {left}"
+            if f"n{faulty}" not in (left := {worker.machine for worker in mesh.workers}):
+                return
+        raise AssertionError(f"n{faulty} was cut off twice, and the mesh is on {left}")
 
 
 @case("promise", seconds=90)
@@ -608,6 +628,62 @@ def submission_with_its_own_comment_that_timed_out_leaves_no_job():
     comments = lambda: sh("squeue -h -tall -o%k || true").split()  # noqa: E731
     assert until(lambda: comments() == ["tides"] * 2, 30), "the job was never accepted"
     assert until(lambda: sh("squeue -h -o%A") == "1", 30), f"left: {sh('squeue -h -o%A,%T')}"
+
+
+@case("promise", seconds=120, long=True)
+@isolated
+def submission_with_a_comment_that_timed_out_leaves_no_job():
+    """A submission that timed out leaves no job, though the user has given it a comment."""
+    import skerry as sk
+
+    slurm(1)
+    controller = int(text_of("slurm/slurmctld.pid"))
+    os.kill(controller, signal.SIGSTOP)
+    threading.Timer(20, os.kill, (controller, signal.SIGCONT)).start()
+    with contextlib.suppress(sk.MeshError):
+        sk.Mesh(2, cluster="slurm", job={"comment": "tides"}).close()
+    assert until(lambda: sh("squeue -h -tall || true"), 30), "the job was never accepted"
+    assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
+
+
+@known_bug
+@case("promise", seconds=120, long=True)
+@isolated
+def cut_during_local_map_with_a_short_timeout_is_recovered_from():
+    """A cut is recovered from, though the function's `timeout` is shorter than the deadline."""
+    import skerry as sk
+
+    def share(comm, own):
+        spin(4)
+        return own / comm.all_reduce(own.sum())
+
+    nodes = slurm(2)
+    with sk.Mesh(4, cluster="slurm", on_failure="recover") as mesh:
+        x = rows(sk, 8)
+        mesh.wait()
+        for pair in (1, 2), (2, 1):
+            threading.Timer(2, cut, (nodes, *pair)).start()
+            threading.Timer(37, heal, (nodes, *pair)).start()
+        assert float(sk.local_map(share, x, placements=x.placements, timeout=3).sum()) == 1
+
+
+@case("promise", seconds=200, long=True)
+@isolated
+def recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach():
+    """`mesh.recover()` leaves out a machine that has lost its links to all the others."""
+    import skerry as sk
+
+    nodes = slurm(8)
+    with sk.Mesh(7, cluster="slurm", machines=7, spares=1, deadline=2) as mesh:
+        x, faulty = rows(sk, (700, 700)), int(mesh.workers[0].machine[1:])
+        mesh.wait()
+        for other in nodes.keys() - {faulty}:
+            cut(nodes, faulty, other)
+            cut(nodes, other, faulty)
+        with contextlib.suppress(sk.MeshError):
+            float((x + x.T).sum())
+        mesh.recover()
+        assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
 
 
 if __name__ == "__main__":
