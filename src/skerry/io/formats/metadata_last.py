@@ -45,6 +45,8 @@ class MetadataLast(WrapperStore[Any]):
         self.reads_itself = False  # some of the values come from the arrays that are written
         self._held: dict[str, bytes | None] = {}
         self._seen: dict[str, bytes | None] = {}  # metadata, as it was when we first looked
+        self._members: dict[str, Container[str]] = {}  # of each group, when we first listed it
+        self._is_publishing = False
         self._drafts: dict[str, ChunkDraft] = {}  # by their arrays' folders
         self._replacement: tuple[str, str, SyncedStore] | None = None
 
@@ -78,8 +80,8 @@ class MetadataLast(WrapperStore[Any]):
 
     def overwritten(self) -> list[str]:
         """The locations of the arrays, other than coordinates, whose old elements will change."""
-        arrays = (draft.array for draft in self._drafts.values() if draft.overwrites)
-        return [zarrs.location(x.store_path) for x in arrays if not _is_coordinate(x)]
+        drafts = (x for x in self._drafts.values() if x.overwrites and not _is_coordinate(x.array))
+        return [zarrs.location(x.array.store_path) for x in drafts if x.has_other_values()]
 
     def hold_metadata_of(self, array: Any) -> None:
         """Only the array's own, where zarr would also make a group of every folder above it."""
@@ -98,13 +100,21 @@ class MetadataLast(WrapperStore[Any]):
         return await (call if isinstance(self.tree, Disk) else zarrs.answered(call, self._store))
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
+        """Until we publish, metadata stays as we first saw it, or xarray would find an array in
+        the way that it had just found absent."""
         if key in self._held:
             return None if (held := self._held[key]) is None else buffer_of(held)
         if not self.is_holding or posixpath.basename(key) not in METADATA:
             return await self._store.get(key, prototype, byte_range)
         content = await self._answer(self._store.get(key, prototype, byte_range))
-        self._seen.setdefault(key, None if content is None else content.to_bytes())
-        return content
+        group, name = posixpath.split(posixpath.dirname(key))
+        is_later = bool(name) and name not in self._members.get(group, {name})
+        seen = self._seen.setdefault(
+            key, None if content is None or is_later else content.to_bytes()
+        )
+        if self._is_publishing:
+            return content
+        return None if seen is None else buffer_of(seen)
 
     async def exists(self, key: str) -> bool:
         if self.is_holding and posixpath.basename(key) in METADATA:
@@ -149,7 +159,8 @@ class MetadataLast(WrapperStore[Any]):
 
         depth = len(prefix.strip("/").split("/")) if prefix else 0
         held = [key.split("/")[depth] for key in self._held_under(prefix)]
-        for name in dict.fromkeys([*held, *await self._answer(stored())]):
+        self._members.setdefault(prefix.strip("/"), set(names := await self._answer(stored())))
+        for name in dict.fromkeys([*held, *names]):
             if not (trees.is_ours(name) or self.tree.has_planted_link(join(prefix, name))):
                 yield name
 
@@ -169,7 +180,8 @@ class MetadataLast(WrapperStore[Any]):
         elif nodes := [*self._drafts, *map(posixpath.dirname, self._held)]:
             for draft in self._drafts.values():  # the claim would make its folder again
                 self.tree.check_is_untouched(draft.key)
-            with trees.claimed(self.tree, nodes, groups.outside(self._store)):
+            # Down to the arrays' own group, which another job may have as the root of its store.
+            with trees.claimed(self.tree, [*self._drafts] or nodes, groups.outside(self._store)):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
                 self._publish(uninterrupted)
         self._held.clear()
@@ -177,6 +189,7 @@ class MetadataLast(WrapperStore[Any]):
         self._discard_drafts()
 
     def _publish(self, uninterrupted: Guard) -> None:
+        self._is_publishing = True
         for folder, draft in self._drafts.items():
             self.tree.check_is_untouched(draft.key)
             if self.reads_itself:
@@ -247,6 +260,10 @@ class MetadataLast(WrapperStore[Any]):
                     refuse_if_half_replaced(self.tree, folder)
             if now != before and name != ".zmetadata":
                 self._held[key] = self._merged(key, before, now, ours)
+                have_both_appended = before and _shape(key, now) != _shape(key, before)
+                draft = self._drafts.get(folder)
+                if have_both_appended and draft and draft.has_other_values():
+                    raise _overtaken(self.tree, folder)
         for folder, draft in self._drafts.items():
             key = _key_of(draft.array)
             now = self._held.get(key) or self.tree.read(key)
@@ -464,13 +481,16 @@ def _check_is_current(tree: Tree, array: Any, stored: bytes | None) -> None:
     if stored is not None:
         now = zarr.AsyncArray(json.loads(stored), array.store_path)
         fits = now.ndim == array.ndim and all(map(operator.le, array.shape, now.shape))
-        if fits and (now.chunks, now.shards, now.dtype) == (
-            array.chunks,
-            array.shards,
-            array.dtype,
-        ):
+        if fits and _same(_encoding(now), _encoding(array)):
             return
     raise _overtaken(tree, array.path)
+
+
+def _encoding(array: Any) -> dict[str, Any]:
+    """All that says how its chunks are named and written."""
+    files = array.metadata.to_buffer_dict(default_buffer_prototype())
+    document = json.loads(files[posixpath.basename(_key_of(array))].to_bytes())
+    return _layout(document, "shape", "dimension_names")
 
 
 def _merged_attributes(old: Any, theirs: Any, ours: Any) -> dict[str, Any]:
