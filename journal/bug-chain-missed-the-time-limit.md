@@ -32,6 +32,9 @@ predict those cuts. This was not timed.
 
 ## Tests
 
+Expected to fail, for calls that suddenly cost more, in tests/cluster/cases_clusters.py:
+`chain_that_suddenly_slows_outlives_the_time_limit`. It must wait for a real limit, so it is marked `long`.
+
 tests/cluster/cases_clusters.py: `chain_of_short_operations_outlives_the_time_limit`.
 tests/driver/recovery/test_time_limit.py: `test_short_batches_do_not_get_a_job_that_fits_refused`.
 Still open, in tests/cluster/cases_clusters.py: `chain_on_an_unread_file_outlives_the_time_limit`,

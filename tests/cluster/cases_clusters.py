@@ -450,6 +450,28 @@ def chain_that_fills_the_memory_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
+@known_bug
+@case("promise", seconds=300, long=True)
+@isolated
+def chain_that_suddenly_slows_outlives_the_time_limit():
+    """A chain of short operations outlives its job's time limit, though many quick ones have made
+    its batches long."""
+    import skerry as sk
+
+    def step(row):
+        spin(0.25)
+        return row + 1
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+        x = rows(sk, (2, 8))
+        for _ in range(5000):
+            x = sk.roll(x, 1, axis=0)
+        for _ in range(400):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        assert float(x.mean()) == 401
+
+
 @case("promise", seconds=300)
 @isolated
 def recovery_late_in_a_job_does_not_make_the_next_job_futile():
@@ -506,6 +528,56 @@ def machine_that_no_other_can_reach_is_the_one_left_out():
         assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
 
 
+@case("promise", seconds=200)
+@isolated
+def machine_that_is_cut_off_from_its_one_partner_is_left_out():
+    """So it does on a mesh of two machines, where each start shows only one cut link."""
+    import skerry as sk
+
+    nodes = slurm(5)
+    options = {"machines": 2, "spares": 3, "on_failure": "recover", "deadline": 2}
+    with sk.Mesh(2, cluster="slurm", **options) as mesh:
+        x, faulty = rows(sk, (700, 700)), int(mesh.workers[0].machine[1:])
+        mesh.wait()
+        for other in nodes.keys() - {faulty}:
+            cut(nodes, faulty, other)
+            cut(nodes, other, faulty)
+        assert float((x + x.T).sum()) == 2 * 700 * 700
+        left = {worker.machine for worker in mesh.workers}
+        assert f"n{faulty}" not in left, f"n{faulty} is cut off, and the mesh is on {left}"
+
+
+@known_bug
+@case("promise", seconds=200)
+@isolated
+def recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut():
+    """So does `recover()`, by its second try, on a mesh that raises at the first cut link. The
+    faulty machine loses its links while its partner computes, so it is the first to report."""
+    import skerry as sk
+
+    def count(comm):
+        comm.all_reduce(1.0)
+        if comm.rank == 0:
+            for other in others:
+                cut({faulty: ()}, faulty, other)
+        spin(20 * comm.rank)
+        return comm.all_reduce(1.0)
+
+    nodes = slurm(4)
+    with sk.Mesh(2, cluster="slurm", machines=2, spares=2, deadline=2) as mesh:
+        faulty = int(mesh.workers[0].machine[1:])
+        others = sorted(nodes.keys() - {faulty})
+        for _ in range(2):
+            with contextlib.suppress(sk.MeshError):
+                sk.local_map(count, placements=(sk.Replicate(),))
+            for other in others:
+                heal(nodes, faulty, other)
+            mesh.recover()
+            if f"n{faulty}" not in (left := {worker.machine for worker in mesh.workers}):
+                return
+        raise AssertionError(f"n{faulty} was cut off twice, and the mesh is on {left}")
+
+
 @case("promise", seconds=90)
 @isolated
 def what_a_function_prints_reaches_the_log():
@@ -540,7 +612,24 @@ def submission_that_timed_out_leaves_no_job():
     assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
 
 
-@known_bug
+@case("promise", seconds=120)
+@isolated
+def submission_with_its_own_comment_that_timed_out_leaves_no_job():
+    """So does one whose `job=` sets `comment`. Another job with the same comment is left alone."""
+    import skerry as sk
+
+    slurm(1)
+    sh("sbatch --hold --job-name=skerry --comment=tides -o /dev/null --wrap true")
+    controller = int(text_of("slurm/slurmctld.pid"))
+    os.kill(controller, signal.SIGSTOP)
+    threading.Timer(20, os.kill, (controller, signal.SIGCONT)).start()
+    with contextlib.suppress(sk.MeshError):
+        sk.Mesh(2, cluster="slurm", job={"comment": "tides"}).close()
+    comments = lambda: sh("squeue -h -tall -o%k || true").split()  # noqa: E731
+    assert until(lambda: comments() == ["tides"] * 2, 30), "the job was never accepted"
+    assert until(lambda: sh("squeue -h -o%A") == "1", 30), f"left: {sh('squeue -h -o%A,%T')}"
+
+
 @case("promise", seconds=120, long=True)
 @isolated
 def submission_with_a_comment_that_timed_out_leaves_no_job():
