@@ -175,6 +175,19 @@ def slurm_ends_the_job():
     assert "Slurm job N ran out of time" in comes_back_after("scontrol update job={} endtime=now+1")
 
 
+def the_shell_of_a_pilot_is_the_last_to_be_ended():
+    """Slurm signals a job's processes one by one, and a shell remarks on its child's end."""
+    slurm = Slurm()
+    own = notebook(slurm)
+    (passer, *_) = (x for x in slurm.processes() if x.name() == "cat")
+    pipeline = passer.parent().parent().children()
+    for process in sorted(pipeline, key=lambda x: x != passer.parent()):
+        process.terminate()
+    psutil.wait_procs(pipeline, PROMISE)
+    time.sleep(1)  # for its remark to arrive
+    failure(own)
+
+
 def an_idle_mesh_gives_its_nodes_back():
     slurm = Slurm()
     own = notebook(slurm, "store='saves', lease=2, deadline=2")
@@ -383,6 +396,7 @@ def test_a_job_that_is_longer_than_its_time_limit(has_store):
         a_job_ends_with_its_driver,
         pytest.param(a_node_is_paused_before_the_job_starts, marks=pytest.mark.long),
         slurm_ends_the_job,
+        the_shell_of_a_pilot_is_the_last_to_be_ended,
         an_idle_mesh_gives_its_nodes_back,
         a_batch_script_uses_its_own_nodes,
         a_strict_centre,
