@@ -128,22 +128,30 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [The runs of the check of promises](promise-checks.md)
 - [Reading the fixes for looks, persist, reads and spill](reading-looking-fixes.md)
+- [Reading the fixes for options set at import](reading-preamble-fixes.md)
 - [A second reading of the security fixes](reading-security-fixes.md)
 - [Reading the fixes for users' functions](reading-shipping-fixes.md)
+- [A reading of the last small fixes](reading-small-fixes.md)
 - [A reading of the store's fixes](reading-store-fixes.md)
+- [Reading the fixes to values](reading-values-fixes.md)
+- [Reading the fixes to waiting, signals, cancelling and recovery](reading-waiting-fixes.md)
+- [A second reading of the protocol for writing Zarr and NetCDF](reading-writer-fixes.md)
 
 ### Data was lost
 
 - [If every listed head is blank and the old machines are off, a second store is founded](bug-every-head-blank.md). **Open.**
+- [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Open.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
+- [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [Blank machines that started first founded a second store](bug-second-store.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
+- [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
+- [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
-- [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
@@ -159,6 +167,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`cholesky` does not raise, and a scalar wraps when it is stored](bug-errors-that-never-came.md). **Partly fixed.**
+- [Every worker repeats what a module does before it sets an option](bug-lines-before-an-option-run-again.md). **Partly fixed.**
 - [Options that a module sets in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [One persisted array has a different value on each worker](bug-replicas-of-a-function.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
@@ -171,6 +180,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function that changes an argument spoils later blocks](bug-blocks-share-their-arguments.md)
 - [A chunk that is missing for a moment reads as the fill value](bug-chunk-away-for-a-moment.md)
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
+- [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
 - [A function gets other chunks than those asked for](bug-function-gets-other-chunks.md)
@@ -213,6 +223,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Hangs
 
 - [A dead worker goes unreported while the driver plans or opens a file](bug-driver-did-not-watch-while-busy.md). **Partly fixed.**
+- [A write to an object store that had stopped answering took 103 s to raise](bug-write-to-a-silent-store.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bug-cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bug-closing-held-up-the-error.md)
 - [Disks that copied from one another hung the store](bug-disks-deadlock.md)
@@ -221,20 +232,21 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C or a handler's `close()` hangs a later call](bug-signals-left-locks-held.md)
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)
 - [A large mesh took 41 to 52 s to hear that its store was silent](bug-waits-for-disks-add-up.md)
-- [A write to an object store that had stopped answering took 103 s to raise](bug-write-to-a-silent-store.md)
 
 ### Crashes
 
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
+- [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
-- [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
+- [Writes that had worked failed once they went through drafts](bug-drafts-refused-sound-writes.md)
 - [An empty piece under a stencil ended the mesh](bug-empty-piece-under-a-stencil.md)
 - [A function's `np.seterr` or `MemoryError` ends the mesh](bug-function-ends-the-mesh.md)
 - [A function with two results ends the mesh](bug-function-with-two-results.md)
 - [A head that woke alone ended the meshes of the cluster that had replaced it](bug-head-wakes-alone.md)
 - [The last task of a job array could not open a mesh](bug-last-task-of-a-job-array.md)
 - [A long collective in `local_map` is taken for a stuck mesh](bug-long-collective-was-a-false-alarm.md)
+- [`to_netcdf` failed if the script's working folder had been deleted](bug-netcdf-from-a-deleted-folder.md)
 - [A NumPy string as a name or a key failed the commit](bug-numpy-strings-as-names.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
 - [`to_zarr` of an array and a scalar from one file raises `IndexError`](bug-scalar-beside-an-array.md)
@@ -255,12 +267,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md). **Partly fixed.**
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md). **Partly fixed.**
 - [More room can store an array that crowds out the next](bug-stored-array-crowds-out-the-next.md). **Open.**
-- [A submission that timed out left a job behind](bug-submission-that-timed-out.md). **Partly fixed.**
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md). **Partly fixed.**
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md). **Open.**
 - [Three operations take memory that no plan counts](bug-workspaces-not-counted.md). **Open.**
 - [A write in other chunks holds a second copy](bug-write-in-other-chunks.md). **Open.**
 - [Recovery leaves out the sound machines, and keeps the one that is cut off](bug-wrong-machine-left-out.md). **Partly fixed.**
+- [`interp` and `compute=False` raise where Dask is not installed](bug-xarray-needs-dask.md). **Open.**
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
 - [A sound disk was given up because 512 workers called it at once](bug-crowd-gives-up-a-disk.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
@@ -268,6 +280,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save that recovered replaced one that began after it](bug-earlier-save-wins-after-recovery.md)
 - [An enormous length in a header raises OverflowError](bug-enormous-shape.md)
 - [An error outlived the elements that had it](bug-error-outlives-its-elements.md)
+- [An error that does not come again stops a recovery](bug-error-that-did-not-come-again.md)
+- [A mesh says that it has failed, and then carries on without a recovery](bug-failed-mesh-carries-on-after-a-cancel.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
 - [A plain redistribution took up to 1.87 shards](bug-huge-pages-in-a-redistribution.md)
@@ -285,8 +299,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
 - [Repair began minutes late in a large store](bug-repair-begins-late.md)
 - [`unique` of a small array held more than its dry run said](bug-scratch-of-a-short-sort.md)
+- [A cancelled Slurm job sometimes printed `Terminated` in the notebook](bug-shell-says-terminated.md)
 - [A short pause of a disk or of the head failed a save](bug-short-pause-fails-a-save.md)
 - [A redistribution just after other work held two shards](bug-spare-pages-in-a-redistribution.md)
 - [A large mesh's load ran a stand-in disk out of open files](bug-stand-in-disk-out-of-files.md)
 - [The store did not follow the cluster to its new head](bug-store-stays-with-the-old-head.md)
+- [A submission that timed out left a job behind](bug-submission-that-timed-out.md)
 - [A partial could have two values, and a maximum the wrong zero](bug-terms-combined-between-workers.md)
