@@ -30,6 +30,13 @@ that. A fork server's children had its environment, so they wrote during a look 
 one; each is now told as it starts, as is any child of `subprocess`'s, whatever its `env`. And `ds["sst"] -= 1` on a dataset that xarray had chunked left a
 stand-in in the user's dataset; while explaining, that now stays in place, on the twin.
 
+A third reading found four more. A child process that had used none of our names had no guard on
+xarray, so its template cleared the last output: now `import skerry` sets the guard if `SKERRY_LOOKING`
+is set, and a pool's task or a fork server's child brings it along. A zip file was taken for a new
+place. Dask's delayed write to an imagined store, computed after the look, returned with nothing
+written; it now raises. And a script that made its own input in two steps, or in an empty temporary
+file, lost the write; a look may now add to a place that it has itself made, though never clear it.
+
 Still open:
 
 - It cannot follow a job through Slurm or `ssh`, another launcher that drops the environment, or a
@@ -45,7 +52,9 @@ New refusals: writing or changing a real array inside a dry run's block, and wri
 array outside one. While a look is open, `Thread.start` and the pools' `submit` are wrapped, and
 `SKERRY_LOOKING` is set for child processes. A job can no longer open, in a dry run, the Zarr store
 that it has only pretended to write. xarray stays wrapped after a look. In a dry run's block, NumPy's
-data no longer replaces or changes a file through xarray.
+data no longer replaces or changes a file through xarray: a table that an earlier block began is left
+as it is, with a line in the log. A process that was started during a look, even by another thread, is
+refused such a write, and loads the whole library at `import skerry`.
 
 ## Tests
 

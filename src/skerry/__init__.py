@@ -3,6 +3,7 @@
 The public names load on first use, so that a worker imports only what it runs.
 """
 
+import os as _os
 from importlib import import_module
 from typing import TYPE_CHECKING
 
@@ -36,3 +37,6 @@ else:
     def _public():
         packages = map(import_module, ("skerry.api", "skerry.tools.public"))
         return {name: getattr(package, name) for package in packages for name in package.__all__}
+
+    if "SKERRY_LOOKING" in _os.environ:  # A look's child may write before it uses any of our names.
+        import_module("skerry.api.adapters").guard_writers()

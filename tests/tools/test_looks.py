@@ -14,6 +14,8 @@ import dask
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
+from zarr.storage import ZipStore
 
 import skerry as sk
 
@@ -294,3 +296,95 @@ def test_a_program_is_told_of_a_look_whatever_environment_it_is_given(mesh, fold
     earlier, ends = {**os.environ}, []
     explained(lambda: ends.append(subprocess.run(command, env=earlier, capture_output=True)))
     assert b"started during a dry run or sk.explain" in ends[0].stderr
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_delayed_write_of_dasks_data_does_not_pretend_later(mesh, folder, look):
+    writes = []
+    look(lambda: writes.append(TEMPLATES["dask"]()))
+    with pytest.raises(sk.PlanError, match="nothing would be written"):
+        writes[0].compute()
+
+
+CHILDREN = """
+import multiprocessing, subprocess, sys, skerry as sk, xarray as xr
+from concurrent import futures
+
+def write():
+    xr.Dataset(coords={"t": [0]}).to_netcdf(sys.argv[3])
+    xr.Dataset(coords={"t": [0]}).to_zarr("old.zarr", mode="w")
+
+def job():
+    if sys.argv[1] == "program":
+        subprocess.run([sys.executable, __file__, "child", *sys.argv[2:]])
+    elif sys.argv[1] == "pool":
+        with futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+            pool.submit(write).result()
+    else:
+        (process := multiprocessing.get_context(sys.argv[1]).Process(target=write)).start()
+        process.join()
+
+if __name__ == "__main__" and sys.argv[1] == "child":
+    write()
+elif __name__ == "__main__":
+    with sk.Mesh(2, dry_run=True):
+        job() if sys.argv[2] == "block" else sk.explain(job)
+"""
+
+
+@pytest.mark.parametrize(
+    "how", ["program block", "spawn explain", "forkserver block", "pool explain"]
+)
+def test_a_child_that_has_used_none_of_ours_spares_the_last_output(folder, tmp_path_factory, how):
+    (script := tmp_path_factory.mktemp("job") / "job.py").write_text(CHILDREN)
+    subprocess.run([sys.executable, script, *how.split(), script.parent / "input.nc"], check=True)
+    assert (script.parent / "input.nc").exists()
+
+
+def test_the_workers_of_a_real_mesh_are_in_no_look():
+    def is_told(_, block):
+        return block * ("SKERRY_LOOKING" in os.environ)
+
+    with sk.Mesh(2, dry_run=True), sk.Mesh(1):
+        x = sk.ones(4)
+        assert not sk.local_map(is_told, x, placements=x.placements).any()
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_look_may_make_its_own_input_in_several_steps(mesh, tmp_path, look):
+    whole, file, store = dataset(DATA), tmp_path / "input.nc", tmp_path / "input.zarr"
+    file.touch()  # as `tempfile` does
+
+    def job():
+        whole[["sst"]].to_netcdf(file)
+        whole[["depth"]].to_netcdf(file, mode="a")
+        whole.isel(t=slice(3)).to_zarr(store)
+        whole.isel(t=slice(3, 6)).to_zarr(store, append_dim="t")
+
+    look(job)
+    assert xr.load_dataset(file).equals(whole)
+    assert xr.load_dataset(store, engine="zarr").equals(whole)
+
+
+def test_but_not_change_what_a_real_job_has_put_there_since(tmp_path):
+    template = dataset(DATA).drop_vars("sst")
+    with sk.Mesh(2, dry_run=True):
+        for name in ("by another", "within"):
+            template.to_zarr(tmp_path / name)
+        zarr.open_group(tmp_path / "by another").attrs["is_done"] = True
+        template.to_zarr(tmp_path / "by another", mode="w")
+        with sk.Mesh(1):
+            dataset(sk.asarray(DATA)).to_zarr(tmp_path / "within", mode="a")
+        dataset(-DATA).to_zarr(tmp_path / "within", mode="a")
+    assert zarr.open_group(tmp_path / "by another").attrs["is_done"]
+    np.testing.assert_array_equal(xr.open_zarr(tmp_path / "within", chunks=None).sst, DATA)
+
+
+@pytest.mark.filterwarnings("ignore:Duplicate name")
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_template_spares_a_zip_file(mesh, tmp_path, look):
+    with ZipStore(tmp_path / "old.zip", mode="w") as store:
+        dataset(DATA).to_zarr(store)
+    before = contents(tmp_path)
+    look(lambda: dataset(-DATA).to_zarr(ZipStore(tmp_path / "old.zip", mode="w"), mode="w"))
+    assert contents(tmp_path) == before

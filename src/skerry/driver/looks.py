@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 # A dry run's block, `sk.explain`, and `skerry explain`, which has the whole process to itself.
 Kind = Literal["block", "function", "script"]
 _KINDS: tuple[Kind, ...] = "block", "function", "script"
+_Guards = list[Callable[[], None]]
 _VARIABLE = "SKERRY_LOOKING"  # tells a child process which kind of look started it
 # Each pool's module and class, and its methods that are given a task.
 _POOLS = (
@@ -50,6 +51,8 @@ class Look:
         self.meshes: list[Mesh] = within.meshes if within else []  # made while explaining
         self.made_up: list[bool] = outer.made_up if outer else []  # has an item if zeros were read
         self.written: dict[str, Any] = outer.written if outer else {}  # imagined stores, by place
+        self.made: dict[str, Any] = outer.made if outer else {}  # new places that it really wrote
+        self.is_inherited = False  # from a parent process, in which it may still be open
         self.began = next_serial()
         self._ended = mmap.mmap(-1, 1)  # which forked processes share
 
@@ -73,6 +76,7 @@ def _from_parent() -> Look | None:
         return None
     look = Look(kind)
     look.end()
+    look.is_inherited = True
     return look
 
 
@@ -84,7 +88,8 @@ _open: list[Look] = []
 _originals: dict[tuple[type, str], Any] = {}  # of the methods that are wrapped while any is open
 _lock = threading.RLock()
 # Called as each look begins, to guard other packages' writers, which need none of our arrays.
-guards: list[Callable[[], None]] = []
+# They are pickled for another process, which may not have imported their modules.
+guards: _Guards = []
 
 
 def here() -> Look | None:
@@ -103,6 +108,8 @@ def enter(mesh: "Mesh") -> None:
     look = explanation()
     if mesh.dry_run:
         _begin(look := Look("block", mesh, here()))
+    elif not look and (outer := here()):
+        outer.made.clear()  # A real job may now put its output there.
     _entered.set((*_entered.get(), look))
 
 
@@ -179,10 +186,14 @@ def _within(look: Look | None) -> Iterator[None]:
         _entered.reset(token)
 
 
+def _guard(these: _Guards) -> None:
+    for guard in these:
+        guard()
+
+
 def _begin(look: Look) -> None:
     """Python has no hook for new threads and tasks, so a few methods are wrapped for the time."""
-    for guard in guards:
-        guard()
+    _guard(guards)
     with _lock:
         _open.append(look)
         _tell_children()
@@ -248,11 +259,11 @@ def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) 
 def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
     """The look goes with the task."""
     if look := here():
-        carried = look if _is_of_threads(pool) else look.kind
+        run = functools.partial(_run, look if _is_of_threads(pool) else look.kind, guards)
         if args:
-            args = functools.partial(_run, carried, args[0]), *args[1:]
+            args = functools.partial(run, args[0]), *args[1:]
         else:  # `multiprocessing` also takes it by name
-            kwargs["func"] = functools.partial(_run, carried, kwargs["func"])
+            kwargs["func"] = functools.partial(run, kwargs["func"])
     return _starting_workers(original, pool, *args, **kwargs)
 
 
@@ -272,14 +283,15 @@ def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **
 def _from_server(original: Callable[..., None], handle: Any, process: Any) -> None:
     """A fork server's children get the environment that it started with, and not this one."""
     if look := here():
-        process.run = functools.partial(_run_as_child, look.kind, process.run)
+        process.run = functools.partial(_run_as_child, look.kind, guards, process.run)
     _starting_workers(original, handle, process)
 
 
-def _run_as_child(kind: Kind, run: Callable[[], None]) -> None:
+def _run_as_child(kind: Kind, parents: _Guards, run: Callable[[], None]) -> None:
     global _of_process
     os.environ[_VARIABLE] = kind
     _of_process = _from_parent()
+    _guard(parents)
     run()
 
 
@@ -287,8 +299,11 @@ def _is_of_threads(pool: Any) -> bool:
     return any(kind.__name__.startswith("ThreadPool") for kind in type(pool).__mro__)
 
 
-def _run(look: Look | Kind, task: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+def _run(
+    look: Look | Kind, parents: _Guards, task: Callable[..., Any], /, *args: Any, **kwargs: Any
+) -> Any:
     """A pool's task. In another process, it has a look of its own."""
+    _guard(parents)
     with _within(look) if isinstance(look, Look) else explaining(look):
         return task(*args, **kwargs)
 

@@ -1,7 +1,5 @@
 """xarray's chunk manager, and what xarray needs beyond it. Importing them changes nothing."""
 
-from functools import partial
-
 from skerry.api.adapters.patching import Switch
 from skerry.driver import looks
 
@@ -11,4 +9,10 @@ for_xarray = Switch(
     __name__,
     {"xarray": ("xarray_adjustments", "xarray_blocks", "xarray_writers"), "flox": ("for_flox",)},
 )
-looks.guards.append(partial(for_xarray.turn_on, for_good=True))
+
+
+def guard_writers() -> None:
+    for_xarray.turn_on(for_good=True)
+
+
+looks.guards.append(guard_writers)

@@ -21,6 +21,7 @@ from skerry.errors import PlanError
 from skerry.io.formats import zarrs
 
 _log = logging.getLogger("skerry")
+_TOO_LATE = "this write comes from a dry run, so nothing would be written"
 
 
 def unless_looking(wrapper: Function) -> Function:
@@ -39,10 +40,11 @@ def unless_looking(wrapper: Function) -> Function:
         for x in {x.mesh: x for x in arrays}.values():
             check_write(x)
         look = looks.here()
-        # A thread or a process that a dry run's block has left behind may write NumPy's data.
-        if not (look and (arrays or look.explains or look.is_open)):
+        # A thread that a dry run's block has left behind may write NumPy's data.
+        if not (look and (arrays or look.explains or look.is_open or look.is_inherited)):
             return wrapper(original, *args, **kwargs)
-        looks.check_is_open(look)
+        if arrays:
+            looks.check_is_open(look)
         if "datasets" in call:  # `save_mfdataset` passes each one on to `to_netcdf`
             return original(**call)
         write = _to_zarr if "store" in call else _to_netcdf
@@ -58,10 +60,46 @@ def _arrays_of(data: Any) -> list[Any]:
     return [x for x in held if x is not None]
 
 
-def _tell_if_dropped(look: looks.Look, arrays: list[Any], place: Any) -> None:
+def _begin_pretending(look: looks.Look, arrays: list[Any], place: Any) -> None:
     """NumPy's data may be the job's template, but in a block also a table of the sizes tried."""
+    looks.check_is_open(look)
     if not (arrays or look.explains):
         _log.warning("skerry: %s was left as it is, since this is a dry run's block", place)
+
+
+def _claim(look: looks.Look, name: str, is_vacant: bool, store: Any = None) -> bool:
+    """Whether a place is the look's own, since it was vacant when the look first came to it.
+
+    The `store` is kept, as some are named by their `id`.
+    """
+    if is_vacant:
+        look.made[name] = store
+    return is_vacant or (name in look.made and (look.is_open or look.is_inherited))
+
+
+def _may_write_file(look: looks.Look, path: Any, mode: str) -> bool:
+    """An empty one, such as `tempfile` makes, has nothing to lose."""
+    path = os.path.expanduser(path)
+    is_vacant = not os.path.lexists(path) or (os.path.isfile(path) and not os.path.getsize(path))
+    return _claim(look, os.path.realpath(path), is_vacant) and (is_vacant or mode in ("a", "r+"))
+
+
+def _may_write_store(look: looks.Look, call: Any, place: Any, store: Any) -> bool:
+    """A look may add to its own. It clears nothing, as a real job may have come there since."""
+    from zarr.storage import ZipStore
+
+    if isinstance(archive := call["store"], ZipStore):  # Merely opening one may empty it.
+        return _may_write_file(look, archive.path, "a" if archive._is_open else "w")
+    is_own = _claim(look, zarrs.location(place), not store.has_any(place.path), store)
+    return is_own and not (
+        call["mode"] == "w" and store.has_any((place / (call["group"] or "")).path)
+    )
+
+
+def _check_is_planned(look: looks.Look) -> None:
+    """A delayed write may be asked for after the look, when it must not pretend."""
+    if not look.is_open:
+        raise PlanError(_TOO_LATE)
 
 
 def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any]) -> Any:
@@ -71,10 +109,11 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
     root = zarrs.location(type(place)(place.store))
     store = look.written.get(root) or Imagined(place.store)
     # The script may go on to read a new store of its own data, and that destroys nothing.
-    if not (arrays or look.made_up or root in look.written or store.has_any(place.path)):
+    is_planned = arrays or look.made_up or root in look.written
+    if not is_planned and _may_write_store(look, call, place, store):
         return original(**call)
-    look.written[root] = store
-    _tell_if_dropped(look, arrays, place)
+    _begin_pretending(look, arrays, place)
+    look.written[root], store.check = store, functools.partial(_check_is_planned, look)
     if call["mode"] == "w":
         refuse_to_clear_a_source(arrays, place / (call["group"] or ""))
     target = type(place)(store, place.path) if place.path else store
@@ -85,15 +124,17 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
     """How NetCDF is written depends on the file, so a plan ends here as it does at a read."""
     path = call["filepath" if "filepath" in call else "path_or_file"]
     is_named = isinstance(path, (str, os.PathLike))  # or else the job has opened it itself
-    is_new = not (os.path.lexists(os.path.expanduser(path)) if is_named else look.explains)
-    if path is None or (is_new and not (arrays or look.made_up)):
+    if path is None or (
+        not (arrays or look.made_up)
+        and (_may_write_file(look, path, call["mode"]) if is_named else not look.explains)
+    ):
         return original(**call)
-    _tell_if_dropped(look, arrays, path)
+    _begin_pretending(look, arrays, path)
 
     def check() -> None:
         """A delayed write may be asked for after the look, when it must not pretend."""
         if not (looks.here() and look.is_open):
-            raise PlanError("this write comes from a dry run, so nothing would be written")
+            raise PlanError(_TOO_LATE)
 
     is_later = not call["compute"]
     for x in () if is_later else arrays:

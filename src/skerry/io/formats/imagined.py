@@ -4,7 +4,7 @@ import contextlib
 import operator
 import os
 import posixpath
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any
 
 from zarr.abc.store import Store
@@ -40,6 +40,7 @@ class Imagined(WrapperStore[Any]):
         self._changes: dict[str, Any] = {}  # None for a key that has been deleted
         self._cleared: tuple[str, ...] = ()  # folders
         self._room = _ROOM
+        self.check: Callable[[], object] = bool  # It raises once writes may no longer pretend.
 
     def __reduce__(self) -> Any:
         return operator.getitem, ([self._store], 0)
@@ -97,6 +98,7 @@ class Imagined(WrapperStore[Any]):
             yield name
 
     async def set(self, key: str, value: Any) -> None:
+        self.check()
         is_chunk = posixpath.basename(key) not in METADATA
         self._room -= len(value) * is_chunk
         self._changes[key] = None if is_chunk and self._room < 0 else value
@@ -110,6 +112,7 @@ class Imagined(WrapperStore[Any]):
             await self.set(key, value)
 
     async def delete(self, key: str) -> None:
+        self.check()
         self._changes[key] = None
 
     async def delete_dir(self, prefix: str) -> None:
