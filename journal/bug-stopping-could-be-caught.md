@@ -1,6 +1,6 @@
 # A dying or cancelled worker gives a row of NaN
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 ## How it showed
 
@@ -43,6 +43,7 @@ tests/driver/recovery/cases_hangs.py: `sigterm_to_a_worker_becomes_a_wrong_value
 tests/cluster/cases_clusters.py: `disagreement_fails_the_mesh_though_the_function_catches_it`.
 tests/driver/recovery/cases_signals.py: `caught_cancellation_stays_in_a_modules_cache`.
 tests/driver/recovery/test_caught_failures.py: the first four, and the last four. tests/net/test_catching.py.
+Still open, in tests/driver/recovery/cases_signals.py: `trial_that_was_broken_into_leaves_a_fallback_in_the_scripts_cache`.
 
 The case on Ctrl-C is a race, which mostly passes without the fix.
 `test_a_stand_in_for_a_cancelled_row_never_reaches_the_users_file` is the same without the race.

@@ -99,6 +99,36 @@ def caught_cancellation_stays_in_a_modules_cache():
         assert float(y.sum()) == 8
 
 
+@known_bug
+@case("wrong", seconds=90)
+def trial_that_was_broken_into_leaves_a_fallback_in_the_scripts_cache():
+    """Nor may a cache in the script's own process, where a function is tried to learn its dtype.
+
+    A worker dies during the load. The driver forbears for 5 s and then breaks in, and the function
+    catches that. After the recovery, the cache goes to the workers with its NaN.
+    """
+    cache = {}
+
+    def scale(rows):
+        if not cache:
+            try:
+                if doomed:
+                    os.kill(doomed.pop(), signal.SIGKILL)
+                    time.sleep(20)
+                cache["weight"] = 2.0
+            except BaseException:
+                cache["weight"] = np.nan
+        return rows * cache["weight"]
+
+    with sk.Mesh(1) as mesh:
+        doomed, x = [mesh.workers[0].pid], sk.ones((2, 2))
+        with contextlib.suppress(sk.MeshError):
+            sk.apply_gufunc(scale, "(i)->(i)", x)
+        mesh.recover()
+        total = float(sk.apply_gufunc(scale, "(i)->(i)", x).sum())
+        assert total == 8, f"no error, and the sum is {total}"
+
+
 @case("hang", seconds=90, measured=True)
 def trial_of_map_blocks_hides_a_dead_worker():
     """`map_blocks` tries its function before any operation has begun, and watches the mesh too."""
