@@ -129,6 +129,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The runs of the check of promises](promise-checks.md)
 - [Reading the fixes for looks, persist, reads and spill](reading-looking-fixes.md)
 - [Reading the fixes for options set at import](reading-preamble-fixes.md)
+- [A reading of the fixes that the first readings made](reading-second-fixes.md)
 - [A second reading of the security fixes](reading-security-fixes.md)
 - [Reading the fixes for users' functions](reading-shipping-fixes.md)
 - [A reading of the last small fixes](reading-small-fixes.md)
