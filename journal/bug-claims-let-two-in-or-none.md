@@ -17,7 +17,8 @@ holder. A write to a group claimed only the root.
 
 The first lease by name stays, and the others wait without one. Only a lease that is there can be silent. A claim's
 file says which machine made it, and another machine takes it over only after 20 s of silence. Claims reach down to the
-group of the arrays that are written.
+group of the arrays that are written. A writer that takes a claim over puts its own machine's name there, or the next
+writer on the dead one's machine would find the lock free and go in beside it. It cannot if it may not write that file.
 
 ## Cost
 
@@ -28,4 +29,5 @@ writer that is paused for longer than that loses its claim. Those 100 jobs now p
 
 `tests/io/formats/test_crossed_writes.py`: `test_many_jobs_all_get_the_claim_on_distant_objects`,
 `test_a_lease_that_had_only_been_withdrawn_is_not_deleted_as_it_comes_back`,
-`test_a_claim_holds_where_locks_reach_no_other_machine`, `test_a_group_is_claimed_by_whichever_root_it_is_reached`.
+`test_a_claim_holds_where_locks_reach_no_other_machine`, `test_a_group_is_claimed_by_whichever_root_it_is_reached`,
+`test_a_claim_that_is_taken_over_names_its_new_machine`, `test_a_file_that_was_linked_in_as_a_claim_is_not_written`.

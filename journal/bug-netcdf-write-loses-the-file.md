@@ -25,6 +25,8 @@ A template is filled where it lies, but the file that it replaces is kept until 
 
 `mode="a"` with `compute=False` wrote in the only copy, so a failure left old variables half overwritten. Its template is
 now a copy too. One that joins a file which this script still has open, or has yet to fill, is written in place.
+That is refused for NetCDF 3, where two delayed appends each laid the file out in their own way. They lost one of the new
+variables, as they do with Dask, and could turn the old ones to garbage.
 
 NetCDF 3 has no lock, so an append took the file from under its writer, even the script's own delayed write. The append
 now looks in `/proc` for a process that has the file open for writing. One on another machine cannot be seen, and loses
@@ -41,6 +43,7 @@ A sync for each file. An append to a file that is open for writing is refused. A
 `save_mfdataset_is_guarded_however_it_was_imported`. `tests/io/cases_disks.py`:
 `a_power_cut_after_a_netcdf_append_spares_the_old_variables`, `netcdf_write_goes_where_xarray_reads`.
 `tests/io/formats/test_crossed_writes.py`: `test_a_delayed_netcdf_append_that_fails_leaves_the_old_file`,
-`test_an_append_takes_no_netcdf_3_template_from_its_delayed_write`. `cases_files.py`:
+`test_an_append_takes_no_netcdf_3_template_from_its_delayed_write`,
+`test_delayed_appends_to_netcdf_3_must_take_turns`. `cases_files.py`:
 `netcdf_3_append_takes_no_file_from_a_writer_on_this_machine`, and
 `netcdf_3_append_takes_no_file_from_a_writer_on_another_machine`, which is expected to fail.

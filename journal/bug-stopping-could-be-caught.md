@@ -34,7 +34,13 @@ clears the exception is not seen either.
 ## Cost
 
 A function's `finally` blocks no longer run when the mesh fails, as they never did after SIGKILL. A cancellation
-waits for the end of a `try` with a bare `except:`, as it does for a call into compiled code.
+waits for the end of a `try` with a bare `except:`, as it does for a call into compiled code. If that is the whole
+function, or the body of a `while` loop, the workers are replaced after 10 s.
+
+A worker also refuses every function if a `finally` or an `except:` raised another error in the cancellation's place,
+although nothing was swallowed. That error's traceback is not at hand, so it cannot be told from one that an outer
+`except Exception` turned into a fallback. `mesh.release()` gets new workers. This is still open:
+`cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable`, in tests/driver/recovery/cases_signals.py.
 
 ## Tests
 

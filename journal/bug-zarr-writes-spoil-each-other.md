@@ -28,6 +28,10 @@ Variables that two jobs may both lengthen, which are coordinates and NumPy varia
 At first only their lengths were compared, so the second append silently replaced the first. A delayed write now checks
 its array's compressors and fill value too, and a write counts as its own source if it reads any array that it changes.
 
+Two writes in the default mode, `"w-"`, that both found no store could both return, and the later put its coordinates on
+the other's variables. Such a write now shares no variable, so the later is refused. With `mode="a"` the later still
+replaces the coordinates that both have made, as it would if it had begun later.
+
 A lease [cannot stop a request](bug-late-copy-in-an-object-store.md) that a paused driver had already begun, and nothing keeps out a program that does not use
 Skerry.
 

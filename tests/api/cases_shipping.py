@@ -207,5 +207,24 @@ def option_that_a_later_import_sets_again_is_the_drivers():
         assert float(y.max()) == outer.scaled(1)
 
 
+@known_bug
+@case("promise", seconds=90)
+def nested_function_of_a_module_may_use_dask():
+    """Dask pickles its local function, and pickle looks for that under the outermost one's name."""
+    Path("nesting.py").write_text(
+        "def analyse():\n"
+        "    def add_one(rows):\n"
+        "        import dask.array\n"
+        "        blocks = dask.array.from_array(rows).map_blocks(lambda x: x + 1, dtype=float)\n"
+        "        return blocks.compute(scheduler='sync')\n"
+        "    return add_one\n"
+    )
+    sys.path.insert(0, os.getcwd())
+    add_one = importlib.import_module("nesting").analyse()
+    with sk.Mesh(1):
+        y = sk.apply_gufunc(add_one, "(i)->(i)", sk.ones((2, 2)), output_dtypes=float)
+        assert float(y.sum()) == 8
+
+
 if __name__ == "__main__":
     main()

@@ -210,5 +210,29 @@ def ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped():
         assert float(x.sum()) == total + x.size
 
 
+@known_bug
+@case("promise", seconds=90)
+def cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable():
+    """Work that was cut short runs again, though the function's `finally` raised as it was left."""
+    folder = Path.cwd()
+
+    def model(rows):
+        try:
+            (folder / "reached").touch()
+            while not (folder / "open").exists():
+                time.sleep(0.01)
+            (folder / "scratch").touch()
+            return rows + 1
+        finally:
+            (folder / "scratch").unlink()
+
+    with sk.Mesh(1):
+        y = sk.apply_gufunc(model, "(i)->(i)", sk.ones((2, 2)), output_dtypes=float)
+        with cut_short(folder):
+            float(y.sum())
+        (folder / "open").touch()
+        assert float(y.sum()) == 8
+
+
 if __name__ == "__main__":
     main()

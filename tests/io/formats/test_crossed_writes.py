@@ -277,3 +277,49 @@ def test_a_coordinate_may_appear_just_before_we_make_it(
     monkeypatch.setattr(xr.backends.ZarrStore, "_create_new_array", overtaken)
     ours(OLD)[["sst"]].to_zarr(target, mode="a")
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None, consolidated=True), dataset(OLD))
+
+
+def test_of_two_writes_that_both_found_no_store_one_is_refused(mesh, tmp_path, monkeypatch):
+    """Or it would put its own dates on the variable of the one that has returned."""
+    target, create = tmp_path / "out", xr.backends.ZarrStore._create_new_array
+
+    def overtaken(*arguments, **options):
+        monkeypatch.undo()
+        ours(OLD, 50)[["salt"]].to_zarr(target)
+        return create(*arguments, **options)
+
+    monkeypatch.setattr(xr.backends.ZarrStore, "_create_new_array", overtaken)
+    with pytest.raises(sk.StoreError, match="another program"):
+        ours(OLD)[["sst"]].to_zarr(target)
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD, 50)[["salt"]])
+
+
+def test_a_claim_that_is_taken_over_names_its_new_machine(tmp_path, monkeypatch):
+    """Where locks reach no other machine, the dead writer's would otherwise find it free."""
+    (claim := tmp_path / folders.CLAIM).write_text("another machine")
+    monkeypatch.setattr(folders, "PATIENCE", 0.1)
+    with folders.closing(os.open(tmp_path, os.O_RDONLY)) as folder, folders.claimed(folder):
+        assert claim.read_bytes() == folders._kernel()
+
+
+def test_a_file_that_was_linked_in_as_a_claim_is_not_written(tmp_path, monkeypatch):
+    (notes := tmp_path / "notes").write_text("dear")
+    os.link(notes, tmp_path / folders.CLAIM)
+    monkeypatch.setattr(folders, "PATIENCE", 0.1)
+    with folders.closing(os.open(tmp_path, os.O_RDONLY)) as folder, folders.claimed(folder):
+        assert notes.read_text() == "dear"
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "scipy"])
+def test_delayed_appends_to_netcdf_3_must_take_turns(mesh, tmp_path, engine):
+    """Each would keep its own idea of where the variables lie, and spoil the old ones too."""
+    path, how = tmp_path / "a.nc", {"engine": engine, "format": "NETCDF3_64BIT"}
+    dataset(OLD)[["sst"]].to_netcdf(path, **how)
+    first = ours(OLD)[["salt"]].to_netcdf(path, "a", compute=False, **how)
+    other = ours(OLD)[["sst"]].rename(sst="u")
+    with pytest.raises(sk.StoreError, match="open for writing"):
+        other.to_netcdf(path, "a", compute=False, **how)
+    first.compute()
+    other.to_netcdf(path, "a", compute=False, **how).compute()
+    whole = dataset(OLD).assign(u=dataset(OLD).sst)
+    xr.testing.assert_equal(xr.load_dataset(path, engine=engine), whole)

@@ -83,7 +83,7 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
     target = place / (call["group"] or "")
     sinks.refuse_if_saved(location := zarrs.location(target))
     replacing.recover(target)
-    store = metadata_last.MetadataLast(place.store, _shared_in(data))
+    store = metadata_last.MetadataLast(place.store, () if mode == "w-" else _shared_in(data))
     store.is_template, call["storage_options"] = not call["compute"], None
     if mode == "w":
         refuse_to_clear_a_source(arrays, target)

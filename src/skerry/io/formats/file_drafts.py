@@ -160,7 +160,13 @@ def template_at(path: str, copy: bool) -> Iterator[None]:
     if not (os.path.exists(final) and _may_be_replaced(final)):
         yield
         return
-    if copy and (_is_written_by("self", final) or _is_unfilled(path)):
+    is_open = copy and _is_written_by("self", final)
+    if is_open and _is_netcdf_3(final):  # each writer would lay the file out in its own way
+        raise StoreError(
+            f"{path} is open for writing, and NetCDF 3 allows only one writer. Compute the earlier "
+            f"write or close the file, and append again"
+        )
+    if is_open or (copy and _is_unfilled(path)):
         yield
         return
     template = templates[path] = _unfilled[path] = Template(final, copy)
@@ -175,6 +181,11 @@ def template_at(path: str, copy: bool) -> Iterator[None]:
 
 def _is_unfilled(path: str) -> bool:
     return (template := _unfilled.get(path)) is not None and template.is_unfilled
+
+
+def _is_netcdf_3(path: str) -> bool:
+    with open(path, "rb") as file:
+        return file.read(3) == b"CDF"
 
 
 def _is_written_by(processes: str, final: str) -> bool:

@@ -163,7 +163,7 @@ def renewing(renew: Callable[[], None]) -> Iterator[None]:
 def claimed(folder: int, name: str = CLAIM) -> Iterator[None]:
     """Only one writer at a time runs the block. The claim is a lock on a file in `folder`, so it
     ends with its holder's process, and is never taken from one that is only paused. On some mounts
-    a lock does not reach other machines, so the file also says which machine made it."""
+    a lock does not reach other machines, so the file also says which machine holds it."""
     with closing(_take_claim(folder, name)) as claim:
         try:
             with renewing(lambda: os.utime(name, dir_fd=folder, follow_symlinks=False)):
@@ -199,7 +199,10 @@ def _take_claim(folder: int, name: str) -> int:
                 with contextlib.suppress(FileNotFoundError):  # its last holder has removed it
                     if os.path.samestat(status, os.lstat(name, dir_fd=folder)):
                         with contextlib.suppress(OSError):  # the first sign of life
-                            os.write(claim, _kernel()) if is_new else os.utime(claim)
+                            os.utime(claim)
+                        with contextlib.suppress(OSError):  # it may name a dead writer's machine
+                            if is_new or status.st_nlink == 1:  # or it is some other file too
+                                os.pwrite(claim, _kernel(), 0)
                         stack.pop_all()
                         return claim
             elif is_silent:
