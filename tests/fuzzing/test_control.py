@@ -77,7 +77,7 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
         pass
 
     methods = "trouble", "was_evicted", "note_failure", "stop", "end_last_session"
-    idle = dict.fromkeys(methods, nothing)
+    idle = dict.fromkeys(methods, nothing) | {"cut_ends": ()}
 
     @trials(100, 20_000)
     def check(rng):
