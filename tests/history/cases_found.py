@@ -3,20 +3,23 @@
 import concurrent.futures
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
 import psutil
 import xarray as xr
+import zarr
 
 import skerry as sk
 from tests.history import world
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -125,6 +128,32 @@ def mesh_that_has_said_it_failed_returns_no_array():
             return
         assert not has_failed, "the mesh raised its failure, and then returned an array"
         assert (values == np.arange(100.0)).all()
+
+
+@known_bug
+@case("wrong", seconds=120)
+def swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks():
+    """data.md: a `skerry-new-…` with metadata in it is "A whole replacement".
+
+    The folder is copied before each rename of an overwrite, which gives what a kill there would
+    leave. Whatever opens in it must be all of the old array or all of the new one.
+    """
+    zarr.create_array("sst.zarr", data=np.full(40, 1), chunks=(10,))
+    rename, cuts = os.rename, []
+
+    def copy_and_rename(*arguments, **options):
+        cuts.append(shutil.copytree("sst.zarr", Path(f"cut-{len(cuts)}")))
+        rename(*arguments, **options)
+
+    with sk.Mesh(2), mock.patch.object(os, "rename", copy_and_rename):
+        sk.to_zarr(sk.full((40,), 2), "sst.zarr", chunks=(10,), overwrite=True)
+    assert cuts, "nothing was renamed"
+    blank = []
+    for place in (place for cut in cuts for place in (cut, *cut.glob("skerry-*"))):
+        with contextlib.suppress(FileNotFoundError):
+            if set(zarr.open_array(place, mode="r")[...].tolist()) not in ({1}, {2}):
+                blank.append(str(place))
+    assert not blank, f"these open, and are neither the old array nor the new: {blank}"
 
 
 if __name__ == "__main__":
