@@ -192,7 +192,10 @@ class Write(NamedTuple):
             yield look | {"holds": self._holds(_listed(self.target)), "is_consolidated": True}
 
     def _holds_in_draft(self, draft: Path, member: str) -> list[str] | None:
-        """Once all the old members are aside, the draft's move up into their place one by one."""
+        """Once all the old members are aside, the draft's move up into their place one by one.
+        But a draft that opens is judged as it stands, since a user would take it for whole."""
+        if (array := _open(draft / member)) is not None:
+            return self._holds(array)
         with tempfile.TemporaryDirectory() as whole:
             if draft.with_name(draft.name.replace("-new-", "-old-")).exists():
                 ours = shutil.ignore_patterns("skerry-*", ".skerry-*")
