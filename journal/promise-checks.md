@@ -38,11 +38,16 @@ counts are what each printed at its end. One bug may give many violations.
 | 4507 | 479f4a4 | `folder` | 8 | 86, 183 | All | 3,460 | 164 | None |
 | 4508 | 479f4a4 | `standins` | 8 | 183, 47 | All | 2,146 | 154 | None |
 | 4509 | 479f4a4 | `cluster` | 7 | 94, 22 | All | 1,434 | 106 | None |
+| 4601 | 8329548 | `folder` | 6 | 2, 127 | One plain driver and both analysts, with every episode of writing and signals that raise | 1,968 | 151 | None |
+| 4602 | 8329548 | `cluster` | 6 | 2, 115 | All | 1,547 | 88 | None |
+| 4604 | 8329548 | `slurm` | 6 | 127, 31 | One plain driver and both analysts, with work past the time limit | 1,408 | 41 | None |
+| 4605 | 8329548 | `servers` | 6 | 115, 30 | All | 2,821 | 155 | None |
 
 baaf3af had the new protocol for writes, but not yet the fix for a function that catches SIGTERM, and each of its violations followed that signal.
 b8a161a had none of the fixes for writes, functions or `persist`. 7f1c128 is the first with fixes in every subject.
 At d14e408 `chain_of_short_operations_outlives_the_time_limit` was still open, and all three violations were that chain.
 479f4a4 has its fix, and seed 4502 ran that chain six times.
+8329548 has the fixes that came of the reviews. `pair` was not run on it.
 
 Seed 4505 says little about saving: 62 saves were refused and 8 acknowledged. Each refusal came while one of the two voters was gone and not yet
 forgotten. Saves went on after each of the four `repair --forget`.
@@ -54,6 +59,7 @@ forgotten. Saves went on after each of the four `repair --forget`.
 | Seed | Commit | Minutes | Load | Calls | Faults | Violations |
 |---|---|---|---|---|---|---|
 | 4506 | 479f4a4 | 6 | 84, 109 | 2,813 | 50 | `failed_is_silent` (P22): 1, `unreached`: 1 |
+| 4603 | 8329548 | 6 | 2, 73 | 2,578 | 54 | None |
 
 - **`failed_is_silent` is the library's fault:** [a mesh said that it had failed, and then carried on](bug-failed-mesh-carries-on-after-a-cancel.md). The values were right.
 - **`unreached` comes of so short a campaign.** A plain `write_file xarray new consolidated` was drawn only once, and Ctrl-C struck it.
@@ -122,3 +128,11 @@ analyst asks nothing of its mesh do not count towards the 30 in which it must be
 
 When stores came to be swapped member by member, `has_whole_draft` began to excuse a missing target if the *old* array was whole beside it.
 It again asks that all of the new one is there, in the draft or already moved up from it.
+
+That was checked at 8329548 by someone who had not written it, since no fault of seed 4603 struck a swap. Each of the campaign's eleven ways
+of writing was copied before every rename, and so was the undoing of each cut-off swap. Wherever a missing target was excused, the draft
+was then taken away, or lost its metadata or a chunk, or had a chunk cut short or made old. All 138 such forgeries were caught.
+
+The rule was still looser than at 212931b in one state: it excused a draft that opens and reads as blanks, because its chunks have
+moved up before its metadata. That state is [a bug](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md). A draft that opens is now
+judged as it stands, which refuses that state and no other. Neither form of the rule asks for the metadata of a draft's *group*.
