@@ -42,6 +42,7 @@ counts are what each printed at its end. One bug may give many violations.
 | 4602 | 8329548 | `cluster` | 6 | 2, 115 | All | 1,547 | 88 | None |
 | 4604 | 8329548 | `slurm` | 6 | 127, 31 | One plain driver and both analysts, with work past the time limit | 1,408 | 41 | None |
 | 4605 | 8329548 | `servers` | 6 | 115, 30 | All | 2,821 | 155 | None |
+| 4606 | 8329548 | `standins` | 6 | 73, 13 | All | 2,256 | 140 | None |
 
 baaf3af had the new protocol for writes, but not yet the fix for a function that catches SIGTERM, and each of its violations followed that signal.
 b8a161a had none of the fixes for writes, functions or `persist`. 7f1c128 is the first with fixes in every subject.
@@ -129,7 +130,7 @@ analyst asks nothing of its mesh do not count towards the 30 in which it must be
 When stores came to be swapped member by member, `has_whole_draft` began to excuse a missing target if the *old* array was whole beside it.
 It again asks that all of the new one is there, in the draft or already moved up from it.
 
-That was checked at 8329548 by someone who had not written it, since no fault of seed 4603 struck a swap. Each of the campaign's eleven ways
+That was checked at 8329548 by someone who had not written it, since seed 4603 cut short no write that was already whole. Each of the campaign's eleven ways
 of writing was copied before every rename, and so was the undoing of each cut-off swap. Wherever a missing target was excused, the draft
 was then taken away, or lost its metadata or a chunk, or had a chunk cut short or made old. All 138 such forgeries were caught.
 
