@@ -1,5 +1,6 @@
 """A failure never becomes a value, whatever the user's code or ours catches."""
 
+import math
 import multiprocessing
 import os
 import signal
@@ -154,7 +155,7 @@ def test_a_cancellation_waits_for_the_end_of_a_bare_try_and_no_longer(tmp_path, 
 
 def test_a_worker_whose_function_swallowed_a_cancellation_all_the_same_runs_no_more(tmp_path):
     def scale(rows):
-        cache = vars(sys.modules["math"])  # as any installed package's would be
+        cache = math.__dict__  # as any installed package's would be
         if "weight" not in cache:
             cache["weight"] = np.nan
             with Swallowing():
