@@ -127,6 +127,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 One entry for each cause, from the outside check of 212931b onwards. Each is fixed unless it says otherwise.
 
 - [The runs of the check of promises](promise-checks.md)
+- [Reading the fixes of the readings of writers and of waiting](reading-claim-fixes.md)
 - [Reading the fixes for looks, persist, reads and spill](reading-looking-fixes.md)
 - [Reading the fixes for options set at import](reading-preamble-fixes.md)
 - [A reading of the fixes that the first readings made](reading-second-fixes.md)
@@ -137,6 +138,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes to values](reading-values-fixes.md)
 - [Reading the fixes to waiting, signals, cancelling and recovery](reading-waiting-fixes.md)
 - [A second reading of the protocol for writing Zarr and NetCDF](reading-writer-fixes.md)
+- [What the fixes cost](what-the-fixes-cost.md)
 
 ### Data was lost
 
@@ -166,6 +168,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`cholesky` does not raise, and a scalar wraps when it is stored](bug-errors-that-never-came.md). **Partly fixed.**
 - [Every worker repeats what a module does before it sets an option](bug-lines-before-an-option-run-again.md). **Partly fixed.**
@@ -264,6 +267,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A join of files is refused for a chunk of our own choosing](bug-join-refused-for-its-chunk.md). **Open.**
 - [On hundreds of workers, small shards pass the memory bound](bug-memory-for-each-link.md). **Open.**
 - [A reshape, a sort or a roll can hold over two shards](bug-move-read-as-a-view.md). **Open.**
+- [A nested function that uses Dask is refused](bug-nested-function-that-uses-dask-is-refused.md). **Open.**
 - [`map_overlap` of a long chunked series fills the driver](bug-overlap-index-on-the-driver.md). **Open.**
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md). **Partly fixed.**
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md). **Partly fixed.**
@@ -293,6 +297,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [More room could miss the schedule that fits](bug-more-room-missed-the-lean-schedule.md)
 - [The sign of a rolling sum's or a transform's NaN depended on fusion](bug-nan-signs-by-tile.md)
 - [`where` gave NaNs of another sign the second time](bug-nan-signs-of-where.md)
+- [One missed call ends the start of a machine that is only slow](bug-one-missed-call-ends-a-slow-start.md)
 - [An open mesh could not save after machines were added to the store](bug-open-mesh-misses-added-disks.md)
 - [An array that carries an `OSError` keeps the others from recovering](bug-oserror-blocked-recovery.md)
 - [What a function printed never reached the log](bug-prints-never-reach-the-log.md)

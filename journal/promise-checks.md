@@ -137,3 +137,5 @@ was then taken away, or lost its metadata or a chunk, or had a chunk cut short o
 The rule was still looser than at 212931b in one state: it excused a draft that opens and reads as blanks, because its chunks have
 moved up before its metadata. That state is [a bug](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md). A draft that opens is now
 judged as it stands, which refuses that state and no other. Neither form of the rule asks for the metadata of a draft's *group*.
+
+A second reader checked the last change to `_holds_in_draft`: it only takes an excuse away.

@@ -1,9 +1,12 @@
 """People who share machines, on a network that cannot be trusted."""
 
+import os
 import time
 from pathlib import Path
 
 import numpy as np
+import psutil
+import pytest
 
 from tests.support.lab import ALICE, BOB, CLI, DISK_PORT, HEAD, LOGIN, Lab, run_in_lab, script
 
@@ -166,3 +169,43 @@ def listening_for_secrets():
 
 def test_neither_the_secret_nor_rays_token_is_on_the_wire():
     run_in_lab(listening_for_secrets)
+
+
+SLOW_ACTORS = """
+import os, socket, sys, time
+def hold(event, arguments):
+    if event == "import" and arguments[0] == "skerry" and "default_worker" in sys.argv[0]:
+        while socket.gethostname() == "n3" and os.path.exists({flag!r}):
+            os.utime({flag!r})
+            time.sleep(0.1)
+sys.addaudithook(hold)
+"""
+
+
+def a_slow_machine_misses_one_call():
+    flag = Path("slow").absolute()
+    Path("site").mkdir()
+    Path("site/sitecustomize.py").write_text(SLOW_ACTORS.format(flag=str(flag)))
+    os.environ["PYTHONPATH"] = os.path.abspath("site")
+    lab = Lab()
+    (raylet,) = (
+        x for x in psutil.process_iter() if x.name() == "raylet" and "10.88.0.3" in str(x.cmdline())
+    )
+    flag.touch()
+    flag.chmod(0o666)
+    os.utime(flag, (0, 0))
+    bob = lab.start(BOB, script("sk.Mesh((3,), cluster=HEAD, machines=3).close(); print('ok')"))
+    while not flag.stat().st_mtime:
+        assert bob.poll() is None, bob.communicate()[0]
+        time.sleep(0.1)
+    time.sleep(25)  # After 20 s it is waited for only while Ray answers there.
+    raylet.suspend()
+    time.sleep(4)
+    raylet.resume()
+    flag.unlink()
+    assert (said := bob.communicate()[0].strip()).endswith("ok"), said
+
+
+@pytest.mark.measured
+def test_a_machine_that_is_slow_to_start_may_miss_a_call():
+    run_in_lab(a_slow_machine_misses_one_call)

@@ -46,6 +46,7 @@ from skerry.net.watchdog import Watchdog, comes_true
 
 _T = TypeVar("_T")
 _PROBE = 2.0  # seconds for a machine to answer
+_LAPSE = 10.0  # seconds for which one that is slow to start, and has answered, may then miss calls
 _FRESH = 0.5  # seconds for which one look at the cluster serves every holder in this process
 _FREEING = 1.0  # seconds for workers to free their memory, before their cores go to the next mesh
 _PLACING = 90.0  # seconds that Ray may spend on placing a group, if a machine dies meanwhile
@@ -177,6 +178,7 @@ class RayGroup:
         self._actors: list[Any] = []
         self._starting: dict[Any, tuple[Host, Callable[[], Any]]] = {}  # by the offer that is owed
         self._tries = Counter[Host]()
+        self._answered: dict[str, float] = {}  # when Ray last did on each machine, once one is late
         self._offers: list[Offer] = []
         self._state: Waiting | Granted | Ended = Waiting("")
         self._looked = 0.0
@@ -297,7 +299,9 @@ class RayGroup:
             return self._state
         if len(late) > spares:
             # Where Ray still answers, the machine is only busy, or its file system cold.
-            slow = {node.id for node in _nodes() if node.answers and not self._cold.expired()}
+            self._answered |= {node.id: time.monotonic() for node in _nodes() if node.answers}
+            lately = math.inf if self._cold.expired() else time.monotonic() - _LAPSE
+            slow = {key for key, when in self._answered.items() if when > lately}
             if len(late := [host for host in late if host.id not in slow]) <= spares:
                 return self._state
             names = ", ".join(map(str, late[:4]))

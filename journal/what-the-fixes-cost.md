@@ -1,0 +1,21 @@
+# What the fixes cost
+
+212931b and 8329548 took turns on one idle 32-core AMD EPYC VM, three times each after one run to warm up. These are seconds, as
+medians with their ranges. Each bug's entry has the costs of its own fix.
+
+    python benchmarks/main_job.py --size medium --seed 4611 --no-check
+    python benchmarks/archive.py --gib 2 --cores 16 --settings 0
+
+| | 212931b | 8329548 | Ratio |
+|---|---|---|---|
+| The main job's run | 3.27 (3.08 to 3.30) | 3.18 (3.04 to 3.24) | within the range |
+| The same, from start to save | 5.69 (5.68 to 5.77) | 5.63 (5.35 to 5.66) | 0.99 |
+| Climatology | 1.50 (1.43 to 1.51) | 1.50 (1.49 to 1.52) | within the range |
+| Quantile | 1.74 (1.67 to 1.76) | 1.64 (1.62 to 1.75) | 0.94 |
+| Rechunk | 2.02 (2.01 to 2.06) | 2.47 (2.41 to 2.52) | 1.2 |
+| Anomaly | 3.09 (3.08 to 3.13) | 4.39 (4.17 to 4.47) | 1.4 |
+| Resample | 0.96 (0.93 to 1.00) | 1.39 (1.33 to 1.45) | 1.4 |
+| Rolling | 2.14 (2.03 to 2.22) | 3.32 (3.14 to 3.33) | 1.6 |
+
+The analyses that write a large Zarr store are those that slowed, presumably because each chunk is now synced before it is published.
+That was not profiled. An idle worker holds 2.7 MB more. Neither benchmark checked its results in these runs.
