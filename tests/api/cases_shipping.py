@@ -72,13 +72,9 @@ def file_that_is_written_again_as_it_was_is_no_change():
             assert y[row].to_numpy()[0] == row + 1
 
 
-@known_bug
 @case("wrong")
 def change_that_is_read_in_c_and_spares_the_first_block_is_noticed():
-    """A NetCDF file changes, which matters to one line alone, and that is read in another block.
-
-    Cause: worker/files_read.py sees only the files that are opened through Python.
-    """
+    """A NetCDF file changes, which matters to one line alone, and that is read in another block."""
     import netCDF4
 
     def write(offset):
@@ -119,13 +115,9 @@ def large_replicas_of_a_function_that_differs_by_worker_are_equal():
         assert firsts[0] == firsts[1], f"the replicas begin with {firsts}"
 
 
-@known_bug
 @case("wrong")
 def option_that_the_script_sets_in_c_holds_on_workers():
-    """The script itself, and not a module, has SciPy raise its errors, and a function catches one.
-
-    Cause: ops/shipping/preambles.py can run a module's lines again, but not the script's.
-    """
+    """The script itself has SciPy raise its errors, and a function catches one."""
     import scipy.special
 
     def with_a_default(a):
@@ -139,14 +131,10 @@ def option_that_the_script_sets_in_c_holds_on_workers():
         assert float(y.max()) == with_a_default(1.0)
 
 
-@known_bug
 @case("lost")
 def library_in_c_that_empties_a_file_at_import_is_stopped():
     """A function needs its module's shared library, so each worker imports the module, and that
-    has the library empty a file.
-
-    Cause: ops/shipping/harmless.py sees only Python's own calls, and those of NetCDF and HDF5.
-    """
+    has the library empty a file."""
     Path("model.py").write_text(
         "import ctypes\n"
         "LIBRARY = ctypes.CDLL(None)\n"
@@ -162,14 +150,10 @@ def library_in_c_that_empties_a_file_at_import_is_stopped():
     assert Path("results.txt").read_text() == "a day's work"
 
 
-@known_bug
 @case("wrong")
 def row_that_an_imported_module_appends_is_not_repeated():
     """A function needs its module's shared library, so each worker imports the module, and that
-    adds a row to a table.
-
-    Cause: ops/shipping/harmless.py lets an import append, as it cannot tell a table from a log.
-    """
+    adds a row to a table."""
     Path("survey.py").write_text(
         "import ctypes\n"
         "LIBRARY = ctypes.CDLL(None)\n"
@@ -186,13 +170,9 @@ def row_that_an_imported_module_appends_is_not_repeated():
     assert Path("runs.csv").read_text() == "one run"
 
 
-@known_bug
 @case("wrong")
 def option_that_a_later_import_sets_again_is_the_drivers():
-    """A module sets an option, and further down imports another, which sets it otherwise.
-
-    Cause: ops/shipping/preambles.py takes modules in the order in which their imports ended.
-    """
+    """A module sets an option, and further down imports another, which sets it otherwise."""
     setting = "import zarr\nzarr.config.set({{'async.concurrency': {}}})\n"
     Path("inner.py").write_text(setting.format(3))
     Path("outer.py").write_text(
@@ -207,7 +187,6 @@ def option_that_a_later_import_sets_again_is_the_drivers():
         assert float(y.max()) == outer.scaled(1)
 
 
-@known_bug
 @case("promise", seconds=90)
 def nested_function_of_a_module_may_use_dask():
     """Dask pickles its local function, and pickle looks for that under the outermost one's name."""

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-# Its options are out of sight, as they would be in C.
+# The function names none of its options.
 INSTALLED = """
 class Context:
     _state = [15]
@@ -103,10 +103,9 @@ def scale(a): return a * len(scipy.io.whosmat('table.mat')) + 2
     assert printed(tmp_path, text) == "2.0"
 
 
-def test_harm_that_the_option_depends_on_is_refused(tmp_path):
+def test_harm_that_the_option_depends_on_is_not_done_again(tmp_path):
     text = "import precise\nN = open('results', 'w').write(50 * 'x')\nprecise.precision(N)"
-    said = printed(tmp_path, text + USES_PRECISE)
-    assert "sets an installed package's options" in said and "would overwrite" in said
+    assert printed(tmp_path, text + USES_PRECISE) == "50.0"
 
 
 def test_a_module_may_ask_git_for_its_version(tmp_path):
@@ -168,7 +167,7 @@ DEPENDING = {
 
 
 @pytest.mark.parametrize("way", DEPENDING)
-def test_all_that_the_option_depends_on_is_run(tmp_path, way):
+def test_it_does_not_matter_how_the_option_was_worked_out(tmp_path, way):
     (tmp_path / "table.py").write_text("D = {'n': 1}\ndef load(): D['n'] = 50")
     assert printed(tmp_path, f"import precise\n{DEPENDING[way]}{USES_PRECISE}") == "50.0"
 

@@ -131,15 +131,16 @@ def test_credentials_go_only_to_a_function_that_names_them(monkeypatch, name, va
     assert surroundings.Surroundings.of_driver([name]).variables[name] == value
 
 
-@pytest.mark.parametrize("name, folder", [("FACTOR", "site-packages"), ("__version__", "target")])
-def test_an_installed_package_that_differs_is_refused(mesh, module, tmp_path, name, folder):
+@pytest.mark.parametrize("folder", ["site-packages", "target"])
+def test_an_installed_package_has_the_drivers_data_and_version(mesh, module, tmp_path, folder):
     (record := tmp_path / "target/package-1.dist-info/RECORD").parent.mkdir(parents=True)
-    record.write_text(f"installed{name}.py,,\n")
+    record.write_text(f"installed{folder[0]}.py,,\n")
     text = "__version__, FACTOR = 1, 2\ndef scale(a): return a * FACTOR"
-    package = module(text, f"installed{name}", folder)
-    assert mapped(package.scale) == 2
-    setattr(package, name, 3)
-    with pytest.raises(RuntimeError, match=f"{name} is 3 on the driver"):
+    package = module(text, f"installed{folder[0]}", folder)
+    for package.FACTOR in (2, 3, 2):
+        assert mapped(package.scale) == package.FACTOR
+    package.__version__ = 3
+    with pytest.raises(RuntimeError, match="__version__ is 3 on the driver"):
         mapped(package.scale)
 
 
@@ -181,6 +182,14 @@ def scale(a):
         "import xarray as xr\nfrom netCDF4 import Dataset\n"
         "xr.backends.NetCDF4DataStore(Dataset('results/table', 'w')).close()",
         "import zarr\nzarr.open_group('results', mode='w')",
+        "LIBRARY.unlink(b'results/table')",
+        "LIBRARY.rename(b'results/table', b'results/old')",
+        "LIBRARY.close(LIBRARY.creat(b'results/../results/table', 0o600))",
+        "LIBRARY.system(b'rm -f results/table')",
+        "LIBRARY.write(k := LIBRARY.open(b'results/table', os.O_WRONLY), b'x', 1)",
+        "import sqlite3\nwith sqlite3.connect('runs') as _runs:\n"
+        " _runs.execute('create table if not exists runs (name)')\n"
+        " _runs.execute('insert into runs values (1)')",
         "try: np.savetxt('results/table', [0])\nexcept Exception: pass",
     ],
 )
@@ -220,6 +229,36 @@ def test_an_imported_module_may_keep_a_cache_and_a_log(mesh, module, tmp_path):
     setup = f"open({str(tmp_path / 'log')!r}, 'a').close()\n_cache = {{}}"
     imported = module(IMPORTED.format(setup, "_cache.setdefault('k', 2)"), "imported")
     assert mapped(imported.scale) == imported.scale(1) == mapped(imported.scale) == 2
+
+
+def test_an_imported_module_logs_its_set_up_once_and_its_work_always(mesh, module, tmp_path):
+    setup = f"""
+import logging
+LOG = logging.getLogger({tmp_path.name!r})
+LOG.handlers or LOG.addHandler(logging.FileHandler({str(tmp_path / "log")!r}))
+LOG.warning('ready')
+"""
+    for k in (2, 3):
+        imported = module(IMPORTED.format(setup, f"(LOG.warning('work') or {k})"), "imported")
+        assert mapped(imported.scale) == k
+    lines = (tmp_path / "log").read_text().split()
+    assert lines.count("ready") == 2 and lines[-1] == "work"
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "import subprocess\nsubprocess.run('git describe --tags', shell=True, capture_output=True)",
+        "import sqlite3\nsqlite3.connect('runs').execute('create table if not exists t (x)')",
+        "import tempfile\nwith tempfile.NamedTemporaryFile() as _f: _f.write(b'x')\ndel _f",
+        "import ctypes.util, netCDF4, matplotlib.pyplot\nctypes.util.find_library('m')",
+        "print('ready', flush=True)\nos.makedirs('results', exist_ok=True)",
+    ],
+    ids=["git", "database", "temporary", "packages", "print"],
+)
+def test_an_import_that_harms_nothing_is_let_run(mesh, module, tmp_path, monkeypatch, setup):
+    monkeypatch.chdir(tmp_path)
+    assert mapped(module(IMPORTED.format(setup, 2), "imported").scale) == 2
 
 
 @pytest.mark.parametrize(
@@ -473,7 +512,7 @@ def weight(a): return _weight(a)
     "place, change",
     list(enumerate(["GRAVITY = 3.0", "set_order(2)", "Config.density = 2", "config.depth = 2"])),
 )
-def test_a_setting_deep_in_an_installed_package_is_noticed(mesh, module, place, change):
+def test_a_setting_deep_in_an_installed_package_takes_effect(mesh, module, place, change):
     package = module(INSTALLED, f"deep{place}", "site-packages")
 
     def weight(a):
@@ -481,8 +520,7 @@ def test_a_setting_deep_in_an_installed_package_is_noticed(mesh, module, place, 
 
     assert weight(1) == mapped(weight) == mapped(weight) == 9
     exec(change, vars(package))
-    with pytest.raises(RuntimeError, match=rf"deep{place}\.\S+ is \S+ on the driver"):
-        mapped(weight)
+    assert mapped(weight) == weight(1) != 9
 
 
 def test_a_function_may_catch_numpys_warnings_and_errors(mesh):

@@ -1,7 +1,8 @@
 """The files that a user's function has read, so that a later read can tell if one has changed.
 
-Repeating a block shows only the changes that matter to that block. Python's audit events show all
-the files that are opened through Python, but none that are opened in C.
+Repeating a block shows only the changes that matter to that block. Python's audit events show the
+files that are opened through Python. If the kernel says that the function keeps reading, one block
+is also rehearsed, which shows those that are read in C.
 """
 
 import contextlib
@@ -12,13 +13,16 @@ import stat
 import sys
 import threading
 from collections import OrderedDict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from skerry.units import MiB
+from skerry.worker import rehearsals
+from skerry.worker.rehearsals import Act, Call, Verdict
 
 _MOST_APPLICATIONS, _MOST_FILES = 256, 256
 _MOST_DIGESTED = MiB  # A larger file is known by its size and its time alone.
+_PATIENCE = 2  # seconds
 _NOT_DATA = ".py", ".pyc", ".nbi", ".nbc"  # Code is compared as it is sent. Numba caches it.
 _MACHINES_OWN = "/proc/", "/sys/", "/dev/", "/etc/"
 
@@ -32,6 +36,7 @@ class _Stamp(NamedTuple):
 # By application and path. A file that the function has ever written has no stamp, as it is a log or
 # a cache, which the function changes on other workers too.
 _stamps: OrderedDict[bytes, dict[str, _Stamp | None]] = OrderedDict()
+_reading_calls: dict[bytes, int] = {}  # how many calls of each application have read anything
 _opened: dict[int, dict[str, bool]] = {}  # by the thread that is watched: were they only read?
 
 
@@ -40,14 +45,20 @@ def is_watched(application: bytes) -> bool:
 
 
 @contextlib.contextmanager
-def watching(application: bytes) -> Iterator[None]:
-    """Files are stamped afterwards, as the function may have had another program write them."""
+def watching(application: bytes, again: Callable[[], object]) -> Iterator[None]:
+    """Files are stamped afterwards, as the function may have had another program write them.
+    `again` calls the function once more."""
     _listen()
+    reads = _count_of_reads()
     _opened[threading.get_ident()] = opened = dict[str, bool]()
     try:
         yield
     finally:
         _opened.pop(threading.get_ident(), None)
+    if _count_of_reads() > reads + 1:
+        calls = _reading_calls[application] = _reading_calls.get(application, 0) + 1
+        if calls == 2:  # The first may only have imported something.
+            opened = _rehearsed(again) | opened
     stamps = _stamps.setdefault(application, {})
     for path, is_only_read in opened.items():
         if path in stamps and not stamps[path]:
@@ -61,7 +72,42 @@ def watching(application: bytes) -> Iterator[None]:
         elif sum(map(bool, stamps.values())) < _MOST_FILES and (stamp := _stamp_of(path, earlier)):
             stamps[path] = stamp
     if len(_stamps) > _MOST_APPLICATIONS:
-        _stamps.popitem(last=False)
+        _reading_calls.pop(_stamps.popitem(last=False)[0], None)
+
+
+def _count_of_reads() -> int:
+    """This thread's, in any language. Asking is one more."""
+    with contextlib.suppress(OSError, IndexError):
+        descriptor = os.open("/proc/thread-self/io", os.O_RDONLY)
+        try:
+            return int(os.read(descriptor, 512).split()[5])
+        finally:
+            os.close(descriptor)
+    return 0
+
+
+def _rehearsed(run: Callable[[], object]) -> dict[str, bool]:
+    """The files that it uses, and whether it only reads them. It is let change none."""
+    opened: dict[str, bool] = {}
+
+    def judge(call: Call, _: set[str]) -> Verdict:
+        is_read, path = call.act in (Act.OPEN, Act.READ), os.path.normpath(call.path)
+        if call.act is Act.RUN:
+            return Verdict.STOP
+        if path.startswith("/") and _is_data(path):
+            opened[path] = opened.get(path, True) and is_read
+        # What it has inherited, such as a pipe or a file's position, it shares with the worker.
+        is_shared = call.act is Act.READ and path not in fresh
+        fresh.update([os.path.realpath(path)] if call.act is Act.OPEN else [])
+        return Verdict.ALLOW if is_read and not is_shared else Verdict.PREVENT
+
+    fresh: set[str] = set()
+    rehearsals.rehearse(run, judge, _PATIENCE, with_reads=True)
+    return opened
+
+
+def _is_data(path: str) -> bool:
+    return not (path.endswith(_NOT_DATA) or path.startswith(_MACHINES_OWN))
 
 
 def require_unchanged(application: bytes) -> None:
@@ -103,6 +149,6 @@ def _audit(event: str, arguments: Sequence[Any]) -> None:
     is_renamed = event == "os.rename"
     with contextlib.suppress(TypeError, OSError):  # It may be a descriptor.
         path = os.path.abspath(os.fsdecode(arguments[1 if is_renamed else 0]))
-        if not (path.endswith(_NOT_DATA) or path.startswith(_MACHINES_OWN)):
+        if _is_data(path):
             is_written = is_renamed or arguments[2] & (os.O_WRONLY | os.O_RDWR)
             opened[path] = opened.get(path, True) and not is_written

@@ -5,6 +5,7 @@ depends on a file or on the clock.
 """
 
 import contextlib
+import functools
 import hashlib
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
@@ -44,15 +45,20 @@ def check_witness(application: bytes, function: Callable[[Blocks], Blocks]) -> N
     files_read.require_unchanged(application)
     if application in _witnesses:
         blocks, results = _witnesses[application]
-        with files_read.watching(application):
-            check_same(results, _digest(function([block.copy() for block in blocks])))
+        again = functools.partial(_on_copies, function, blocks)
+        with files_read.watching(application, again):
+            check_same(results, _digest(again()))
+
+
+def _on_copies(function: Callable[[Blocks], Blocks], blocks: Blocks) -> Blocks:
+    return function([block.copy() for block in blocks])
 
 
 def remembered(application: bytes, function: Callable[[Blocks], Blocks], blocks: Blocks) -> Any:
     """Call `function`, which may write to `blocks`, and compare with any earlier such call."""
     if not (_is_recording or files_read.is_watched(application)):
         return function(blocks)
-    with files_read.watching(application):
+    with files_read.watching(application, functools.partial(_on_copies, function, blocks)):
         return _recorded(application, function, blocks) if _is_recording else function(blocks)
 
 

@@ -1,22 +1,28 @@
-"""Keeping a module's set-up from destroying files, when a worker has to run it a second time.
+"""Keeping a module's set-up from changing files, when a worker has to run it a second time.
 
-Python's audit events show whatever goes through Python. NetCDF and HDF5 open their files in C, so
-the user's own lines are also watched for the calls that make those files anew.
+Python's audit events show whatever goes through Python, and a rehearsal shows what is done in C.
+Where the kernel allows none, the user's lines are still watched for NetCDF's and HDF5's calls.
+What the module appends to a file, the driver has already appended, so that is thrown away.
 """
 
+import builtins
 import contextlib
 import dis
 import functools
+import io
 import itertools
 import os
 import re
 import sys
-from collections.abc import Iterator, Sequence
+import weakref
+from collections.abc import Callable, Sequence
 from types import CodeType, FrameType
 from typing import Any, NoReturn
 
 from skerry.ops.shipping.owners import is_users, package_of
 from skerry.ops.shipping.refusals import refuse
+from skerry.worker import rehearsals
+from skerry.worker.rehearsals import Act, Call, Verdict
 
 # Each event, and how many of its first arguments are paths.
 _DESTROYING = {"os.remove": 1, "os.rmdir": 1, "os.truncate": 1, "shutil.rmtree": 1, "os.rename": 2}
@@ -29,35 +35,102 @@ _PROBING = ("ctypes", "platform", "uuid", "numba")  # They run programs to learn
 _WRITING_IN_C = {"to_netcdf", "save_mfdataset", "to_hdf"}
 _OPENING_IN_C = {"Dataset", "File", "HDFStore", "open_file"}  # with the mode "w"
 _running: list[str] = []  # the user's modules whose set-up is under way, the innermost last
+_A_PROGRAM = "a program"
+_PATIENCE = 10  # seconds
+_logs: weakref.WeakSet[Any] = weakref.WeakSet()  # the files that imports have opened to append to
 _created: set[str] = set()  # the files that they have made themselves
-_reason = ""  # why a worker has to run them
 
 
 def is_importing() -> bool:
     return bool(_running)
 
 
-@contextlib.contextmanager
-def import_of(module: str, reason: str) -> Iterator[None]:
-    global _reason
+def run_import(module: str, run: Callable[[], object], is_repeat: bool) -> None:
+    """`is_repeat` says that the driver has run it."""
     _listen()
-    _reason = reason
-    tracer = sys.gettrace()
-    try:
+    is_outermost = not _running
+    with contextlib.ExitStack() as undo:
+        undo.callback(_created.clear if is_outermost else int)
+        undo.callback(_running.__delitem__, slice(len(_running), None))
         _running.append(module)
+        if is_repeat:
+            _discard_appends(undo)
+        if is_outermost:
+            _rehearse(run)
+        undo.callback(sys.settrace, sys.gettrace())
         sys.settrace(_trace)
-        yield
-    finally:
-        sys.settrace(tracer)
-        _running.pop()
-        if not _running:
-            _created.clear()
+        run()
+
+
+def _rehearse(run: Callable[[], object]) -> None:
+    harms = []
+
+    def judge(call: Call, allowed: set[str]) -> Verdict:
+        if harm := _harm_of(call, allowed):
+            harms.append(harm)
+        return Verdict.STOP if harm else Verdict.ALLOW
+
+    rehearsals.rehearse(run, judge, _PATIENCE)
+    for harm in harms:
+        _refuse(harm)
+
+
+def _harm_of(call: Call, allowed: set[str]) -> str:
+    """`allowed` has the real paths that `_audit` has let through, and whether any program is."""
+    if call.act is Act.RUN or not call.is_own:
+        return "run another program" if call.act is Act.RUN and _A_PROGRAM not in allowed else ""
+    path = os.path.realpath(call.path)
+    if call.act is Act.OPEN or not call.path.startswith("/") or path in allowed:
+        return ""
+    if path.endswith("-wal"):  # SQLite's. Readers make and remove it too, but never write to it.
+        return f"write to {path.removesuffix('-wal')}" if call.act is Act.WRITE else ""
+    is_data = os.path.isfile(path) or os.path.isdir(path) or not os.path.lexists(path)
+    if not is_data or path.endswith("-shm") or path.startswith("/dev/shm/"):
+        return ""
+    return _harm_to([path], "" if call.act is Act.CREATE else call.act.value)
+
+
+def _discard_appends(undo: contextlib.ExitStack) -> None:
+    """A file that stays open, as a log does, is written to again once the import is over."""
+    opener, is_over = builtins.open, []
+
+    def opening(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
+        is_append = not is_over and "a" in mode and "+" not in mode and os.path.isfile(file)
+        opened = opener(file, mode, *args, **kwargs)
+        if is_append and _is_users_doing(sys._getframe(1)):
+            _logs.add(opened)
+            _divert(opened, undo)
+        return opened
+
+    if opener.__module__ == __name__:  # An outer import does this.
+        return
+    for log in [x for x in _logs if not x.closed]:
+        _divert(log, undo)
+    undo.callback(is_over.append, True)
+    for module in (builtins, io):
+        undo.callback(setattr, module, "open", module.open)
+        setattr(module, "open", opening)  # noqa: B010
+
+
+def _divert(file: Any, undo: contextlib.ExitStack) -> None:
+    def restore() -> None:
+        if not file.closed:
+            file.flush()
+            os.dup2(real, file.fileno(), inheritable=False)
+
+    file.flush()
+    undo.callback(os.close, real := os.dup(file.fileno()))
+    undo.callback(restore)
+    nowhere = os.open(os.devnull, os.O_WRONLY)
+    os.dup2(nowhere, file.fileno(), inheritable=False)
+    os.close(nowhere)
 
 
 def _refuse(harm: str) -> NoReturn:
     refuse(
-        f"{_reason}, so each worker imports your module {_running[-1]} for itself, and that would "
-        f'{harm} again. Move that step into a function, or under `if __name__ == "__main__":`'
+        f"this function uses something that cannot be sent, so each worker imports your module "
+        f"{_running[-1]} for itself, and that would {harm} again. Move that step into a function, "
+        f'or under `if __name__ == "__main__":`'
     )
 
 
@@ -69,18 +142,26 @@ def _listen() -> None:
 def _audit(event: str, arguments: Sequence[Any]) -> None:
     if not _running:
         return
+    paths: Sequence[Any] = arguments[: _DESTROYING.get(event, 1)]
     if event in _LAUNCHING:
-        harm = "" if _only_asks(event, arguments) else "run another program"
+        paths, harm = (), "" if _only_asks(event, arguments) else "run another program"
     elif event in _DESTROYING:
-        harm = _harm_to(arguments[: _DESTROYING[event]], "delete or replace")
+        harm = _harm_to(paths, "delete or replace")
     elif event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
-        harm = "" if arguments[2] & os.O_APPEND else _harm_to(arguments[:1], "overwrite")
+        is_harmless = arguments[2] & os.O_APPEND or os.path.isdir(paths[0])  # as `tempfile` says
+        harm = _harm_to(paths, "" if is_harmless else "overwrite")
     elif event == "os.mkdir":
-        harm = _harm_to(arguments[:1], "")
+        harm = _harm_to(paths, "")
     else:
         return
-    if harm and _is_users_doing(sys._getframe(1)):
+    is_users_doing = _is_users_doing(sys._getframe(1))
+    if harm and is_users_doing:
         _refuse(harm)
+    if not paths:
+        rehearsals.note(_A_PROGRAM)
+    elif not (is_users_doing and event == "open" and builtins.open.__module__ == __name__):
+        for path in (x for x in paths if not isinstance(x, int)):
+            rehearsals.note(os.path.realpath(os.fsdecode(path)))
 
 
 def _only_asks(event: str, arguments: Sequence[Any]) -> bool:
@@ -92,7 +173,7 @@ def _only_asks(event: str, arguments: Sequence[Any]) -> bool:
 
 def _harm_to(paths: Sequence[Any], verb: str) -> str:
     """Nothing for a path that is not there yet, which is then the module's own to change."""
-    for path in (os.path.abspath(os.fsdecode(x)) for x in paths if not isinstance(x, int)):
+    for path in (os.path.realpath(os.fsdecode(x)) for x in paths if not isinstance(x, int)):
         if not os.path.lexists(path):
             _created.add(path)
         is_spare = "/__pycache__/" in path or path.startswith(("/dev/null", "/dev/std", "/proc/"))
@@ -106,7 +187,7 @@ def _is_users_doing(frame: FrameType | None) -> bool:
     for the import, as Zarr's do, unless it is one of ours."""
     while frame:
         module = frame.f_globals.get("__name__")
-        if package_of(module) in (*_PROBING, "skerry"):
+        if package_of(module) in (*_PROBING, "skerry") and frame.f_code.co_name != "opening":
             return False
         if frame.f_code.co_name == "<module>" and "__file__" in frame.f_globals:
             return module in _running

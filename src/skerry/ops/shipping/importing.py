@@ -4,10 +4,8 @@ Such an import is the last resort, for what could not be sent by value. It runs 
 once more, so that is kept `harmless`, and the outcome must be what the driver has.
 """
 
-import ast
 import contextlib
-import importlib
-import importlib.util
+import functools
 import pickle
 import sys
 from collections.abc import Callable, Collection, Iterable
@@ -15,31 +13,30 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any
 
-from skerry.ops.shipping import harmless, refusals
+from skerry.ops.shipping import harmless
 from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
-from skerry.ops.shipping.owners import is_users_file, package_of
-from skerry.ops.shipping.preambles import Preamble
+from skerry.ops.shipping.owners import is_users_file
 from skerry.ops.shipping.refusals import refuse
-from skerry.ops.shipping.surroundings import PACKAGES_WITH_OPTIONS
 
-_SETS_OPTIONS = "one of your modules sets an installed package's options as it is imported"
 _latest: dict[str, ModuleType] = {}  # what was last imported, which the next function may use too
-_preambles_run: dict[str, tuple[Preamble, ModuleType]] = {}  # the latest of each module
 
 
 class Importer:
     """One snapshot's finder for `sys.meta_path`. It passes over all that is installed."""
 
     def __init__(
-        self, users: Collection[str], fingerprints: Fingerprints, set_options: Callable[[str], None]
+        self,
+        users: Collection[str],
+        fingerprints: Fingerprints,
+        with_options: Collection[str],
+        set_options: Callable[[str], None],
     ) -> None:
-        self._set_options = set_options
+        self._with_options, self._set_options = with_options, set_options
         self.users, self.fingerprints = {*users, "__main__"}, fingerprints
         self.names = set(users)  # with those that only the function has imported
         self.sources: list[tuple[Any, bytes]] = []  # what must not be drawn from, and its state
         self._imported: dict[str, ModuleType] = {}
         self._unchecked: list[ModuleType] = []
-        self._preambles: dict[str, Preamble] = {}  # while they are being run
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
         others = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
@@ -52,7 +49,7 @@ class Importer:
         if spec and spec.origin and (name in self.users or is_users_file(name, spec.origin)):
             self.names.add(name)
             spec.loader = _Loader(name, spec.origin, self.run)
-        elif spec and spec.origin and name in PACKAGES_WITH_OPTIONS:
+        elif spec and spec.origin and name in self._with_options and spec.origin.endswith(".py"):
             spec.loader = _Loader(name, spec.origin, self._run_and_set_options)
         return spec
 
@@ -67,44 +64,19 @@ class Importer:
 
     def run(self, loader: SourceFileLoader, module: ModuleType) -> None:
         name = module.__name__
-        if self._preambles:  # The function will not see this copy, so it need not be the driver's.
-            with harmless.import_of(name, _SETS_OPTIONS):
-                SourceFileLoader.exec_module(loader, module)
-            if name in self._preambles:
-                _preambles_run[name] = self._preambles[name], module
-            return
         if name in self.users and name not in self.fingerprints:
             refuse(
                 f"this function reaches your module {name} in a way that could not be foreseen, "
                 f"so it was not sent. Import what it needs of it by name, inside the function"
             )
         try:
-            with harmless.import_of(name, "this function uses something that cannot be sent"):
-                SourceFileLoader.exec_module(loader, module)
+            run = functools.partial(SourceFileLoader.exec_module, loader, module)
+            harmless.run_import(name, run, name in self.users)
             self._unchecked.append(module)
         finally:
             # Until the outermost import ends, one module could still change another's settings.
             if not harmless.is_importing():
                 self._check()
-
-    def run_preambles(self, preambles: list[Preamble]) -> None:
-        """What they set stays for the life of the worker, as it does for that of the driver."""
-        self._preambles = {x.module: x for x in preambles}
-        changed = set[str]()  # Where two modules set one option, the later must still prevail.
-        try:
-            for preamble in preambles:
-                done, module = _preambles_run.get(preamble.module, (None, None))
-                is_done = done and done.version == preamble.version
-                is_done = done and is_done and done.statements >= preamble.statements
-                if not is_done or changed & preamble.packages:
-                    changed |= preamble.packages
-                    module = _run_preamble(preamble)
-                    _preambles_run[preamble.module] = preamble, module
-                vars(module).update(preamble.data or {})
-        finally:
-            self._preambles = {}
-            for name in self.names:
-                sys.modules.pop(name, None)
 
     def _run_and_set_options(self, loader: SourceFileLoader, module: ModuleType) -> None:
         module.__loader__ = SourceFileLoader(loader.name, loader.path)  # It outlives this snapshot.
@@ -164,38 +136,6 @@ def _fill_fields(owner: Any, fields: Iterable[tuple[str, bytes]]) -> None:
             is_wanted = pickled and _is_empty(vars(owner).get(name))
             if is_wanted and not _is_empty(value := pickle.loads(pickled)):
                 setattr(owner, name, value)
-
-
-def _run_preamble(preamble: Preamble) -> ModuleType:
-    name, tree = preamble.module, ast.parse(preamble.source)
-    is_whole = len(preamble.statements) == len(tree.body)
-    tree.body = [x for k, x in enumerate(tree.body) if k in preamble.statements]
-    try:
-        if "." in name and any(_imports_from(package_of(name), x) for x in ast.walk(tree)):
-            importlib.import_module(name.rpartition(".")[0])
-        if name in sys.modules:  # Another has just imported it.
-            return sys.modules[name]
-        spec = importlib.util.spec_from_file_location(name, preamble.file)
-        assert spec
-        sys.modules[name] = module = importlib.util.module_from_spec(spec)
-        with harmless.import_of(name, _SETS_OPTIONS):
-            exec(compile(tree, preamble.file, "exec"), vars(module))
-    except (Exception, SystemExit) as error:
-        refuse(
-            refusals.take()
-            or f"your module {name} sets an installed package's options as it is imported, so each "
-            f"worker runs the lines that this needs, which raised {error!r}. Set them inside the "
-            f"function, or in a module of their own"
-        )
-    if not is_whole:  # Whatever imports it needs all of it.
-        del sys.modules[name]
-    return module
-
-
-def _imports_from(package: str, node: ast.AST) -> bool:
-    if isinstance(node, ast.ImportFrom):
-        return bool(node.level) or package_of(node.module) == package
-    return isinstance(node, ast.Import) and any(package_of(x.name) == package for x in node.names)
 
 
 class _Loader(SourceFileLoader):

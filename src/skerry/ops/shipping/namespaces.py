@@ -41,10 +41,20 @@ for _operation in (*_OTHER.split(), *(side + x for x in _BINARY.split() for side
 class StandIn(ModuleType):
     def __getattribute__(self, name: str) -> Any:
         if type(value := super().__getattribute__(name)) is Unsent:
+            if _is_picklers_look():
+                raise AttributeError(name)
             _complete(self)
             if type(value := super().__getattribute__(name)) is Unsent:
                 _refuse_use(value)
         return value
+
+
+def _is_picklers_look() -> bool:
+    """A pickler asks whether something that it holds has a name, and sends it by value if not.
+    What it holds is here, so it cannot be what was not sent."""
+    frame = sys._getframe(2)
+    is_look = frame.f_code.co_name == "_getattribute" and frame.f_globals["__name__"] == "pickle"
+    return is_look and bool(frame.f_back and frame.f_back.f_code.co_name != "find_class")
 
 
 def stand_in(name: str, names: Iterable[str], basics: dict[str, Any]) -> ModuleType:

@@ -15,7 +15,7 @@ import pkgutil
 import sys
 import threading
 import warnings
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple, NewType, TypeVar
 
@@ -43,8 +43,8 @@ from skerry.ops.shipping.owners import (
     serves_others,
     users_modules,
 )
-from skerry.ops.shipping.preambles import preambles_of
-from skerry.ops.shipping.settings import is_plain, settings_of, settings_of_class
+from skerry.ops.shipping.reach import Reach, is_followed
+from skerry.ops.shipping.settings import Settings, Survey, is_plain
 from skerry.ops.shipping.snapshots import Closing, Opening
 from skerry.ops.shipping.surroundings import Surroundings
 
@@ -115,28 +115,23 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
         self._sets: dict[int, tuple[Any, _Call]] = {}
-        self._tried: dict[int, bool] = {}
+        self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
         self._may_import = not by_value or any(map(serves_others, map(package_of, self._users)))
 
     def pickled(self, function: Any) -> bytes:
         self.dump(function)
         self._dump_what_is_named()
+        fingerprints, met, settings = self._dump_settings()
         if self._sets and not self._compared.isdisjoint(("set", "frozenset")):
             raise pickle.PicklingError(
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
                 "script's order. Use `isinstance`"
             )
-        fingerprints: Fingerprints = {}
-        digester = Digester({*self._users, "__main__"})
-        if self._may_import or not _UNFORESEEABLE.isdisjoint(self._names | self._words):
-            fingerprints = digester.fingerprints(self._users, self._names)
-        settings = settings_of(self._by_name, self._names, self._functions)
-        settings += (x for cls in self._hosts for x in settings_of_class(cls, self._names))
-        # The code of the modules that workers import counts too.
-        met = {} if self._by_value else digester.modules
-        settings += (x for module in sorted(met) for x in settings_of({module}, met[module], []))
-        packages = {*self._packages(), *(x.module for x in settings if x.module in self._by_name)}
+        packages = {
+            *self._packages(),
+            *(x for x in settings if x in self._by_name or is_followed(x)),
+        }
         packages |= self._by_name.intersection(self._users)
         script = self._modules.get(sys.modules["__main__"])
         closing = Closing(
@@ -152,14 +147,28 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         )
         self.dump(closing)
         surroundings = Surroundings.of_driver(self._words)
-        reached = {*(x.__name__ for x in (*self._modules, *self._members)), *self._by_name}
-        used = {*self._by_name, *met, *(x.__module__ for x in self._hosts)}
-        preambles = preambles_of(self._users, reached, set(map(package_of, used)))
-        if not self._by_value:  # The modules that workers import set their options then.
-            preambles = [x for x in preambles if x.module not in reached]
-        opening = Opening(surroundings, self._users, fingerprints, self._by_value, preambles)
+        opening = Opening(surroundings, self._users, fingerprints, self._by_value)
         parents = pickle.dumps(list(self._parents.values()), 5)
         return pickle.dumps(opening, 5) + parents + self._file.getvalue()
+
+    def _dump_settings(self) -> tuple[Fingerprints, Collection[str], Settings]:
+        """The user's code that a package has been given may itself reach more. It also returns the
+        fingerprints, and the installed modules that are used by those that workers import."""
+        while True:
+            fingerprints: Fingerprints = {}
+            digester, names = Digester({*self._users, "__main__"}), set(self._names)
+            if self._may_import or not _UNFORESEEABLE.isdisjoint(names | self._words):
+                fingerprints = digester.fingerprints(self._users, names)
+            met = {} if self._by_value else digester.modules
+            held = [*self._functions, *self._hosts, *(() if self._by_value else digester.installed)]
+            names = names.union(*met.values(), self._words if names & ANY_ATTRIBUTE else ())
+            survey = Survey(Reach({*self._by_name, *met}, held, names), self._can_be_sent)
+            known = len(self._names), len(self._by_name), len(self._functions), len(self._hosts)
+            if survey.users:
+                self.dump(_Call(_nothing, survey.users))
+                self._dump_what_is_named()
+            if known == (*map(len, (self._names, self._by_name, self._functions, self._hosts)),):
+                return fingerprints, met, survey.settings
 
     def _filters(self) -> Iterator[Any]:
         """They decide whether a warning is raised, and so whether the user's code catches it."""
@@ -377,8 +386,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _can_be_sent(self, x: Any) -> bool:
         if id(x) not in self._tried:
-            self._tried[id(x)] = _can_be_pickled(x)
-        return self._tried[id(x)]
+            self._tried[id(x)] = x, _can_be_pickled(x)
+        return self._tried[id(x)][1]
 
     def _missing_attributes(self) -> Iterator[Attribute]:
         for module in dict.fromkeys([*self._referred, *self._looked_up, *self._members]):

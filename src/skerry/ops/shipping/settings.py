@@ -1,125 +1,327 @@
-"""The settings of installed packages that a function depends on, which workers then compare.
+"""The state of installed packages that a function can reach, which a worker takes from the driver.
 
-A package's data also holds caches, counters and facts about the machine, which rightly differ. So
-only what the function names counts, and what looks like a setting in the code that it calls.
+It does not matter who set it, or how. The driver describes what it has now, and a worker changes
+whatever it has otherwise, for as long as the function runs. Left out is what a package keeps for
+its own ends, which rightly differs: flags, counters, addresses, and what cannot be pickled.
 """
 
+import contextlib
+import contextvars
+import dis
+import enum
 import functools
-from collections.abc import Iterator
-from types import FunctionType, ModuleType
+import importlib
+import io
+import os
+import pickle
+import sys
+import threading
+from collections import ChainMap
+from collections.abc import Callable, Iterable, Iterator
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping.fingerprints import SCALARS
-from skerry.ops.shipping.owners import SHARED, attributes_of, is_users, mentions_of, package_of
+from skerry.ops.shipping import refusals
+from skerry.ops.shipping.fingerprints import SCALARS, Digester, is_drawn_from
+from skerry.ops.shipping.holders import CACHED, CONTENTS, MISSING, Change, is_dispatcher, parts_of
+from skerry.ops.shipping.options import is_secret
+from skerry.ops.shipping.owners import SHARED, attributes_of, is_installed, is_users, package_of
+from skerry.ops.shipping.reach import Reach, is_followed, stores_of
+from skerry.units import KiB
 
-_MOST_COMPARED = 2000  # items of a list, a dict or an array
-_MOST_FOLLOWED = 100  # functions, from each one that the user's code names
+_MOST_ITEMS = 2000  # of a list, a dict or an array
+_LARGEST_PICKLED = 64 * KiB
+_DEEPEST = 6
+_STORE_GLOBAL = dis.opmap["STORE_GLOBAL"]
+_LEAST_ADDRESS = 2**40
+_HOLDERS = dict, threading.local, contextvars.ContextVar, SimpleNamespace, ChainMap
+_OF_VALUES = {"datetime", "decimal", "fractions", "pathlib", "re", "zoneinfo"}
+_CODE = FunctionType, type, BuiltinFunctionType, ModuleType, np.ufunc
+_UNCHANGED = sys.stdlib_module_names - {"math"}  # Most of their data describes the process.
 
 
-class Setting(NamedTuple):
-    module: str
-    path: tuple[str, ...]  # an attribute of the module, and perhaps one of that in turn
+class _Value(NamedTuple):
+    """Plain data, or the user's own code or object, which is sent as the function is."""
+
     value: Any
+    is_users: bool = False
+    is_exact: bool = True  # If not, a worker only adds to its own collection.
 
 
-def settings_of(modules: set[str], names: set[str], functions: list[Any]) -> list[Setting]:
-    """`modules` and `functions` are those that the code holds, and `names` those that it uses."""
-    places: dict[tuple[str, tuple[str, ...]], Any] = {}
-    functions, left, seen = list(functions), [*modules, *map(package_of, modules)], set()
-    while left:
-        if (module := left.pop()) in seen or not _is_compared(module):
-            continue
-        seen.add(module)
+class _Name(NamedTuple):
+    """An installed function, class or module."""
+
+    module: str
+    path: str
+
+
+class _Holder(NamedTuple):
+    kind: str
+    parts: dict[Any, Any]
+    pickled: bytes = b""  # for a worker that has no such holder in that place
+    length: int | None = None  # of a list whose every item is described
+    is_needed: bool = False  # The function is refused by a worker that has something else there.
+
+
+Settings = dict[str, dict[str, Any]]  # by module and global
+
+
+class _Own(NamedTuple):
+    """What the code of a module or a class does with its state."""
+
+    kept: frozenset[str]  # the names of what it keeps for its own ends
+    settable: frozenset[str]  # and of what its callers can set
+
+
+class Survey:
+    """The driver's side."""
+
+    def __init__(self, reach: Reach, can_send: Callable[[Any], bool]) -> None:
+        self._reach, self._can_send = reach, can_send
+        self._within: dict[int, Any] = {}
+        self.users: list[Any] = []  # the user's own objects that it has found
+        stores = [
+            (x.__globals__["__name__"], stores_of(x.__code__))
+            for x in reach.functions
+            if not _is_constructor(x)
+        ]
+        self._assigned = {name for _, x in stores for names in x for name in names}
+        self._kept = {(home, name) for home, x in stores for name in x.fixed | x.counted}
+        self.settings: Settings = {}
+        for module, names in sorted(reach.places.items()):
+            if states := dict(self._globals(module, sorted(names))):
+                self.settings[module] = states
+
+    def _globals(self, module: str, names: list[str]) -> Iterator[tuple[str, Any]]:
         attributes = attributes_of(module)
-        for name in names & attributes.keys():
-            value = attributes[name]
-            if is_plain(value):
-                places |= {(module, (name,)): value} if _is_public(name) else {}
-            elif type(value) is FunctionType:
-                functions.append(value)
-            elif isinstance(value, ModuleType):
-                is_part = package_of(value.__name__) == package_of(module)
-                left += [value.__name__] if is_part and _is_public(name) else []
-            elif package_of(module) not in SHARED:
-                places |= {(module, (name, x)): y for x, y in _fields(value, names)}
-    reached = [x for function in functions for x in _reached_from(function)]
-    assigned = {name for x in reached for name in mentions_of(x.__code__).assigned}
-    for function in reached:
-        places |= {(m, (name,)): x for m, name, x in _read_by(function) if name not in assigned}
-    return [Setting(*place, places[place]) for place in sorted(places)]
+        if not is_followed(module):  # Only what the user's own code names counts.
+            for name in (x for x in names if x[0] != "_" or x == "__version__"):
+                if is_plain(value := attributes[name]):
+                    yield name, _Value(value)
+                elif package_of(module) not in SHARED and (fields := self._named_in(value)):
+                    yield name, _Holder(_kind_of(value), fields)
+            return
+        own = _own_of_module(module)
+        parts = {name: attributes[name] for name in names if name in attributes}
+        for name, state in self._fields(parts, module, own, _DEEPEST, True).items():
+            is_set = name in own.settable and name not in self._assigned and self._reach.is_whole
+            if type(state) is _Holder and is_set:
+                state = state._replace(is_needed=True)
+            is_at_home = type(state) is _Name and state.path == name and name not in own.settable
+            yield from [] if is_at_home else [(name, state)]
+
+    def _named_in(self, holder: Any) -> dict[str, Any]:
+        parts = parts_of(holder) if type(holder) is not FunctionType else {}
+        named = (x for x in parts if x in self._reach.names and x[0] != "_")
+        kinds = bool, int, float, str, np.float64
+        return {name: _Value(parts[name]) for name in named if type(parts[name]) in kinds}
+
+    def _fields(
+        self, parts: dict[Any, Any], module: str, own: _Own, depth: int, is_exact: bool
+    ) -> dict[str, Any]:
+        """A flag may say that a collection beside it has been filled, so those go together."""
+        names = [x for x in parts if type(x) is str and (x[:2] != "__" or x == "__version__")]
+        kept = {x for x in names if x in own.kept or (module, x) in self._kept}
+        is_exact = is_exact and not any(type(parts[name]) is bool for name in kept)
+        states = {}
+        for name in names:
+            value = parts[name]
+            if name in kept and not _is_users(value) and not _is_holder(value):
+                continue
+            may_be_new = name not in kept and (name[0] != "_" or name in own.settable)
+            if state := self._state(name, value, depth - 1, is_exact, may_be_new):
+                states[name] = state
+        return states
+
+    def _state(self, key: Any, x: Any, depth: int, is_exact: bool, may_be_new: bool) -> Any:
+        """None for what a worker keeps its own of."""
+        kind = type(x)
+        if is_plain(x) or (kind in (set, frozenset) and is_plain(tuple(x))):
+            if not (is_secret(key, x) or _describes_process(x)):
+                return _Value(x.copy() if kind in (list, set, dict) else x, False, is_exact)
+            if kind is not dict:
+                return None
+        if _is_users(x):
+            return self._of_users(x)
+        if issubclass(kind, enum.Enum | np.dtype) or package_of(kind.__module__) in _OF_VALUES:
+            return _Value(x) if _pickled(x) else None
+        state = None
+        if depth and id(x) not in self._within and _is_holder(x):
+            self._within[id(x)] = x
+            state = self._holder(x, depth, is_exact, may_be_new)
+            del self._within[id(x)]
+        if issubclass(kind, _CODE):
+            return (
+                state
+                if state and state.parts and _name_of(x) == (x.__module__, key)
+                else _name_of(x) or state
+            )
+        if state or not may_be_new or is_drawn_from(x) or kind is object:
+            return state
+        return _Holder(_kind_of(x), {}, _pickled(x) if kind in (tuple, np.ndarray) else b"")
+
+    def _of_users(self, x: Any) -> _Value | None:
+        if not self._can_send(x):
+            return None
+        self.users.append(x)
+        return _Value(x, True)
+
+    def _holder(self, x: Any, depth: int, is_exact: bool, may_be_new: bool) -> _Holder:
+        kind, parts, length = type(x), parts_of(x), None
+        if issubclass(kind, dict | list) or (kind is FunctionType and is_dispatcher(x)):
+            states = self._items(parts, depth, is_exact)
+            length = len(x) if kind is list and is_exact and len(states) == len(x) else None
+        else:
+            owner = x if issubclass(kind, type | FunctionType) else kind
+            if owner is x and kind is not FunctionType:
+                named = (k for k in parts if k in self._reach.names)
+                parts = {
+                    k: parts[k] for k in named if not _is_method(parts[k]) or _is_users(parts[k])
+                }
+            own = (
+                _own_of_class(owner) if isinstance(owner, type) else _Own(frozenset(), frozenset())
+            )
+            states = self._fields(parts, str(owner.__module__), own, depth, is_exact)
+        is_copied = may_be_new and not issubclass(kind, _CODE)
+        return _Holder(_kind_of(x), states, _pickled(x) if is_copied else b"", length)
+
+    def _items(self, parts: dict[Any, Any], depth: int, is_exact: bool) -> dict[Any, Any]:
+        """The latest, if there are very many, since what has been added comes last."""
+        states = {}
+        for key, value in list(parts.items())[-_MOST_ITEMS:]:
+            state = None
+            if is_plain(key) and not _describes_process(key):
+                state = self._state(key, value, depth - 1, is_exact, True)
+            elif _is_users(key) or _is_users(value):  # as in a registry by type
+                state = self._of_users((key, value)) and _Value(value, True)
+            states |= {key: state} if state else {}
+        return states
 
 
-def settings_of_class(cls: type, names: set[str]) -> list[Setting]:
-    fields = sorted(_fields(cls, names)) if _is_compared(cls.__module__) else []
-    is_global = attributes_of(cls.__module__).get(cls.__name__) is cls
-    return [Setting(cls.__module__, (cls.__name__, x), y) for x, y in fields if is_global]
+def _is_constructor(function: FunctionType) -> bool:
+    return function.__name__ in ("__init__", "__post_init__", "__new__", "__setstate__")
 
 
-def _is_compared(module: str) -> bool:
-    return package_of(module) not in ("skerry", "sys", "__main__") and not is_users(module)
-
-
-def _is_public(name: str) -> bool:
-    return name[0] != "_" or name == "__version__"
-
-
-def _fields(holder: Any, names: set[str]) -> Iterator[tuple[str, Any]]:
-    """The named numbers and strings of a class, or of an object such as `package.config`."""
-    fields = getattr(holder, "__dict__", {})
-    for name in names & fields.keys():
-        if name[0] != "_" and type(fields[name]) in (bool, int, float, str, np.float64):
-            yield name, fields[name]
-
-
-@functools.lru_cache(maxsize=1024)
-def _reached_from(function: FunctionType) -> list[FunctionType]:
-    """It and the functions of its own package that it may call by name, the nearest first."""
-    package = package_of(function.__globals__.get("__name__"))
-    reached = [] if package in SHARED or not _is_compared(package) else [function]
-    for caller in reached:
-        for callee in _named_by(caller).values():
-            is_new = type(callee) is FunctionType and callee not in reached
-            is_kin = is_new and package_of(callee.__globals__.get("__name__")) == package
-            reached += [callee] if is_kin and len(reached) < _MOST_FOLLOWED else []
-    return reached
-
-
-def _named_by(function: FunctionType) -> dict[tuple[str, str], Any]:
-    """Its globals, and what it names in those of them that are modules of its own package."""
-    mentions, home = mentions_of(function.__code__), function.__globals__.get("__name__", "")
-    names = sorted(mentions.globals & function.__globals__.keys())
-    named = {(home, name): function.__globals__[name] for name in names}
-    for module in [x.__name__ for x in named.values() if type(x) is ModuleType]:
-        if package_of(module) == package_of(home):
-            attributes = attributes_of(module)
-            named |= {
-                (module, x): attributes[x] for x in sorted(mentions.names & attributes.keys())
-            }
-    return named
-
-
-def _read_by(function: FunctionType) -> Iterator[tuple[str, str, Any]]:
-    """Floats, which seldom describe a machine, and other scalars for which there is a setter."""
-    for module, name in _scalars_named_by(function):
-        value = attributes_of(module).get(name)
-        has_setter = type(value) in (bool, int, str) and name in _assigned_in(module)
-        if has_setter or isinstance(value, float | np.floating):
-            yield module, name, value
-
-
-@functools.lru_cache(maxsize=4096)
-def _scalars_named_by(function: FunctionType) -> list[tuple[str, str]]:
-    return [place for place, x in _named_by(function).items() if is_plain(x, depth=0)]
+def _own_of(functions: Iterable[Any]) -> _Own:
+    """What only private functions set to a constant is no setting, even if we did not see them be
+    called. Nor is a counter."""
+    kept, settable = set[str](), set[str]()
+    for x in functions:
+        x = getattr(x, "fset", None) if type(x) is property else x
+        x = x.__func__ if type(x) in (classmethod, staticmethod) else x
+        x = vars(x).get("__wrapped__", x) if type(x) in (FunctionType, CACHED) else x
+        if type(x) is FunctionType and not _is_constructor(x):
+            given, fixed, counted = stores_of(x.__code__)
+            kept |= fixed | counted
+            settable |= given if x.__name__[0] == "_" else given | fixed
+    return _Own(frozenset(kept - settable), frozenset(settable))
 
 
 @functools.cache
-def _assigned_in(module: str) -> frozenset[str]:
-    """The globals that a module's public functions assign to."""
-    public = (x for name, x in list(attributes_of(module).items()) if name[0] != "_")
-    codes = (x.__code__ for x in public if type(x) is FunctionType)
-    return frozenset(name for code in codes for name in mentions_of(code).assigned)
+def _own_of_module(module: str) -> _Own:
+    values = list(attributes_of(module).values())
+    classes = [x for x in values if issubclass(type(x), type) and x.__module__ == module]
+    functions = [*values, *(x for cls in classes for x in vars(cls).values())]
+    return _own_of(x for x in functions if _may_assign_globals(x))
+
+
+def _may_assign_globals(x: Any) -> bool:
+    x = vars(x).get("__wrapped__", x) if type(x) in (FunctionType, CACHED) else x
+    return type(x) is FunctionType and _STORE_GLOBAL in x.__code__.co_code[::2]
+
+
+@functools.lru_cache(maxsize=1024)
+def _own_of_class(cls: type) -> _Own:
+    return _own_of(x for base in cls.__mro__[:-1] for x in vars(base).values())
+
+
+def _is_method(x: Any) -> bool:
+    return hasattr(type(x), "__get__")
+
+
+def _is_holder(x: Any) -> bool:
+    kind = type(x)
+    if issubclass(kind, type | FunctionType):
+        return is_followed(x.__module__) and not issubclass(kind, enum.EnumType)
+    if issubclass(kind, ModuleType) or is_drawn_from(x):
+        return False
+    return kind is list or issubclass(kind, _HOLDERS) or is_followed(kind.__module__)
+
+
+def _is_users(x: Any) -> bool:
+    """Whether it is the user's code, or an object of such a class, or holds one directly."""
+    kind = type(x)
+    if kind is tuple:
+        return any(map(_is_users, x[:_MOST_ITEMS]))
+    if kind in (MethodType, classmethod, staticmethod, functools.partial, property, CACHED):
+        inner = (getattr(x, name, None) for name in ("__func__", "__wrapped__", "func", "fget"))
+        return any(map(_is_users, inner))
+    if kind is FunctionType:
+        home = x.__globals__.get("__name__")
+        if "__wrapped__" in vars(x) and _is_users(x.__wrapped__):
+            return True
+    else:
+        home = (
+            x.__name__ if kind is ModuleType else (x if issubclass(kind, type) else kind).__module__
+        )
+    return home == "__main__" or is_users(home)
+
+
+def _describes_process(x: Any) -> bool:
+    if type(x) in (tuple, list, set, dict):
+        return any(map(_describes_process, x.items() if type(x) is dict else x))
+    if type(x) is int:  # A large power of two or of ten, or one less, is a limit.
+        is_round = not x & (x - 1) or not x & (x + 1) or not x % 10**6
+        return x == os.getpid() or (_LEAST_ADDRESS <= x < 2**57 and not is_round)
+    return type(x) is str and is_installed(x)
+
+
+def _kind_of(x: Any) -> str:
+    return type(x).__qualname__
+
+
+def _name_of(x: Any) -> _Name | None:
+    if issubclass(type(x), ModuleType):
+        return _Name(parts_of(x).get("__name__", ""), "")
+    name = _Name(str(getattr(x, "__module__", "")), getattr(x, "__qualname__", x.__name__))
+    return name if _find(name) is x else None
+
+
+def _find(name: _Name) -> Any:
+    found = sys.modules.get(name.module, MISSING)
+    for part in filter(None, name.path.split(".")):
+        found = getattr(found, "__dict__", {}).get(part, MISSING)
+    return found
+
+
+class _Small(io.BytesIO):
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > _LARGEST_PICKLED:
+            raise OverflowError
+        return super().write(data)
+
+
+class _InstalledPickler(pickle.Pickler):
+    """Loading what it gives imports nothing of the user's, and repeats no random numbers."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        if _is_users(obj) or is_drawn_from(obj):
+            raise pickle.PicklingError
+        return NotImplemented
+
+    def persistent_id(self, obj: Any) -> None:
+        if type(obj) is dict and is_secret(None, obj):
+            raise pickle.PicklingError
+
+
+def _pickled(x: Any) -> bytes:
+    try:
+        _InstalledPickler(file := _Small(), 5).dump(x)
+    except Exception:
+        return b""
+    return file.getvalue()
 
 
 def is_plain(x: Any, depth: int = 3) -> bool:
@@ -128,7 +330,110 @@ def is_plain(x: Any, depth: int = 3) -> bool:
     if kind in SCALARS or issubclass(kind, np.generic):
         return True
     if kind is np.ndarray:
-        return bool(x.size <= _MOST_COMPARED and not x.dtype.hasobject)
-    if kind not in (tuple, list, dict) or not depth or len(x) > _MOST_COMPARED:
+        return bool(x.size <= _MOST_ITEMS and not x.dtype.hasobject)
+    if kind not in (tuple, list, dict) or not depth or len(x) > _MOST_ITEMS:
         return False
     return all(is_plain(item, depth - 1) for item in (x.items() if kind is dict else x))
+
+
+def changes_for(settings: Settings) -> list[Change]:
+    """A worker's side: what would give it the driver's state."""
+    changes: list[Change] = []
+    for module, states in settings.items():
+        if not (holder := sys.modules.get(module)):
+            continue
+        attributes = attributes_of(module)
+        for name, state in states.items():
+            ours = attributes.get(name, MISSING)
+            if name == "__version__":
+                _require_version(module, getattr(state, "value", ours), ours)
+            elif ours is MISSING or package_of(module) not in _UNCHANGED:
+                changes += _changes(holder, name, ours, state, f"{module}.{name}")
+    return changes
+
+
+def _require_version(module: str, drivers: Any, ours: Any) -> None:
+    if not _is_same(drivers, ours):
+        refusals.refuse(
+            f"{module}.__version__ is {drivers!r:.200} on the driver, but "
+            f"{None if ours is MISSING else ours!r:.200} on a worker, which imports {module} for "
+            f"itself. Install one version everywhere, and then start a new mesh"
+        )
+
+
+def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterator[Change]:
+    if type(state) is _Name:
+        if ours is not _find(state) or ours is MISSING:
+            with contextlib.suppress(ImportError):
+                importlib.import_module(state.module)
+            if (found := _find(state)) is not MISSING and found is not ours:
+                yield Change(holder, key, found)
+    elif type(state) is _Value:
+        if state.is_users or not _is_same(ours, state.value):
+            yield from _replacing(holder, key, ours, state)
+    elif ours is not MISSING and _kind_of(ours) == state.kind:
+        yield from _within(holder, key, ours, state, path)
+    elif (made := _made(state)) is not MISSING:
+        yield Change(holder, key, made)
+    elif state.is_needed:
+        refusals.refuse(
+            f"{path} has been set to a {state.kind} on the driver, which cannot be sent to the "
+            f"workers. Set it inside the function"
+        )
+
+
+def _within(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iterator[Change]:
+    if type(ours) in (tuple, np.ndarray):
+        if (made := _made(state)) is not MISSING and not _is_same(ours, made):
+            yield Change(holder, key, made)
+        return
+    parts = parts_of(ours)
+    for name, inner in state.parts.items():
+        is_list = type(ours) is list
+        if is_list and state.length is None and type(inner) is not _Holder:
+            # Its places need not be the driver's, so it only gains what the user has added.
+            is_added = type(inner) is _Value and inner.is_users
+            yield from [Change(ours, len(parts), inner.value)] if is_added else []
+            parts |= {len(parts): None} if is_added else {}
+        else:
+            yield from _changes(ours, name, parts.get(name, MISSING), inner, path)
+    if state.length is not None:
+        yield from (Change(ours, k, MISSING) for k in reversed(range(state.length, len(parts))))
+
+
+def _replacing(holder: Any, key: Any, ours: Any, state: _Value) -> Iterator[Change]:
+    """A collection is changed where it is, as other modules may hold it too."""
+    value, kind = state.value, type(ours)
+    if state.is_users or kind not in (dict, list, set) or not isinstance(value, kind):
+        yield Change(holder, key, value)
+    elif kind is dict:
+        # What is not plain has been cached or registered by the worker itself.
+        own = {k: x for k, x in ours.items() if not (state.is_exact and is_plain((k, x), 4))}
+        if not _is_same(ours, merged := own | value):
+            yield Change(ours, CONTENTS, merged)
+    elif state.is_exact and (value or is_plain(tuple(ours))):
+        yield Change(ours, CONTENTS, value)
+
+
+def _made(state: _Holder) -> Any:
+    if state.pickled:
+        with contextlib.suppress(Exception):
+            return pickle.loads(state.pickled)
+    if state.kind != "dict":
+        return MISSING
+    made: dict[Any, Any] = {}
+    for key, inner in state.parts.items():
+        for change in _changes(made, key, MISSING, inner, ""):
+            change.make(contextlib.ExitStack())
+    return made if made else MISSING
+
+
+def _is_same(ours: Any, drivers: Any) -> bool:
+    if isinstance(drivers, set | frozenset):
+        return isinstance(ours, set | frozenset) and ours == drivers
+    if type(ours) is not type(drivers):
+        return False
+    if type(ours) in (str, int, bool, bytes, type(None)):
+        return bool(ours == drivers)
+    digest = Digester(()).digest
+    return digest(ours) == digest(drivers)

@@ -17,17 +17,16 @@ import numpy as np
 
 from skerry.ops.shipping import refusals
 from skerry.ops.shipping.compiled import Attribute
-from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
+from skerry.ops.shipping.fingerprints import Fingerprints, state_of
+from skerry.ops.shipping.holders import Change
 from skerry.ops.shipping.importing import Importer
-from skerry.ops.shipping.owners import attributes_of, package_of
-from skerry.ops.shipping.preambles import Preamble
-from skerry.ops.shipping.settings import Setting
+from skerry.ops.shipping.owners import attributes_of
+from skerry.ops.shipping.settings import Settings, changes_for
 from skerry.ops.shipping.surroundings import Surroundings
 
 _MISSING = object()
 # Every worker would print these. The script's filters and the function's own still come first.
 _FLOAT_WARNINGS = "ignore", re.compile(".* encountered in "), RuntimeWarning, None, 0
-_UNCOMPARED = sys.stdlib_module_names - {"math"}  # Most of their data describes the process.
 
 
 class Opening(NamedTuple):
@@ -37,7 +36,6 @@ class Opening(NamedTuple):
     users: list[str]  # the user's modules that the driver has imported
     fingerprints: Fingerprints  # of those, if a worker may have to import any
     by_value: bool
-    preambles: list[Preamble]
 
 
 class Closing(NamedTuple):
@@ -47,7 +45,7 @@ class Closing(NamedTuple):
     patches: list[Attribute]  # what has been added to installed modules and classes
     script: Any  # the stand-in for `__main__`, if there is one
     packages: list[str]  # installed modules that the user's have imported
-    settings: list[Setting]
+    settings: Settings
     sources: list[Any]  # random generators and iterators
     uses_random: bool  # Python's module of that name
     float_errors: Any  # as `np.geterr` gives them. The user's code may catch the warning or error
@@ -65,7 +63,10 @@ class Snapshot:
         opening: Opening = pickle.load(file)
         self._surroundings = opening.surroundings
         set_options = functools.partial(opening.surroundings.set_options, _undo)
-        self._importer = importer = Importer(opening.users, opening.fingerprints, set_options)
+        with_options = opening.surroundings.options
+        importer = Importer(opening.users, opening.fingerprints, with_options, set_options)
+        self._importer = importer
+        self._changes: list[Change] = []  # to the state of installed packages
         self._modules: dict[str, ModuleType] = {}
         self._patches: list[Attribute] = []
         self._attributes: list[Attribute] = []  # Nothing else may keep a subclass alive.
@@ -73,14 +74,15 @@ class Snapshot:
         self._filters: list[Any] = []
         with self.entered():
             importlib.invalidate_caches()
-            importer.run_preambles(opening.preambles)
             if not opening.by_value:
                 importer.reuse()
             pickle.load(file)  # the stand-ins for packages that have compiled modules
             closing = self._load(_Unpickler(file))
             filters = list(_with_categories(closing.filters, opening.users))
+            changes = changes_for(closing.settings)
             if not opening.by_value:
                 importer.remember()
+        self._changes = changes
         self._patches += closing.patches
         errors = closing.float_errors.items()
         self._float_errors = {kind: how for kind, how in errors if how in ("warn", "raise")}
@@ -101,26 +103,7 @@ class Snapshot:
         for name in more.packages:
             with contextlib.suppress(ImportError):  # If the function needs it, that will raise.
                 importlib.import_module(name)
-        for setting in more.settings:
-            if setting.module in sys.modules:
-                self._compare(*setting)
         return more
-
-    def _compare(self, module: str, path: tuple[str, ...], drivers: Any) -> None:
-        ours, digest = attributes_of(module).get(path[0], _MISSING), Digester(()).digest
-        if ours is _MISSING and path[1:]:  # It is made when it is first needed.
-            return
-        owner = ours if path[1:] else sys.modules[module]
-        ours = getattr(owner, "__dict__", {}).get(path[-1], _MISSING)
-        if ours is _MISSING and path != ("__version__",):  # The user has added it.
-            self._patches.append((owner, path[-1], drivers))
-        elif package_of(module) not in _UNCOMPARED and digest(ours) != digest(drivers):
-            refusals.refuse(
-                f"{module}.{'.'.join(path)} is {drivers!r:.200} on the driver, but "
-                f"{None if ours is _MISSING else ours!r:.200} on a worker, which imports {module} "
-                f"for itself. Pass a setting as an argument, or set it inside the function; after "
-                f"installing another version, start a new mesh"
-            )
 
     @property
     def is_entered(self) -> bool:
@@ -151,6 +134,8 @@ class Snapshot:
         sys.modules.update(self._modules)
         sys.meta_path.insert(0, self._importer)
         undo.callback(sys.meta_path.remove, self._importer)
+        for change in self._changes:
+            change.make(undo)
         for owner, name, value in self._patches:
             attributes = owner if owner is sys.modules else vars(owner)
             undo.callback(_put, owner, name, attributes.get(name, _MISSING))

@@ -3,15 +3,15 @@
 import contextlib
 import decimal
 import functools
-import importlib
 import os
 import re
-import runpy
 import sys
 import time
 from collections.abc import Collection, Mapping
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
+from skerry.ops.shipping import options
+from skerry.ops.shipping.options import Options
 from skerry.ops.shipping.owners import is_installed
 
 _NOWHERE = "/proc"  # it holds nobody's files, and none can be made in it
@@ -27,17 +27,6 @@ _MACHINES_OWN = re.compile(
     r"(SLURMD?(?!_ARRAY)|SRUN|RAY|PMIX?|OMPI|UCX|XDG|SSH|LD|CONDA)_.*|PYTHON.*|PATH|VIRTUAL_ENV"
     r"|HOST(NAME)?|TE?MP(DIR)?|DISPLAY|CUDA_VISIBLE_DEVICES"
 )
-_CREDENTIAL = re.compile(
-    r".*(ACCESS_?KEY|API_?KEY|TOKEN|SECRET|PASSWORD|PASSWD|PASSPHRASE|CREDENTIAL|WEBHOOK).*"
-    r"|.*_(KEY|PASS|PWD|PAT|AUTH|JWT|COOKIE|DSN|CONNECTION_STRING)",
-    re.IGNORECASE,
-)
-# A password or a signature within a URL, or a private key, whatever the variable is called.
-_HOLDS_CREDENTIAL = re.compile(
-    r"://[^/\s]+@|[?&;](sig|signature|token|password)=|PRIVATE KEY-----", re.IGNORECASE
-)
-_XARRAY_OPTIONS, _PANDAS_OPTIONS = "xarray.core.options", "pandas._config.config"
-PACKAGES_WITH_OPTIONS = "xarray", "pandas"
 _ever_set = set(_BOOT_VARIABLES)
 
 
@@ -46,8 +35,7 @@ class Surroundings(NamedTuple):
     path: tuple[str, ...]
     argv: tuple[str, ...]
     variables: dict[str, str | None]  # of the environment. None is for one that has been removed
-    xarray_options: dict[str, Any]  # those that are not the defaults
-    pandas_options: dict[str, Any]
+    options: dict[str, Options]  # of well-known packages
     decimals: decimal.Context
 
     @classmethod
@@ -55,8 +43,8 @@ class Surroundings(NamedTuple):
         """`words` are those in the strings of the function's code."""
         folder = os.readlink("/proc/self/cwd")  # unlike `getcwd`, it works in a deleted folder
         path = tuple(os.path.normpath(os.path.join(folder, entry)) for entry in sys.path)
-        options = _changed_in_xarray(), _changed_in_pandas()
-        return cls(folder, path, tuple(sys.argv), _variables(words), *options, decimal.getcontext())
+        variables, known = _variables(words), options.of_driver()
+        return cls(folder, path, tuple(sys.argv), variables, known, decimal.getcontext())
 
     def enter(self, undo: contextlib.ExitStack) -> None:
         """The folder and the path stay until the worker calls another function."""
@@ -70,19 +58,12 @@ class Surroundings(NamedTuple):
         undo.callback(_set_variables, {name: os.environ.get(name) for name in changes})
         _set_variables(changes)
         undo.enter_context(decimal.localcontext(self.decimals))
-        for package in PACKAGES_WITH_OPTIONS:
+        for package in self.options:  # No worker imports a package just to set its options.
             if package in sys.modules:
                 self.set_options(undo, package)
 
     def set_options(self, undo: contextlib.ExitStack, package: str) -> None:
-        """For one that has been imported. No worker imports a package just to set its options."""
-        if package == "xarray":
-            # All are set, as an earlier function may have changed any of them.
-            options = importlib.import_module(_XARRAY_OPTIONS).OPTIONS
-            options.update(_xarray_defaults() | self.xarray_options)
-        elif self.pandas_options:
-            pairs = (x for pair in self.pandas_options.items() for x in pair)
-            undo.enter_context(sys.modules[package].option_context(*pairs))
+        options.put_in_place(package, self.options[package], undo)
 
 
 def note_variables() -> None:
@@ -99,8 +80,7 @@ def _variables(words: Collection[str]) -> dict[str, str | None]:
     for name in sorted(x for x in _ever_set if not _PINNED.fullmatch(x)):
         value = os.environ.get(name)
         is_as_at_boot = value is not None and value == _BOOT_VARIABLES.get(name)
-        looks_secret = _CREDENTIAL.fullmatch(name) or _HOLDS_CREDENTIAL.search(value or "")
-        is_secret = looks_secret and name not in words
+        is_secret = options.is_secret(name, value) and name not in words
         if not (is_as_at_boot and (is_secret or _MACHINES_OWN.fullmatch(name))):
             variables[name] = value
     return variables
@@ -132,29 +112,3 @@ def _merged_path(drivers: tuple[str, ...]) -> tuple[str, ...]:
     place = next((k for k, entry in enumerate(path) if is_standard(entry)), place)
     path[place:place] = filter(is_standard, own)
     return tuple(dict.fromkeys(path))
-
-
-@functools.cache
-def _xarray_defaults() -> dict[str, Any]:
-    """xarray keeps no copy of them, so its file of options is run again."""
-    return dict(runpy.run_path(str(sys.modules[_XARRAY_OPTIONS].__file__))["OPTIONS"])
-
-
-def _changed_in_xarray() -> dict[str, Any]:
-    options = getattr(sys.modules.get(_XARRAY_OPTIONS), "OPTIONS", {})
-    return {
-        name: value
-        for name, value in options.items()
-        if not name.startswith(("display", "cmap")) and value != _xarray_defaults().get(name)
-    }
-
-
-def _changed_in_pandas() -> dict[str, Any]:
-    config = sys.modules.get(_PANDAS_OPTIONS)
-    registered, groups = (getattr(config, x, {}) for x in ("_registered_options", "_global_config"))
-    return {
-        key: value
-        for group in ("mode", "future", "compute")
-        for name, value in groups.get(group, {}).items()
-        if (key := f"{group}.{name}") in registered and value != registered[key].defval
-    }

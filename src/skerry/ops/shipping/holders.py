@@ -1,0 +1,112 @@
+"""One way to read and to change whatever holds state: a module, a class, an object, a collection,
+a closure or a variable of the context."""
+
+import contextlib
+import contextvars
+import functools
+import threading
+from collections import OrderedDict
+from types import FunctionType, MemberDescriptorType, ModuleType
+from typing import Any
+
+from skerry.ops.shipping.fingerprints import closure_of
+
+MISSING = object()
+CONTENTS = ("contents",)  # The key for all of a list, a set or a dict at once.
+CACHED = type(functools.cache(abs))
+
+
+def parts_of(holder: Any) -> dict[Any, Any]:
+    """It runs none of the holder's own code, which could load or make something."""
+    kind = type(holder)
+    if issubclass(kind, dict):
+        return dict(dict.items(holder))
+    if kind is list:
+        return dict(enumerate(holder))
+    if kind is contextvars.ContextVar:
+        return {} if (value := holder.get(MISSING)) is MISSING else {"value": value}
+    if kind is FunctionType:
+        if is_dispatcher(holder):
+            return dict(holder.registry)
+        return closure_of(holder) | {k: x for k, x in vars(holder).items() if k[:2] != "__"}
+    if issubclass(kind, type):
+        return dict(vars(holder))
+    parts = dict(_dict_of(holder) or {})
+    for name, slot in _slots_of(kind).items():
+        with contextlib.suppress(AttributeError):
+            parts[name] = slot.__get__(holder)
+    return parts
+
+
+def is_dispatcher(function: FunctionType) -> bool:
+    """Whether `functools.singledispatch` made it."""
+    return "_clear_cache" in vars(function) and "registry" in closure_of(function.register)  # type: ignore[attr-defined]
+
+
+def _dict_of(holder: Any) -> dict[str, Any] | None:
+    base: Any = threading.local if issubclass(type(holder), threading.local) else object
+    with contextlib.suppress(AttributeError):
+        attributes = base.__getattribute__(holder, "__dict__")
+        return attributes if type(attributes) is dict else None
+    return None
+
+
+@functools.lru_cache(maxsize=1024)
+def _slots_of(kind: type) -> dict[str, Any]:
+    own = (x for cls in kind.__mro__ if "__slots__" in vars(cls) for x in vars(cls).items())
+    return {name: x for name, x in own if type(x) is MemberDescriptorType}
+
+
+def _get(holder: Any, key: Any) -> Any:
+    if key is CONTENTS:
+        return holder.copy()
+    if type(holder) is ModuleType:
+        return vars(holder).get(key, MISSING)
+    return parts_of(holder).get(key, MISSING)
+
+
+def _put(holder: Any, key: Any, value: Any) -> None:
+    kind = type(holder)
+    if key is CONTENTS:
+        holder.clear()
+        (holder.extend if kind is list else holder.update)(value)
+    elif kind is list:
+        holder[key : key + 1] = [] if value is MISSING else [value]
+    elif kind is FunctionType and is_dispatcher(holder):
+        _put(closure_of(holder.register)["registry"], key, value)
+        holder._clear_cache()
+    elif kind is FunctionType and key in holder.__code__.co_freevars:
+        if value is not MISSING:
+            holder.__closure__[holder.__code__.co_freevars.index(key)].cell_contents = value
+    elif issubclass(kind, type) or (not issubclass(kind, dict) and key in _slots_of(kind)):
+        base: Any = type if issubclass(kind, type) else object
+        if value is not MISSING:
+            base.__setattr__(holder, key, value)
+        elif key in parts_of(holder):
+            base.__delattr__(holder, key)
+    else:
+        mapping: Any = holder if issubclass(kind, dict) else _dict_of(holder)
+        base = OrderedDict if issubclass(kind, OrderedDict) else dict
+        if value is MISSING:
+            base.pop(mapping, key, None)
+        else:
+            base.__setitem__(mapping, key, value)
+
+
+class Change:
+    """A part of a holder that has another value for as long as one snapshot is entered."""
+
+    def __init__(self, holder: Any, key: Any, value: Any) -> None:
+        self._holder, self._key, self._value = holder, key, value
+
+    def make(self, undo: contextlib.ExitStack) -> None:
+        if type(self._holder) is contextvars.ContextVar:
+            undo.callback(self._holder.reset, self._holder.set(self._value))
+            return
+        undo.callback(_put, self._holder, self._key, _get(self._holder, self._key))
+        _put(self._holder, self._key, self._value)
+        undo.callback(self._keep)
+
+    def _keep(self) -> None:
+        """It may be a cache, which the function's next block should not have to fill again."""
+        self._value = _get(self._holder, self._key)

@@ -1,0 +1,219 @@
+"""The options of well-known packages, which are read and set through their own functions.
+
+These packages keep them in C, or are used in ways that no code shows, as when a function is handed
+their objects. So they go with every function, and a worker sets them once it has the package.
+"""
+
+import contextlib
+import functools
+import locale
+import re
+import runpy
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+# Their code is not searched for settings, as all that can change a result is in the table below.
+KNOWN_PACKAGES = {
+    *("xarray", "pandas", "dask", "distributed", "zarr", "matplotlib", "numba", "llvmlite"),
+    *("pint", "h5py", "ray", "mpi4py", "threadpoolctl", "joblib", "pytest", "_pytest", "IPython"),
+}
+_CREDENTIAL = re.compile(
+    r".*(ACCESS_?KEY|API_?KEY|TOKEN|SECRET|PASSWORD|PASSWD|PASSPHRASE|CREDENTIAL|WEBHOOK).*"
+    r"|.*_(KEY|PASS|PWD|PAT|AUTH|JWT|COOKIE|DSN|CONNECTION_STRING)",
+    re.IGNORECASE,
+)
+# A password or a signature within a URL, or a private key, whatever it is called.
+_HOLDS_CREDENTIAL = re.compile(
+    r"://[^/\s]+@|[?&;](sig|signature|token|password)=|PRIVATE KEY-----", re.IGNORECASE
+)
+_SIMPLE = type(None), bool, int, float, str, list, tuple
+Options = dict[Any, Any]
+
+
+def is_secret(name: Any, value: Any) -> bool:
+    """Whether a value looks like a credential, or is a dict that holds one."""
+    if type(value) is dict:
+        return any(is_secret(*item) for item in value.items())
+    is_named = type(name) is str and type(value) is str and _CREDENTIAL.fullmatch(name)
+    return bool(is_named or (type(value) is str and _HOLDS_CREDENTIAL.search(value)))
+
+
+class _Access(NamedTuple):
+    get: Callable[[Any], Options]  # from the module
+    set: Callable[[Any, Options], object]  # some of them
+    defaults: Callable[[Any], Options] = lambda _: {}  # Options that have these are not sent.
+
+
+def of_driver() -> dict[str, Options]:
+    options = {}
+    for name, access in _ACCESS.items():
+        if module := sys.modules.get(name):
+            with contextlib.suppress(AttributeError):  # It is being imported, or is very old.
+                defaults = access.defaults(module)
+                options[name] = _differing(access.get(module), defaults)
+    return options
+
+
+def put_in_place(name: str, options: Options, undo: contextlib.ExitStack) -> None:
+    """All are set, as an earlier function may have changed any of them."""
+    module, access = sys.modules[name], _ACCESS[name]
+    ours = access.get(module)
+    if changes := _differing(access.defaults(module) | options, ours):
+        undo.callback(access.set, module, {key: ours.get(key, _UNSET) for key in changes})
+        access.set(module, changes)
+
+
+_UNSET = object()
+
+
+def _differing(options: Options, others: Options) -> Options:
+    return {k: x for k, x in options.items() if k not in others or (x is not others[k] != x)}
+
+
+def _given(options: Options) -> Options:
+    return {key: value for key, value in options.items() if value is not _UNSET}
+
+
+def _pair(getter: str, setter: str) -> _Access:
+    """One value, which is all that two functions take and give."""
+    return _Access(
+        lambda module: {"": getattr(module, getter)()},
+        lambda module, options: getattr(module, setter)(options[""]),
+    )
+
+
+def _keywords(getter: str, setter: str) -> _Access:
+    return _Access(
+        lambda module: {k: x for k, x in getattr(module, getter)().items() if type(x) in _SIMPLE},
+        lambda module, options: getattr(module, setter)(**_given(options)),
+    )
+
+
+def _attributes(owner: Callable[[Any], Any], *names: str) -> _Access:
+    return _Access(
+        lambda module: {x: getattr(owner(module), x) for x in names if hasattr(owner(module), x)},
+        lambda module, options: [setattr(owner(module), *x) for x in _given(options).items()],
+    )
+
+
+def _numpys(numpy: Any) -> Options:
+    printing = {k: x for k, x in numpy.get_printoptions().items() if type(x) in _SIMPLE}
+    return printing | {"buffer": numpy.getbufsize()}  # Sums that cast are grouped by the buffer.
+
+
+def _set_numpys(numpy: Any, options: Options) -> None:
+    numpy.setbufsize(options.get("buffer", numpy.getbufsize()))
+    printing = _given(options).items()
+    numpy.set_printoptions(**{k: x for k, x in printing if k != "buffer" and x is not None})
+
+
+def _xarrays(options: Mapping[str, Any]) -> Options:
+    return {k: x for k, x in options.items() if not k.startswith(("display", "cmap"))}
+
+
+@functools.cache
+def _xarrays_defaults(xarray: Any) -> Options:
+    """xarray keeps no copy of them, so its file of options is run again."""
+    return _xarrays(runpy.run_path(xarray.core.options.__file__)["OPTIONS"])
+
+
+def _pandas_options(pandas: Any) -> Options:
+    groups = pandas._config.config._global_config
+    named = ("mode", "future", "compute")
+    return {f"{x}.{name}": value for x in named for name, value in groups.get(x, {}).items()}
+
+
+@functools.cache
+def _pandas_defaults(pandas: Any) -> Options:
+    registered = pandas._config.config._registered_options
+    return {key: registered[key].defval for key in _pandas_options(pandas) if key in registered}
+
+
+def _flattened(tree: Mapping[str, Any], above: tuple[str, ...] = ()) -> Iterator[Any]:
+    """The tree of Dask's or Zarr's options. A worker does not use the driver's Dask cluster."""
+    for key, value in tree.items():
+        if type(value) is dict and key != "distributed":
+            yield from _flattened(value, (*above, key))
+        elif type(value) in _SIMPLE and not is_secret(key, value):
+            is_cluster = key in ("scheduler", "scheduler-address", "shuffle") and not above
+            if not is_cluster or value in ("sync", "synchronous", "single-threaded", "threads"):
+                yield (*above, key), value
+
+
+def _set_in_tree(package: Any, options: Options) -> None:
+    for (*above, key), value in options.items():
+        tree = functools.reduce(lambda x, y: x.setdefault(y, {}), above, package.config.config)
+        tree.pop(key, None) if value is _UNSET else tree.update({key: value})
+
+
+_TREE = _Access(lambda package: dict(_flattened(package.config.config)), _set_in_tree)
+
+
+def _matplotlibs(parameters: Any) -> Options:
+    own = "backend", "interactive", "webagg"
+    return {k: x for k, x in dict.items(parameters) if not k.startswith(own)}
+
+
+def _units(pint: Any) -> Options:
+    """A registry that has not been used has no attributes but its `params`."""
+    units = vars(pint.application_registry.get()).get("_units", {})
+    return {
+        "units": [x for name, x in units.items() if name == x.name and name not in _pints(pint)]
+    }
+
+
+@functools.cache
+def _pints(pint: Any) -> frozenset[str]:
+    return frozenset(pint.UnitRegistry()._units)
+
+
+def _define_units(pint: Any, options: Options) -> None:
+    """Definitions cannot be taken back, and the driver's only ever grow."""
+    registry = pint.application_registry.get()
+    for unit in (x for x in options["units"] if x.name not in registry):
+        registry.define(unit)
+
+
+def _set_locale(_: Any, options: Options) -> None:
+    with contextlib.suppress(locale.Error):  # If it is not installed, its first use will show it.
+        for category, value in options.items():
+            locale.setlocale(category, value)
+
+
+_LOCALES = locale.LC_NUMERIC, locale.LC_TIME, locale.LC_COLLATE
+_ACCESS = {
+    "numpy": _Access(_numpys, _set_numpys),
+    "xarray": _Access(
+        lambda x: _xarrays(x.core.options.OPTIONS),
+        lambda x, options: x.core.options.OPTIONS.update(_given(options)),
+        _xarrays_defaults,
+    ),
+    "pandas": _Access(
+        _pandas_options,
+        lambda x, options: [x.set_option(*item) for item in _given(options).items()],
+        _pandas_defaults,
+    ),
+    "scipy.special": _keywords("geterr", "seterr"),
+    "sklearn": _keywords("get_config", "set_config"),
+    "dask": _TREE,
+    "zarr": _TREE,
+    "matplotlib": _Access(
+        lambda x: _matplotlibs(x.rcParams),
+        lambda x, options: dict.update(x.rcParams, _given(options)),
+        lambda x: _matplotlibs(x.rcParamsDefault),
+    ),
+    "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),
+    "h5py": _attributes(lambda x: x.get_config(), "complex_names", "bool_names", "track_order"),
+    "pint": _Access(_units, _define_units),
+    "calendar": _pair("firstweekday", "setfirstweekday"),
+    "csv": _pair("field_size_limit", "field_size_limit"),
+    "locale": _Access(lambda _: {x: locale.setlocale(x) for x in _LOCALES}, _set_locale),
+    "sys": _Access(
+        lambda _: {"depth": sys.getrecursionlimit(), "digits": sys.get_int_max_str_digits()},
+        lambda _, options: (
+            sys.setrecursionlimit(options.get("depth", sys.getrecursionlimit())),
+            sys.set_int_max_str_digits(options.get("digits", sys.get_int_max_str_digits())),
+        ),
+    ),
+}

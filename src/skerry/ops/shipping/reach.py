@@ -1,0 +1,162 @@
+"""Which parts of installed packages a function may use, going by the names in their code."""
+
+import dis
+import functools
+import importlib.util
+import sys
+from collections.abc import Collection, Iterable
+from types import CodeType, FunctionType, MethodType, ModuleType
+from typing import Any, NamedTuple
+
+from skerry.ops.shipping.holders import CACHED, parts_of
+from skerry.ops.shipping.options import KNOWN_PACKAGES
+from skerry.ops.shipping.owners import SHARED, attributes_of, is_users, mentions_of, package_of
+
+_MOST_FOLLOWED = 600  # functions, the nearest first
+_DEEPEST = 3  # objects within one another
+_MOST_SEARCHED = 100  # items of a collection, for more code
+_WRAPPERS = property, classmethod, staticmethod, functools.cached_property, functools.partial
+_WRAPPED = "__func__", "__self__", "__wrapped__", "fget", "func"
+_CALLED_UNNAMED = {
+    *("__init__", "__post_init__", "__new__", "__call__", "__enter__", "__iter__", "__get__"),
+    *("__getattr__", "__getitem__", "__missing__", "__contains__", "__array_ufunc__"),
+    *(f"__{side}{x}__" for x in ("add", "sub", "mul", "truediv", "pow") for side in ("", "r")),
+}
+
+
+def is_followed(module: Any) -> bool:
+    """Whether it is installed, and all that we know of its options is what its code shows."""
+    package = package_of(module)
+    return not (package in SHARED or package in KNOWN_PACKAGES or _is_own(module))
+
+
+def _is_own(module: Any) -> bool:
+    return package_of(module) in ("skerry", "sys", "__main__") or is_users(module)
+
+
+class Stores(NamedTuple):
+    """The globals, attributes and variables of closures that some code assigns to."""
+
+    given: frozenset[str]  # a value that may come from its caller
+    fixed: frozenset[str]  # a constant, as a flag is, or what it works out with no arguments
+    counted: frozenset[str]  # as by `+=`
+
+
+@functools.lru_cache(maxsize=8192)
+def stores_of(code: CodeType) -> Stores:
+    given, fixed, counted = set[str](), set[str](), set[str]()
+    count = code.co_argcount + code.co_kwonlyargcount + bool(code.co_flags & 0x0C)
+    takes_arguments = count > (code.co_varnames[:1] in (("self",), ("cls",)))
+    steps = list(dis.get_instructions(code))
+    for k, step in enumerate(steps):
+        if step.opname not in ("STORE_GLOBAL", "STORE_ATTR", "STORE_DEREF"):
+            continue
+        if step.opname == "STORE_DEREF" and step.argval not in code.co_freevars:
+            continue
+        source = steps[k - 2 if step.opname == "STORE_ATTR" else k - 1]
+        if source.opname == "BINARY_OP" and source.argrepr.endswith("="):
+            counted.add(step.argval)
+        else:
+            is_fixed = source.opname in ("LOAD_CONST", "LOAD_SMALL_INT") or not takes_arguments
+            (fixed if is_fixed else given).add(step.argval)
+    return Stores(frozenset(given), frozenset(fixed), frozenset(counted))
+
+
+class Reach:
+    def __init__(self, modules: Iterable[str], held: Iterable[Any], names: Collection[str]) -> None:
+        """From code that uses `names`, and holds some `modules`, and functions and classes."""
+        self.names = set(names)
+        self.places: dict[str, set[str]] = {}  # the globals of each module that may be used
+        self.functions: list[FunctionType] = []
+        self._classes: list[type] = []
+        self._seen: dict[int, Any] = {}
+        for module in sorted({*modules, *map(package_of, modules)}):
+            self._module(module, self.names, set())
+        for x in held:
+            self._visit(x)
+        done = 0
+        while True:
+            for cls in list(self._classes):
+                attributes = vars(cls)
+                for name in sorted(
+                    x for x in attributes if x in self.names or x in _CALLED_UNNAMED
+                ):
+                    self._visit(attributes[name])
+            if done >= min(len(self.functions), _MOST_FOLLOWED):
+                break
+            due = self.functions[done:_MOST_FOLLOWED]
+            for function in due:
+                self._follow(function)
+            done += len(due)
+        self.is_whole = len(self.functions) <= _MOST_FOLLOWED
+        del self.functions[_MOST_FOLLOWED:]
+
+    def _module(self, module: str, names: Collection[str], within: set[str]) -> None:
+        """One that is not followed has only those places that the user's own code names."""
+        if module in within or _is_own(module):
+            return
+        within.add(module)
+        attributes = attributes_of(module)
+        for name in sorted(attributes.keys() & names):
+            if not issubclass(type(value := attributes[name]), ModuleType):
+                self.places.setdefault(module, set()).add(name)
+                self._visit(value)
+            elif is_followed(inner := _name_of(value)) or (
+                package_of(inner) == package_of(module) and name[0] != "_"
+            ):
+                self._module(inner, names, within)
+
+    def _follow(self, function: FunctionType) -> None:
+        mentions, home = mentions_of(function.__code__), function.__globals__["__name__"]
+        self.names |= mentions.names
+        names = mentions.names | mentions.words if "getattr" in mentions.names else mentions.names
+        modules = [x for x in _imported_by(function) if package_of(x) == package_of(home)]
+        for name in sorted(mentions.globals & function.__globals__.keys()):
+            if issubclass(type(value := function.__globals__[name]), ModuleType):
+                modules.append(_name_of(value))
+            else:
+                self.places.setdefault(home, set()).add(name)
+                self._visit(value)
+        for module in filter(is_followed, modules):
+            self._module(module, names, set())
+
+    def _visit(self, x: Any, depth: int = _DEEPEST) -> None:
+        kind = type(x)
+        if kind in (int, float, str, bool) or depth < 0 or id(x) in self._seen:
+            return
+        self._seen[id(x)] = x
+        inner: Iterable[Any] = ()
+        if kind is FunctionType:
+            if is_followed(x.__globals__.get("__name__", "sys")):
+                self.functions.append(x)
+            if is_followed(x.__module__):  # A decorator of any package may have wrapped it.
+                self._note_definition(x)
+                inner = *parts_of(x).values(), vars(x).get("__wrapped__")
+        elif issubclass(kind, type):
+            for cls in (y for y in x.__mro__ if is_followed(y.__module__)):
+                self._note_definition(cls)
+                self._classes += [] if any(cls is y for y in self._classes) else [cls]
+        elif kind in _WRAPPERS or kind in (MethodType, CACHED):
+            inner = (getattr(x, name, None) for name in _WRAPPED)
+        elif kind in (dict, list, tuple):
+            inner = () if len(x) > _MOST_SEARCHED else list(x.values() if kind is dict else x)
+        elif is_followed(kind.__module__):
+            inner = kind, *parts_of(x).values()
+        for part in inner:
+            self._visit(part, depth - 1 if not callable(part) else max(depth - 1, 0))
+
+    def _note_definition(self, definition: Any) -> None:
+        if attributes_of(definition.__module__).get(definition.__name__) is definition:
+            self.places.setdefault(definition.__module__, set()).add(definition.__name__)
+
+
+def _name_of(module: ModuleType) -> str:
+    return str(object.__getattribute__(module, "__dict__").get("__name__"))
+
+
+def _imported_by(function: FunctionType) -> list[str]:
+    """The dots before a relative import's name are not kept with it, so each number is tried."""
+    names, package = mentions_of(function.__code__).imports, function.__globals__.get("__package__")
+    dots = range(package.count(".") + 2 if package else 1)
+    full = (importlib.util.resolve_name("." * k + x, package) for x in sorted(names) for k in dots)
+    return [name for name in full if name in sys.modules]

@@ -1,0 +1,228 @@
+"""Seeing what some code does to files, whatever language it is written in.
+
+It is run in a copy of this process. The kernel holds each of the copy's calls on a file until this
+process has judged it (see `seccomp_unotify`). That takes Linux 5.5, and elsewhere nothing is seen.
+"""
+
+import contextlib
+import ctypes
+import enum
+import errno
+import faulthandler
+import fcntl
+import os
+import resource
+import select
+import signal
+import socket
+import struct
+import sys
+import time
+import warnings
+from collections.abc import Callable
+from typing import NamedTuple
+
+from skerry.linux import end_with_parent, is_readable, processor_time, stat_of
+
+
+class Act(enum.Enum):
+    OPEN = "open"
+    READ = "read"
+    WRITE = "write to"
+    EMPTY = "overwrite"
+    REMOVE = "delete or replace"
+    CREATE = "create"
+    RUN = "run"
+
+
+class Call(NamedTuple):
+    act: Act
+    path: str  # or such a name as "pipe:[7]"
+    is_own: bool  # If not, it is made by a program that the code has started.
+
+
+class Verdict(enum.Enum):
+    ALLOW = enum.auto()
+    PREVENT = enum.auto()  # A write seems to succeed, and anything else fails.
+    STOP = enum.auto()
+
+
+class _Syscall(NamedTuple):
+    numbers: tuple[int | None, int | None]  # on x86-64 and on ARM
+    act: Act
+    # For each file, the places among the arguments of a descriptor, and of a path from that.
+    files: tuple[tuple[int | None, int | None], ...]
+    flags: int | None = None  # the place of `open`'s
+    count: int | None = None  # and of the number of bytes
+
+
+_DESCRIPTOR, _PATH, _PATH_AT = ((0, None),), ((None, 0),), ((0, 1),)
+_SYSCALLS = {
+    "open": _Syscall((2, None), Act.OPEN, _PATH, flags=1),
+    "openat": _Syscall((257, 56), Act.OPEN, _PATH_AT, flags=2),
+    "read": _Syscall((0, 63), Act.READ, _DESCRIPTOR),
+    "pread64": _Syscall((17, 67), Act.READ, _DESCRIPTOR),
+    "write": _Syscall((1, 64), Act.WRITE, _DESCRIPTOR, count=2),
+    "pwrite64": _Syscall((18, 68), Act.WRITE, _DESCRIPTOR, count=2),
+    "writev": _Syscall((20, 66), Act.WRITE, _DESCRIPTOR),
+    "pwritev": _Syscall((296, 70), Act.WRITE, _DESCRIPTOR),
+    "pwritev2": _Syscall((328, 287), Act.WRITE, _DESCRIPTOR),
+    "sendfile": _Syscall((40, 71), Act.WRITE, _DESCRIPTOR),
+    "copy_file_range": _Syscall((326, 285), Act.WRITE, ((2, None),)),
+    "creat": _Syscall((85, None), Act.EMPTY, _PATH),
+    "truncate": _Syscall((76, 45), Act.EMPTY, _PATH),
+    "ftruncate": _Syscall((77, 46), Act.EMPTY, _DESCRIPTOR),
+    "fallocate": _Syscall((285, 47), Act.EMPTY, _DESCRIPTOR),
+    "unlink": _Syscall((87, None), Act.REMOVE, _PATH),
+    "unlinkat": _Syscall((263, 35), Act.REMOVE, _PATH_AT),
+    "rmdir": _Syscall((84, None), Act.REMOVE, _PATH),
+    "rename": _Syscall((82, None), Act.REMOVE, ((None, 0), (None, 1))),
+    "renameat": _Syscall((264, 38), Act.REMOVE, ((0, 1), (2, 3))),
+    "renameat2": _Syscall((316, 276), Act.REMOVE, ((0, 1), (2, 3))),
+    "mkdir": _Syscall((83, None), Act.CREATE, _PATH),
+    "mkdirat": _Syscall((258, 34), Act.CREATE, _PATH_AT),
+    "execve": _Syscall((59, 221), Act.RUN, _PATH),
+}
+_PROCESSOR = {"x86_64": 0, "aarch64": 1}.get(os.uname().machine)
+_SECCOMP = 317, 277
+_BY_NUMBER = {x.numbers[_PROCESSOR or 0]: x for x in _SYSCALLS.values()}
+_SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
+_LOAD, _JUMP_IF_EQUAL, _RETURN, _ALLOW, _NOTIFY = 0x20, 0x15, 0x06, 0x7FFF0000, 0x7FC00000
+_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
+_NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
+_AT_FDCWD, _LONGEST_PATH = -100, 4096
+_libc = ctypes.CDLL(None, use_errno=True)
+_notes: socket.socket | None = None  # in the copy
+
+
+def is_rehearsal() -> bool:
+    return _notes is not None
+
+
+def note(text: str) -> None:
+    """From the copy. The judge has it before any later call."""
+    if _notes:
+        _notes.send(os.fsencode(text))
+
+
+def rehearse(
+    run: Callable[[], object],
+    judge: Callable[[Call, set[str]], Verdict],
+    patience: float,
+    with_reads: bool = False,
+) -> None:
+    """`judge` is also given the copy's notes. The copy has none of our other threads, and may wait
+    for one of them, so it is given up once it has done nothing for `patience` seconds."""
+    if _PROCESSOR is None or is_rehearsal():
+        return
+    with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+        ours, theirs = map(stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET))
+        with warnings.catch_warnings(action="ignore"):  # about forking with threads
+            parent, child = os.getpid(), os.fork()
+        if not child:
+            try:
+                end_with_parent()
+                if os.getppid() == parent:
+                    _be_watched(theirs, with_reads)
+                    run()
+            finally:
+                os._exit(0)
+        stack.callback(_end, child)
+        theirs.close()
+        if is_readable(ours, max(patience, 10)):
+            for listener in socket.recv_fds(ours, 1, 1)[1]:
+                stack.callback(os.close, listener)
+                _watch(child, listener, ours, judge, patience)
+
+
+def _end(child: int) -> None:
+    """Its number is ours until we have waited for it."""
+    with contextlib.suppress(ChildProcessError):
+        if not os.waitpid(child, os.WNOHANG)[0]:
+            os.kill(child, signal.SIGKILL)
+            os.waitpid(child, 0)
+
+
+def _be_watched(notes: socket.socket, with_reads: bool) -> None:
+    global _notes
+    faulthandler.disable()
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    signal.set_wakeup_fd(-1)
+    sys.stdout = sys.stderr = nowhere = open(os.devnull, "w")  # noqa: SIM115
+    os.dup2(nowhere.fileno(), 1)
+    os.dup2(nowhere.fileno(), 2)
+    numbers = [k for k, x in _BY_NUMBER.items() if with_reads or x.act is not Act.READ]
+    numbers = [k for k in numbers if k is not None]
+    tests = [(_JUMP_IF_EQUAL, len(numbers) - k, 0, x) for k, x in enumerate(numbers)]
+    steps = [(_LOAD, 0, 0, 0), *tests, (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
+    program = struct.pack("HP", len(steps), ctypes.addressof(code))
+    _libc.prctl(_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    arguments = map(ctypes.c_long, (_SECCOMP[_PROCESSOR or 0], _SET_MODE_FILTER, _NEW_LISTENER))
+    listener = _libc.syscall(*arguments, program)
+    socket.send_fds(notes, [b"."], [listener])  # This raises if the kernel has refused.
+    os.close(listener)
+    _notes = notes
+
+
+def _watch(
+    child: int,
+    listener: int,
+    notes: socket.socket,
+    judge: Callable[[Call, set[str]], Verdict],
+    patience: float,
+) -> None:
+    poller, noted = select.poll(), set[str]()
+    poller.register(listener, select.POLLIN)
+    poller.register(notes, select.POLLIN)
+    used, deadline = 0, time.monotonic() + patience
+    while time.monotonic() < deadline:
+        events = dict(poller.poll(100))
+        while is_readable(notes, 0):
+            if not (text := notes.recv(2 * _LONGEST_PATH)):
+                return
+            noted.add(os.fsdecode(text))
+        if events.get(listener, 0) & select.POLLIN:
+            if not _answer(child, listener, lambda call: judge(call, noted)):
+                return
+        elif (state := stat_of(child)[0]) == "Z":
+            return
+        elif used == (used := processor_time(child)) and state == "S":
+            continue
+        deadline = time.monotonic() + patience
+
+
+def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool:
+    """Whether the copy is to go on."""
+    # The caller may be interrupted at any time, which takes its call back.
+    with contextlib.suppress(FileNotFoundError, InterruptedError):
+        fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
+        number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
+        syscall, is_own = _BY_NUMBER[code], os.path.exists(f"/proc/{child}/task/{thread}")
+        paths = (_path_of(thread, arguments, *places) for places in syscall.files)
+        verdicts = [judge(Call(_act_of(syscall, arguments), path, is_own)) for path in paths]
+        if Verdict.STOP in verdicts:
+            return False
+        answer = 0, 0, _CONTINUE
+        if Verdict.PREVENT in verdicts:
+            answer = (arguments[syscall.count], 0, 0) if syscall.count else (0, -errno.EROFS, 0)
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
+    return True
+
+
+def _act_of(syscall: _Syscall, arguments: list[int]) -> Act:
+    flags = arguments[syscall.flags] if syscall.flags else 0
+    return Act.EMPTY if flags & os.O_TRUNC else Act.CREATE if flags & os.O_CREAT else syscall.act
+
+
+def _path_of(thread: int, arguments: list[int], descriptor: int | None, text: int | None) -> str:
+    number = _AT_FDCWD if descriptor is None else ctypes.c_int(arguments[descriptor]).value
+    try:
+        start = os.readlink(f"/proc/{thread}/" + ("cwd" if number == _AT_FDCWD else f"fd/{number}"))
+    except FileNotFoundError:  # The call will fail, unless its path is absolute.
+        start = ""
+    if text is None or not arguments[text]:
+        return start
+    with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
+        path = os.pread(memory.fileno(), _LONGEST_PATH, arguments[text]).partition(b"\0")[0]
+    return os.path.join(start, os.fsdecode(path))
