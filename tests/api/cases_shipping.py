@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 
 def read_before_and_after_a_change(calibrated, first_read):
@@ -96,13 +96,9 @@ def change_that_is_read_in_c_and_spares_the_first_block_is_noticed():
     assert second in (first, None), f"the same element was {first}, and then {second}"
 
 
-@known_bug
 @case("wrong")
 def large_replicas_of_a_function_that_differs_by_worker_are_equal():
-    """A function draws an offset once in each process, and its replicated result is over 64 MiB.
-
-    Cause: ops/replicas.py does not compare such shards, and each worker does repeat itself.
-    """
+    """A function draws an offset once in each process, and its replicas are over 64 MiB."""
     import functools
 
     import numpy as np

@@ -24,12 +24,14 @@ from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError
 from skerry.net.watchdog import TICK
+from skerry.ops.replicas import has_unchecked_replicas
 from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage, is_streamed
 from skerry.plan.steps import Compute, Generate, Recheck, Step, rechecked
 from skerry.units import MiB, format_bytes
+from skerry.worker import agreement
 from skerry.worker.shards import DIGESTS
 
 if TYPE_CHECKING:
@@ -119,6 +121,7 @@ class Program:
         self._haste = _HASTE
         self._uncut = 0  # how many calls were waiting when there was no room for a short batch
         self._keys: dict[Step, int] = {}
+        self._has_unchecked_replicas = False
         self._undigested: dict[int, Node] = {}
         self._idle_at, self._aside = -1, False
         self._pid = os.getpid()
@@ -317,7 +320,17 @@ class Program:
             for name, node in self._undigested.items():
                 node.digests = _joined([own[name] for own in by_rank])
             self._undigested = {}
-        return replies
+        return self._if_replicas_agree(replies) if self._has_unchecked_replicas else replies
+
+    def _if_replicas_agree(self, replies: Replies) -> Replies:
+        assert self.session
+        self._flush([Node(agreement.REPORT, (), (), self.site)], optional=[])
+        disputed, was_read = agreement.disputed_in(self.session.wait())
+        if disputed:
+            self._flush([Node(agreement.DISPUTE, (), tuple(disputed), self.site)], optional=[])
+            self.session.wait()
+        self._has_unchecked_replicas = False
+        return {0: Fault(0, self.site, agreement.disagreement())} if was_read else replies
 
     def flush(self) -> None:
         """Start on whatever is worth starting without being asked."""
@@ -533,6 +546,9 @@ class Program:
             self._keys.update(keys)
             self._undigested.update(
                 (names[slot], nodes[k]) for k, slot in planned.foreign if nodes[k].digests is None
+            )
+            self._has_unchecked_replicas |= any(
+                has_unchecked_replicas(nodes[k].step) for x in planned.instructions for k in x.calls
             )
             session.last_site = self.site
             try:

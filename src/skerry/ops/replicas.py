@@ -8,7 +8,7 @@ import numpy as np
 
 from skerry.layout.layout import peers
 from skerry.plan.plans import Call, Plan
-from skerry.plan.steps import Task, rechecked
+from skerry.plan.steps import Step, Task, rechecked
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -20,7 +20,7 @@ def with_equal_replicas(plan: Plan, most_stored: int) -> Plan:
     """Each replicated result is compared, and if need be replaced by its first copy.
 
     That stores it, so one whose shards are above `most_stored` bytes has blocks computed twice
-    instead, which shows whether the function repeats itself.
+    instead, which shows whether the function repeats itself, and `worker.agreement` compares those.
     """
     guarded, results = plan.fork(), []
     vars(guarded).pop("least_memory", None)
@@ -33,6 +33,12 @@ def with_equal_replicas(plan: Plan, most_stored: int) -> Plan:
             slot = guarded.add(Task(partial(_first_copy, axes), (spec,), overwrites=True), slot)
         results.append(slot)
     return guarded.returning(*results)
+
+
+def has_unchecked_replicas(step: Step) -> bool:
+    """Whether it runs a user's function on several workers, of which only some blocks are seen."""
+    layouts = (x.layout for x in step.results) if step.recheck else ()
+    return any(layout.mesh[axis] > 1 for layout in layouts for axis in layout.replicas)
 
 
 def _first_copy(axes: tuple[int, ...], worker: Worker, shards: list[Any]) -> list[np.ndarray]:

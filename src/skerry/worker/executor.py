@@ -18,6 +18,7 @@ from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventor
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Reading, Step
 from skerry.worker import footprints, memory
+from skerry.worker.agreement import Origins, disagreement
 from skerry.worker.context import Slot, Worker
 from skerry.worker.copying import assign
 from skerry.worker.handlers import prepare
@@ -27,6 +28,7 @@ from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
 _NO_RESERVE = 0x4000  # Linux's MAP_NORESERVE, which Python names only from 3.13
+_NO_ORIGINS = frozenset[bytes]()
 _SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
 _ENTERED, _ALONE = int(Slot.ENTERED), int(Slot.ALONE)
 
@@ -55,6 +57,7 @@ class Executor:
         self._values: dict[int, Any] = {}
         self._faults: dict[int, Fault] = {}
         self._void: list[int] = []
+        self._origins = Origins()
         # For each lazy value, the spilled parts that are read when it is.
         self._beneath: dict[int, list[list[np.ndarray]]] = {}
 
@@ -102,6 +105,7 @@ class Executor:
         step, handler, _ = self._steps[key]
         shards = [values[name] for name in operands]
         read = self._look_for_damage(step, operands, arguments, donated) if spill.mapped else ()
+        origins = self._origins_of(operands) if self._origins else _NO_ORIGINS
         carried = [faults.get(name) for name in operands] if faults else []
         self._drop(drops)
         if donated:
@@ -125,6 +129,7 @@ class Executor:
         board[_ALONE] = 0
         if read:
             spoilt = self._look_again(step, read, names, spoilt)
+        self._origins.note(names, origins, step.replies)
         values.update(zip(names, results, strict=True))
         if worker.has_abandoned:
             self._void += names
@@ -133,6 +138,12 @@ class Executor:
         if batch.digests and not worker.has_abandoned:
             for name in filter(batch.digests.__contains__, names):
                 self._check(name, batch.digests[name])
+
+    def _origins_of(self, operands: list[int]) -> frozenset[bytes]:
+        for name in self._origins.disputed(operands):
+            fault = Fault(self._worker.sequence, self._worker.board[_SITE], disagreement())
+            self._faults.setdefault(name, fault)
+        return self._origins.of(operands)
 
     def inventory(self) -> Inventory:
         """End a cancellation. What was spoilt by a disk's silence goes too, to be tried again."""
@@ -282,6 +293,7 @@ class Executor:
             self._values.pop(name, None)
             self._faults.pop(name, None)
             self._beneath.pop(name, None)
+            self._origins.pop(name, None)
 
     def _blanks(self, step: Step) -> list[Any]:
         """Stand-ins, so that this rank keeps its place in later collectives."""

@@ -16,7 +16,7 @@ import numpy as np
 from skerry.plan.kernel import TileFunction
 from skerry.plan.steps import Recheck
 from skerry.units import MiB
-from skerry.worker import files_read
+from skerry.worker import agreement, files_read
 
 Blocks = Sequence[np.ndarray]
 
@@ -68,6 +68,7 @@ def _recorded(application: bytes, function: Callable[[Blocks], Blocks], blocks: 
     copies = [block.copy() for block in blocks] if is_witness else []
     digest = _digest(results := function(blocks))
     check_same(_digests.setdefault(key, digest), digest)
+    agreement.note_block(*key, digest)
     if len(_digests) > _MOST_DIGESTS:
         _digests.popitem(last=False)
     if is_witness:

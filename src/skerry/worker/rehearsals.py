@@ -53,7 +53,7 @@ class _Syscall(NamedTuple):
     # For each file, the places among the arguments of a descriptor, and of a path from that.
     files: tuple[tuple[int | None, int | None], ...]
     flags: int | None = None  # the place of `open`'s
-    count: int | None = None  # and of the number of bytes
+    size: int | None = None  # and of the number of bytes
 
 
 _DESCRIPTOR, _PATH, _PATH_AT = ((0, None),), ((None, 0),), ((0, 1),)
@@ -62,8 +62,8 @@ _SYSCALLS = {
     "openat": _Syscall((257, 56), Act.OPEN, _PATH_AT, flags=2),
     "read": _Syscall((0, 63), Act.READ, _DESCRIPTOR),
     "pread64": _Syscall((17, 67), Act.READ, _DESCRIPTOR),
-    "write": _Syscall((1, 64), Act.WRITE, _DESCRIPTOR, count=2),
-    "pwrite64": _Syscall((18, 68), Act.WRITE, _DESCRIPTOR, count=2),
+    "write": _Syscall((1, 64), Act.WRITE, _DESCRIPTOR, size=2),
+    "pwrite64": _Syscall((18, 68), Act.WRITE, _DESCRIPTOR, size=2),
     "writev": _Syscall((20, 66), Act.WRITE, _DESCRIPTOR),
     "pwritev": _Syscall((296, 70), Act.WRITE, _DESCRIPTOR),
     "pwritev2": _Syscall((328, 287), Act.WRITE, _DESCRIPTOR),
@@ -205,7 +205,7 @@ def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool
             return False
         answer = 0, 0, _CONTINUE
         if Verdict.PREVENT in verdicts:
-            answer = (arguments[syscall.count], 0, 0) if syscall.count else (0, -errno.EROFS, 0)
+            answer = (arguments[syscall.size], 0, 0) if syscall.size else (0, -errno.EROFS, 0)
         fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
     return True
 

@@ -92,7 +92,7 @@ def _harm_of(call: Call, allowed: set[str]) -> str:
 
 def _discard_appends(undo: contextlib.ExitStack) -> None:
     """A file that stays open, as a log does, is written to again once the import is over."""
-    opener, is_over = builtins.open, []
+    opener, is_over = builtins.open, list[bool]()
 
     def opening(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
         is_append = not is_over and "a" in mode and "+" not in mode and os.path.isfile(file)

@@ -13,12 +13,14 @@ from skerry.ops.shipping.fingerprints import closure_of
 
 MISSING = object()
 CONTENTS = ("contents",)  # The key for all of a list, a set or a dict at once.
+_DEFAULTS = {"its defaults": "__defaults__", "its keywords": "__kwdefaults__"}
 CACHED = type(functools.cache(abs))
 
 
 def parts_of(holder: Any) -> dict[Any, Any]:
-    """It runs none of the holder's own code, which could load or make something."""
-    kind = type(holder)
+    """It runs none of the holder's own code, which could load or make something. The exception is a
+    cached function of no arguments, whose result is its one part."""
+    kind: Any = type(holder)
     if issubclass(kind, dict):
         return dict(dict.items(holder))
     if kind is list:
@@ -28,7 +30,12 @@ def parts_of(holder: Any) -> dict[Any, Any]:
     if kind is FunctionType:
         if is_dispatcher(holder):
             return dict(holder.registry)
-        return closure_of(holder) | {k: x for k, x in vars(holder).items() if k[:2] != "__"}
+        parts = closure_of(holder) | {k: x for k, x in vars(holder).items() if k[:2] != "__"}
+        return parts | {key: x for key, name in _DEFAULTS.items() if (x := getattr(holder, name))}
+    if kind is CACHED:
+        with contextlib.suppress(Exception):
+            return {"()": holder()}
+        return {}
     if issubclass(kind, type):
         return dict(vars(holder))
     parts = dict(_dict_of(holder) or {})
@@ -66,7 +73,7 @@ def _get(holder: Any, key: Any) -> Any:
 
 
 def _put(holder: Any, key: Any, value: Any) -> None:
-    kind = type(holder)
+    kind: Any = type(holder)
     if key is CONTENTS:
         holder.clear()
         (holder.extend if kind is list else holder.update)(value)
@@ -75,6 +82,8 @@ def _put(holder: Any, key: Any, value: Any) -> None:
     elif kind is FunctionType and is_dispatcher(holder):
         _put(closure_of(holder.register)["registry"], key, value)
         holder._clear_cache()
+    elif kind is FunctionType and key in _DEFAULTS:
+        setattr(holder, _DEFAULTS[key], None if value is MISSING else value)
     elif kind is FunctionType and key in holder.__code__.co_freevars:
         if value is not MISSING:
             holder.__closure__[holder.__code__.co_freevars.index(key)].cell_contents = value
@@ -84,7 +93,7 @@ def _put(holder: Any, key: Any, value: Any) -> None:
             base.__setattr__(holder, key, value)
         elif key in parts_of(holder):
             base.__delattr__(holder, key)
-    else:
+    elif kind is not CACHED:
         mapping: Any = holder if issubclass(kind, dict) else _dict_of(holder)
         base = OrderedDict if issubclass(kind, OrderedDict) else dict
         if value is MISSING:

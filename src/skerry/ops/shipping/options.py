@@ -10,7 +10,7 @@ import locale
 import re
 import runpy
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any, NamedTuple
 
 # Their code is not searched for settings, as all that can change a result is in the table below.
@@ -27,7 +27,12 @@ _CREDENTIAL = re.compile(
 _HOLDS_CREDENTIAL = re.compile(
     r"://[^/\s]+@|[?&;](sig|signature|token|password)=|PRIVATE KEY-----", re.IGNORECASE
 )
-_SIMPLE = type(None), bool, int, float, str, list, tuple
+_OF_THE_CLUSTER = {
+    *(("scheduler",), ("scheduler-address",), ("temporary-directory",), ("shuffle",)),
+    ("dataframe", "shuffle", "method"),
+}
+_WITHIN_A_PROCESS = "sync", "synchronous", "single-threaded", "threads"
+_OFFSETS = "autoconvert_offset_to_baseunit"
 Options = dict[Any, Any]
 
 
@@ -39,16 +44,25 @@ def is_secret(name: Any, value: Any) -> bool:
     return bool(is_named or (type(value) is str and _HOLDS_CREDENTIAL.search(value)))
 
 
+def _is_simple(x: Any) -> bool:
+    """Whether a worker can load it without importing anything."""
+    is_sequence = type(x) in (list, tuple)
+    return (
+        all(map(_is_simple, x)) if is_sequence else type(x) in (type(None), bool, int, float, str)
+    )
+
+
 class _Access(NamedTuple):
     get: Callable[[Any], Options]  # from the module
     set: Callable[[Any, Options], object]  # some of them
     defaults: Callable[[Any], Options] = lambda _: {}  # Options that have these are not sent.
 
 
-def of_driver() -> dict[str, Options]:
+def of_driver(names: Collection[str]) -> dict[str, Options]:
+    """Units are many, and loading them imports pint, so they go only if it is among `names`."""
     options = {}
     for name, access in _ACCESS.items():
-        if module := sys.modules.get(name):
+        if (module := sys.modules.get(name)) and (name != "pint" or name in names):
             with contextlib.suppress(AttributeError):  # It is being imported, or is very old.
                 defaults = access.defaults(module)
                 options[name] = _differing(access.get(module), defaults)
@@ -85,20 +99,24 @@ def _pair(getter: str, setter: str) -> _Access:
 
 def _keywords(getter: str, setter: str) -> _Access:
     return _Access(
-        lambda module: {k: x for k, x in getattr(module, getter)().items() if type(x) in _SIMPLE},
+        lambda module: {k: x for k, x in getattr(module, getter)().items() if _is_simple(x)},
         lambda module, options: getattr(module, setter)(**_given(options)),
     )
 
 
 def _attributes(owner: Callable[[Any], Any], *names: str) -> _Access:
-    return _Access(
-        lambda module: {x: getattr(owner(module), x) for x in names if hasattr(owner(module), x)},
-        lambda module, options: [setattr(owner(module), *x) for x in _given(options).items()],
-    )
+    def get(module: Any) -> Options:
+        return {x: getattr(owner(module), x) for x in names if hasattr(owner(module), x)}
+
+    def put(module: Any, options: Options) -> None:
+        for name, value in _given(options).items():
+            setattr(owner(module), name, value)
+
+    return _Access(get, put)
 
 
 def _numpys(numpy: Any) -> Options:
-    printing = {k: x for k, x in numpy.get_printoptions().items() if type(x) in _SIMPLE}
+    printing = {k: x for k, x in numpy.get_printoptions().items() if _is_simple(x)}
     return printing | {"buffer": numpy.getbufsize()}  # Sums that cast are grouped by the buffer.
 
 
@@ -135,10 +153,9 @@ def _flattened(tree: Mapping[str, Any], above: tuple[str, ...] = ()) -> Iterator
     for key, value in tree.items():
         if type(value) is dict and key != "distributed":
             yield from _flattened(value, (*above, key))
-        elif type(value) in _SIMPLE and not is_secret(key, value):
-            is_cluster = key in ("scheduler", "scheduler-address", "shuffle") and not above
-            if not is_cluster or value in ("sync", "synchronous", "single-threaded", "threads"):
-                yield (*above, key), value
+        elif _is_simple(value) and not is_secret(key, value):
+            is_sent = (*above, key) not in _OF_THE_CLUSTER or value in _WITHIN_A_PROCESS
+            yield from [((*above, key), value)] if is_sent else []
 
 
 def _set_in_tree(package: Any, options: Options) -> None:
@@ -152,15 +169,15 @@ _TREE = _Access(lambda package: dict(_flattened(package.config.config)), _set_in
 
 def _matplotlibs(parameters: Any) -> Options:
     own = "backend", "interactive", "webagg"
-    return {k: x for k, x in dict.items(parameters) if not k.startswith(own)}
+    return {k: x for k, x in dict.items(parameters) if _is_simple(x) and not k.startswith(own)}
 
 
 def _units(pint: Any) -> Options:
     """A registry that has not been used has no attributes but its `params`."""
-    units = vars(pint.application_registry.get()).get("_units", {})
-    return {
-        "units": [x for name, x in units.items() if name == x.name and name not in _pints(pint)]
-    }
+    attributes = vars(pint.application_registry.get())
+    units = attributes.get("_units", {}).items()
+    added = [x for name, x in units if name == x.name and name not in _pints(pint)]
+    return {"units": added, _OFFSETS: attributes.get(_OFFSETS, False)}
 
 
 @functools.cache
@@ -171,14 +188,22 @@ def _pints(pint: Any) -> frozenset[str]:
 def _define_units(pint: Any, options: Options) -> None:
     """Definitions cannot be taken back, and the driver's only ever grow."""
     registry = pint.application_registry.get()
-    for unit in (x for x in options["units"] if x.name not in registry):
-        registry.define(unit)
+    for unit in (x for x in options.get("units", ()) if x.name not in registry._units):
+        with contextlib.suppress(pint.PintError):  # The registry is another package's to replace.
+            registry.define(unit)
+    if _OFFSETS in options:
+        setattr(registry, _OFFSETS, options[_OFFSETS])
 
 
 def _set_locale(_: Any, options: Options) -> None:
     with contextlib.suppress(locale.Error):  # If it is not installed, its first use will show it.
         for category, value in options.items():
             locale.setlocale(category, value)
+
+
+def _set_limits(_: Any, options: Options) -> None:
+    sys.setrecursionlimit(options.get("depth", sys.getrecursionlimit()))
+    sys.set_int_max_str_digits(options.get("digits", sys.get_int_max_str_digits()))
 
 
 _LOCALES = locale.LC_NUMERIC, locale.LC_TIME, locale.LC_COLLATE
@@ -211,9 +236,6 @@ _ACCESS = {
     "locale": _Access(lambda _: {x: locale.setlocale(x) for x in _LOCALES}, _set_locale),
     "sys": _Access(
         lambda _: {"depth": sys.getrecursionlimit(), "digits": sys.get_int_max_str_digits()},
-        lambda _, options: (
-            sys.setrecursionlimit(options.get("depth", sys.getrecursionlimit())),
-            sys.set_int_max_str_digits(options.get("digits", sys.get_int_max_str_digits())),
-        ),
+        _set_limits,
     ),
 }

@@ -22,7 +22,7 @@ from typing import Any, NamedTuple, NewType, TypeVar
 import cloudpickle
 import numpy as np
 
-from skerry.ops.shipping import compiled, namespaces
+from skerry.ops.shipping import compiled, namespaces, natives
 from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import (
     Digester,
@@ -43,7 +43,7 @@ from skerry.ops.shipping.owners import (
     serves_others,
     users_modules,
 )
-from skerry.ops.shipping.reach import Reach, is_followed
+from skerry.ops.shipping.reach import Reach, is_followed, is_native
 from skerry.ops.shipping.settings import Settings, Survey, is_plain
 from skerry.ops.shipping.snapshots import Closing, Opening
 from skerry.ops.shipping.surroundings import Surroundings
@@ -111,6 +111,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classes: dict[type, list[type]] = {}  # sent by value, and their subclasses if sent
         self._hosts: dict[type, None] = {}  # installed classes
         self._functions: list[FunctionType] = []  # and functions
+        self._reached: set[str] = set()  # the names and packages that it or what it calls uses
+        self._natives: set[str] = set()  # the packages whose compiled code may be called
         self._has_users_code = False
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
@@ -133,12 +135,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             *(x for x in settings if x in self._by_name or is_followed(x)),
         }
         packages |= self._by_name.intersection(self._users)
+        in_order = [*sorted(packages), *self._with_settings_in_c()]
         script = self._modules.get(sys.modules["__main__"])
         closing = Closing(
             self._hooks,
             [(*place, value) for place, value in self._patches.items()],
             script and script.stand_in,
-            sorted(packages),
+            in_order,
             settings,
             self.sources,
             "random" in self._by_name or "random" in met,
@@ -146,7 +149,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             list(self._filters()),
         )
         self.dump(closing)
-        surroundings = Surroundings.of_driver(self._words)
+        surroundings = Surroundings.of_driver(self._words, self._reached)
         opening = Opening(surroundings, self._users, fingerprints, self._by_value)
         parents = pickle.dumps(list(self._parents.values()), 5)
         return pickle.dumps(opening, 5) + parents + self._file.getvalue()
@@ -162,13 +165,29 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             met = {} if self._by_value else digester.modules
             held = [*self._functions, *self._hosts, *(() if self._by_value else digester.installed)]
             names = names.union(*met.values(), self._words if names & ANY_ATTRIBUTE else ())
-            survey = Survey(Reach({*self._by_name, *met}, held, names), self._can_be_sent)
+            reach = Reach({*self._by_name, *met}, held, names)
+            survey, self._natives = Survey(reach, self._can_be_sent), self._natives | reach.natives
+            homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
+            self._reached = reach.names | set(map(package_of, (*self._by_name, *met, *homes)))
             known = len(self._names), len(self._by_name), len(self._functions), len(self._hosts)
             if survey.users:
                 self.dump(_Call(_nothing, survey.users))
                 self._dump_what_is_named()
             if known == (*map(len, (self._names, self._by_name, self._functions, self._hosts)),):
                 return fingerprints, met, survey.settings
+
+    def _with_settings_in_c(self) -> list[str]:
+        """The user's modules that workers must import for that reason."""
+        for line in natives.lines_for(self._natives, "__main__"):
+            if line.is_setting and line.name not in self._names:
+                raise pickle.PicklingError(
+                    f"it uses {line.package}, whose compiled code keeps what the script sets by "
+                    f"`{line.text}`. Set that inside the function"
+                )
+        modules = [x for x in self._users if any(natives.lines_for(self._natives, x))]
+        if modules and self._by_value:
+            raise pickle.PicklingError("it needs what an import sets in compiled code")
+        return modules
 
     def _filters(self) -> Iterator[Any]:
         """They decide whether a warning is raised, and so whether the user's code catches it."""
@@ -232,6 +251,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NotImplemented
         if not self._sends(home):
             self._note_parents(home)
+            self._natives |= {package_of(home)} if is_native(obj) else set()
             return NotImplemented
         if type(obj) is NewType:
             return NewType, (obj.__name__, obj.__supertype__)

@@ -1,11 +1,12 @@
 """Which parts of installed packages a function may use, going by the names in their code."""
 
+import ctypes
 import dis
 import functools
 import importlib.util
 import sys
 from collections.abc import Collection, Iterable
-from types import CodeType, FunctionType, MethodType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from skerry.ops.shipping.holders import CACHED, parts_of
@@ -34,6 +35,20 @@ def _is_own(module: Any) -> bool:
     return package_of(module) in ("skerry", "sys", "__main__") or is_users(module)
 
 
+def is_native(x: Any) -> bool:
+    """Whether it is a compiled module, function or object, and not Python's own or NumPy's."""
+    kind = type(x)
+    if issubclass(kind, ctypes.CDLL | ctypes._CFuncPtr) or kind.__name__ == "fortran":  # type: ignore[attr-defined]
+        return True
+    if issubclass(kind, ModuleType):
+        home = _name_of(x)
+    elif kind is BuiltinFunctionType or kind.__name__ == "cython_function_or_method":
+        return bool(x.__module__) and is_followed(x.__module__)
+    else:
+        home = kind.__module__
+    return str(attributes_of(home).get("__file__")).endswith(".so") and is_followed(home)
+
+
 class Stores(NamedTuple):
     """The globals, attributes and variables of closures that some code assigns to."""
 
@@ -58,6 +73,10 @@ def stores_of(code: CodeType) -> Stores:
             counted.add(step.argval)
         else:
             is_fixed = source.opname in ("LOAD_CONST", "LOAD_SMALL_INT") or not takes_arguments
+            if source.opname.startswith(("UNPACK", "SWAP", "STORE")):  # as in `a, b = True, c`
+                line = (x for x in steps if x.positions and step.positions)
+                said = [x.argval for x in line if x.positions.lineno == step.positions.lineno]  # type: ignore[union-attr]
+                is_fixed |= any(x is True or (type(x) is tuple and True in x) for x in said)
             (fixed if is_fixed else given).add(step.argval)
     return Stores(frozenset(given), frozenset(fixed), frozenset(counted))
 
@@ -68,6 +87,7 @@ class Reach:
         self.names = set(names)
         self.places: dict[str, set[str]] = {}  # the globals of each module that may be used
         self.functions: list[FunctionType] = []
+        self.natives: set[str] = set()  # the packages whose compiled code may be called
         self._classes: list[type] = []
         self._seen: dict[int, Any] = {}
         for module in sorted({*modules, *map(package_of, modules)}):
@@ -98,6 +118,7 @@ class Reach:
         within.add(module)
         attributes = attributes_of(module)
         for name in sorted(attributes.keys() & names):
+            self._note_native(module, attributes[name])
             if not issubclass(type(value := attributes[name]), ModuleType):
                 self.places.setdefault(module, set()).add(name)
                 self._visit(value)
@@ -112,6 +133,7 @@ class Reach:
         names = mentions.names | mentions.words if "getattr" in mentions.names else mentions.names
         modules = [x for x in _imported_by(function) if package_of(x) == package_of(home)]
         for name in sorted(mentions.globals & function.__globals__.keys()):
+            self._note_native(home, function.__globals__[name])
             if issubclass(type(value := function.__globals__[name]), ModuleType):
                 modules.append(_name_of(value))
             else:
@@ -145,9 +167,14 @@ class Reach:
         for part in inner:
             self._visit(part, depth - 1 if not callable(part) else max(depth - 1, 0))
 
+    def _note_native(self, module: str, x: Any) -> None:
+        if is_followed(module) and is_native(x):
+            self.natives.add(package_of(module))
+
     def _note_definition(self, definition: Any) -> None:
-        if attributes_of(definition.__module__).get(definition.__name__) is definition:
-            self.places.setdefault(definition.__module__, set()).add(definition.__name__)
+        module, name = definition.__module__, definition.__name__
+        if attributes_of(module).get(name) is definition:
+            self.places.setdefault(module, set()).add(name)
 
 
 def _name_of(module: ModuleType) -> str:

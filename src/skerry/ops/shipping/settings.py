@@ -14,6 +14,7 @@ import importlib
 import io
 import os
 import pickle
+import re
 import sys
 import threading
 from collections import ChainMap
@@ -29,13 +30,16 @@ from skerry.ops.shipping.holders import CACHED, CONTENTS, MISSING, Change, is_di
 from skerry.ops.shipping.options import is_secret
 from skerry.ops.shipping.owners import SHARED, attributes_of, is_installed, is_users, package_of
 from skerry.ops.shipping.reach import Reach, is_followed, stores_of
-from skerry.units import KiB
+from skerry.units import KiB, MiB
 
 _MOST_ITEMS = 2000  # of a list, a dict or an array
-_LARGEST_PICKLED = 64 * KiB
+_LARGEST_PICKLED, _LARGEST_DIGESTED = 64 * KiB, 64 * MiB
 _DEEPEST = 6
 _STORE_GLOBAL = dis.opmap["STORE_GLOBAL"]
 _LEAST_ADDRESS = 2**40
+_HANDLE = re.compile(
+    r"(^|_)(fd|fileno|descriptor|handle|ptr|pointer|[pt]?id|ident)$", re.IGNORECASE
+)
 _HOLDERS = dict, threading.local, contextvars.ContextVar, SimpleNamespace, ChainMap
 _OF_VALUES = {"datetime", "decimal", "fractions", "pathlib", "re", "zoneinfo"}
 _CODE = FunctionType, type, BuiltinFunctionType, ModuleType, np.ufunc
@@ -55,6 +59,12 @@ class _Name(NamedTuple):
 
     module: str
     path: str
+
+
+class _Digest(NamedTuple):
+    """An array that is too large to go with each function."""
+
+    digest: bytes
 
 
 class _Holder(NamedTuple):
@@ -107,6 +117,8 @@ class Survey:
         parts = {name: attributes[name] for name in names if name in attributes}
         for name, state in self._fields(parts, module, own, _DEEPEST, True).items():
             is_set = name in own.settable and name not in self._assigned and self._reach.is_whole
+            if type(state) is _Digest and name in self._assigned:  # It is made when needed.
+                continue
             if type(state) is _Holder and is_set:
                 state = state._replace(is_needed=True)
             is_at_home = type(state) is _Name and state.path == name and name not in own.settable
@@ -139,7 +151,7 @@ class Survey:
         """None for what a worker keeps its own of."""
         kind = type(x)
         if is_plain(x) or (kind in (set, frozenset) and is_plain(tuple(x))):
-            if not (is_secret(key, x) or _describes_process(x)):
+            if not (is_secret(key, x) or _describes_process(x) or _is_handle(key, x)):
                 return _Value(x.copy() if kind in (list, set, dict) else x, False, is_exact)
             if kind is not dict:
                 return None
@@ -153,14 +165,9 @@ class Survey:
             state = self._holder(x, depth, is_exact, may_be_new)
             del self._within[id(x)]
         if issubclass(kind, _CODE):
-            return (
-                state
-                if state and state.parts and _name_of(x) == (x.__module__, key)
-                else _name_of(x) or state
-            )
-        if state or not may_be_new or is_drawn_from(x) or kind is object:
-            return state
-        return _Holder(_kind_of(x), {}, _pickled(x) if kind in (tuple, np.ndarray) else b"")
+            name = _name_of(x)
+            return state if not name or (state and state.parts and name.path == key) else name
+        return state or (_opaque(x) if may_be_new else None)
 
     def _of_users(self, x: Any) -> _Value | None:
         if not self._can_send(x):
@@ -189,7 +196,7 @@ class Survey:
 
     def _items(self, parts: dict[Any, Any], depth: int, is_exact: bool) -> dict[Any, Any]:
         """The latest, if there are very many, since what has been added comes last."""
-        states = {}
+        states: dict[Any, Any] = {}
         for key, value in list(parts.items())[-_MOST_ITEMS:]:
             state = None
             if is_plain(key) and not _describes_process(key):
@@ -198,6 +205,16 @@ class Survey:
                 state = self._of_users((key, value)) and _Value(value, True)
             states |= {key: state} if state else {}
         return states
+
+
+def _opaque(x: Any) -> _Holder | _Digest | None:
+    """For what has no parts that could be changed one by one."""
+    if is_drawn_from(x) or type(x) is object:
+        return None
+    pickled = _pickled(x) if type(x) in (tuple, np.ndarray) else b""
+    if type(x) is np.ndarray and not pickled and x.nbytes <= _LARGEST_DIGESTED:
+        return _Digest(Digester(()).digest(x))
+    return _Holder(_kind_of(x), {}, pickled)
 
 
 def _is_constructor(function: FunctionType) -> bool:
@@ -209,7 +226,7 @@ def _own_of(functions: Iterable[Any]) -> _Own:
     called. Nor is a counter."""
     kept, settable = set[str](), set[str]()
     for x in functions:
-        x = getattr(x, "fset", None) if type(x) is property else x
+        x = x.fset if type(x) is property else x
         x = x.__func__ if type(x) in (classmethod, staticmethod) else x
         x = vars(x).get("__wrapped__", x) if type(x) in (FunctionType, CACHED) else x
         if type(x) is FunctionType and not _is_constructor(x):
@@ -245,6 +262,12 @@ def _is_holder(x: Any) -> bool:
     kind = type(x)
     if issubclass(kind, type | FunctionType):
         return is_followed(x.__module__) and not issubclass(kind, enum.EnumType)
+    if kind is CACHED:
+        code = getattr(x.__wrapped__, "__code__", None)
+        is_made = (
+            code and not code.co_argcount and x.cache_info()[3] == 1 and not code.co_flags & 12
+        )
+        return bool(is_made and not code.co_kwonlyargcount and is_followed(x.__module__))  # type: ignore[union-attr]
     if issubclass(kind, ModuleType) or is_drawn_from(x):
         return False
     return kind is list or issubclass(kind, _HOLDERS) or is_followed(kind.__module__)
@@ -276,6 +299,10 @@ def _describes_process(x: Any) -> bool:
         is_round = not x & (x - 1) or not x & (x + 1) or not x % 10**6
         return x == os.getpid() or (_LEAST_ADDRESS <= x < 2**57 and not is_round)
     return type(x) is str and is_installed(x)
+
+
+def _is_handle(name: Any, x: Any) -> bool:
+    return type(x) is int and type(name) is str and bool(_HANDLE.search(name))
 
 
 def _kind_of(x: Any) -> str:
@@ -371,6 +398,13 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
     elif type(state) is _Value:
         if state.is_users or not _is_same(ours, state.value):
             yield from _replacing(holder, key, ours, state)
+    elif type(state) is _Digest:
+        is_due = type(ours) is np.ndarray or (type(holder) is ModuleType and ours is None)
+        if is_due and Digester(()).digest(ours) != state.digest:
+            refusals.refuse(
+                f"an array in {path} has been changed on the driver, and is too large to be sent. "
+                f"Change it inside the function, or pass it as an argument"
+            )
     elif ours is not MISSING and _kind_of(ours) == state.kind:
         yield from _within(holder, key, ours, state, path)
     elif (made := _made(state)) is not MISSING:
@@ -403,7 +437,8 @@ def _within(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iter
 
 def _replacing(holder: Any, key: Any, ours: Any, state: _Value) -> Iterator[Change]:
     """A collection is changed where it is, as other modules may hold it too."""
-    value, kind = state.value, type(ours)
+    value: Any = state.value
+    kind: Any = type(ours)
     if state.is_users or kind not in (dict, list, set) or not isinstance(value, kind):
         yield Change(holder, key, value)
     elif kind is dict:

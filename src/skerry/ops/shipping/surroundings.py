@@ -39,11 +39,12 @@ class Surroundings(NamedTuple):
     decimals: decimal.Context
 
     @classmethod
-    def of_driver(cls, words: Collection[str]) -> "Surroundings":
-        """`words` are those in the strings of the function's code."""
+    def of_driver(cls, words: Collection[str], names: Collection[str] = ()) -> "Surroundings":
+        """`words` are those in the strings of the function's code, and `names` those that it and
+        the code that it reaches use."""
         folder = os.readlink("/proc/self/cwd")  # unlike `getcwd`, it works in a deleted folder
         path = tuple(os.path.normpath(os.path.join(folder, entry)) for entry in sys.path)
-        variables, known = _variables(words), options.of_driver()
+        variables, known = _variables(words), options.of_driver(names)
         return cls(folder, path, tuple(sys.argv), variables, known, decimal.getcontext())
 
     def enter(self, undo: contextlib.ExitStack) -> None:

@@ -1,0 +1,125 @@
+"""Settings that a compiled library keeps, where they can be neither read nor sent.
+
+All that shows of one is the line that makes it. If a module of the user's has such a line for a
+library that the function uses, the function needs something that cannot be sent, so workers import
+that module. A script cannot be imported, so then the function is refused.
+"""
+
+import ast
+import contextlib
+import inspect
+import re
+import sys
+import textwrap
+import tokenize
+import warnings
+from collections.abc import Collection, Iterator
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from skerry.ops.shipping.owners import attributes_of, is_users, package_of
+from skerry.ops.shipping.reach import Reach, is_followed, is_native
+
+# All that they keep in C, and that can change a result, is among the `options`.
+_WITHOUT_SETTINGS = {"scipy", "sklearn", "netCDF4", "cftime", "gsw", "numcodecs", "statsmodels"}
+_SETTER = re.compile(r"_*(set|init|config|enable|disable|use)", re.IGNORECASE)
+_OF_THE_PROCESS = re.compile(r"thread|cpu|log|verbos|debug|cache", re.IGNORECASE)
+
+
+class Line(NamedTuple):
+    package: str
+    text: str
+    name: str  # of what it calls or assigns to
+    is_setting: bool  # If not, it is some other call whose result is thrown away.
+
+
+def lines_for(packages: Collection[str], module: str) -> Iterator[Line]:
+    """What a module or the script does to the compiled code of `packages`, as it runs."""
+    if packages := set(packages) - _WITHOUT_SETTINGS:
+        names = attributes_of(module)
+        for source in _sources_of(names):
+            lines = _lines(_parsed(source), dict(names), set())
+            yield from (x for x in lines if x.package in packages)
+
+
+def _sources_of(names: dict[str, Any]) -> list[str]:
+    unreadable = contextlib.suppress(OSError, SyntaxError, KeyError, ValueError, TypeError)
+    with unreadable, tokenize.open(names["__file__"]) as file:
+        return [file.read()]
+    cells = names.get("_ih")  # a notebook's
+    return cells if type(cells) is list else []
+
+
+def _parsed(source: str) -> ast.Module:
+    with warnings.catch_warnings(action="ignore"), contextlib.suppress(SyntaxError, ValueError):
+        return ast.parse(source)
+    return ast.parse("")
+
+
+def _lines(node: ast.AST, names: dict[str, Any], followed: set[Any]) -> Iterator[Line]:
+    """It goes on into the user's functions that are called."""
+    children = list(ast.iter_child_nodes(node))
+    if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
+        return
+    if isinstance(node, ast.If) and ast.unparse(node.test) == "__name__ == '__main__'":
+        children = [*(node.body if names.get("__name__") == "__main__" else node.orelse)]
+    elif isinstance(node, ast.Import | ast.ImportFrom):
+        _bind(node, names)
+    elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
+        yield from _acting(node.value, node.value.func, names, is_setting=False)
+    elif isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
+        owner = _path_of(node.value, names)[-1]
+        is_hidden = is_native(owner) and not isinstance(owner, ModuleType)
+        yield from _acting(node, node.value, names, is_setting=True) if is_hidden else ()
+    elif isinstance(node, ast.Call):
+        if _SETTER.match(ast.unparse(node.func).rpartition(".")[2]):
+            yield from _acting(node, node.func, names, is_setting=True)
+        called = _path_of(node.func, names)[-1]
+        if type(called) is FunctionType and called not in followed:
+            followed.add(called)
+            own = dict(called.__globals__)
+            yield from (x for y in _body_of(called) for x in _lines(y, own, followed))
+    for child in children:
+        yield from _lines(child, names, followed)
+
+
+def _acting(
+    node: ast.AST, target: ast.expr, names: dict[str, Any], is_setting: bool
+) -> Iterator[Line]:
+    path, text = _path_of(target, names), ast.unparse(node)
+    homes = [x.__name__ if type(x) is ModuleType else getattr(x, "__module__", "") for x in path]
+    home = next(filter(None, reversed(homes)), "builtins")
+    name = text.partition("(")[0].rpartition(".")[2]
+    if is_followed(home) and not _OF_THE_PROCESS.search(name):
+        package = package_of(home)
+        if is_native(path[-1]) or package in Reach((), path[-1:], ()).natives:
+            yield Line(package, text, name, is_setting)
+
+
+def _bind(node: ast.Import | ast.ImportFrom, names: dict[str, Any]) -> None:
+    """An import inside a function binds a name that is not among the globals."""
+    for alias in node.names:
+        if isinstance(node, ast.Import):
+            bound = alias.name if alias.asname else package_of(alias.name)
+            names.setdefault(alias.asname or bound, sys.modules.get(bound))
+        else:
+            above = (names.get("__package__") or "").rsplit(".", node.level - 1)[0]
+            home = ".".join(filter(None, [above if node.level else "", node.module]))
+            names.setdefault(alias.asname or alias.name, attributes_of(home).get(alias.name))
+
+
+def _path_of(node: ast.expr, names: dict[str, Any]) -> list[Any]:
+    """The values of `a`, `a.b` and `a.b.c`. It ends early at an object of compiled code."""
+    if not isinstance(node, ast.Attribute):
+        return [names.get(node.id) if isinstance(node, ast.Name) else None]
+    path = _path_of(node.value, names)
+    if is_native(path[-1]) and not isinstance(path[-1], ModuleType):
+        return path
+    return [*path, inspect.getattr_static(path[-1], node.attr, None)]
+
+
+def _body_of(function: FunctionType) -> list[ast.stmt]:
+    if function.__module__ == "__main__" or is_users(function.__module__):
+        with contextlib.suppress(OSError, TypeError, IndexError, AttributeError):
+            return list(_parsed(textwrap.dedent(inspect.getsource(function))).body[0].body)  # type: ignore[attr-defined]
+    return []

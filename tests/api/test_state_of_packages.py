@@ -1,0 +1,222 @@
+"""A function sees an installed package as the script has it, however that keeps its state."""
+
+import importlib
+import itertools
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from tests.api.test_shipping import mapped, module  # noqa: F401
+
+NUMBERS = itertools.count()
+# A package whose `answer()` is 1, and a line after which it is 2.
+WAYS = {
+    "closure": (
+        "def _make():\n n = 1\n def put(k):\n  nonlocal n\n  n = k\n return put, lambda: n\n"
+        "put, answer = _make()",
+        "p.put(2)",
+    ),
+    "flag": (
+        "_on = False\ndef enable():\n global _on\n _on = True\ndef answer(): return 1 + _on",
+        "p.enable()",
+    ),
+    "private": ("_n = 1\ndef answer(): return _n", "p._n = 2"),
+    "nested dict": ("O = {'a': {'n': 1}}\ndef answer(): return O['a']['n']", "p.O['a']['n'] = 2"),
+    "removed": ("O = {'a': 1}\ndef answer(): return O.get('a', 2)", "p.O.clear()"),
+    "mixed dict": ("O = {'f': abs, 'n': 1}\ndef answer(): return O['n']", "p.O['n'] = 2"),
+    "set": ("S = {'a'}\ndef answer(): return len(S)", "p.S.add('b')"),
+    "array": ("import numpy\nA = numpy.ones(3)\ndef answer(): return A[1]", "p.A[1] = 2"),
+    "thread": (
+        "import threading\n_t = threading.local()\ndef answer(): return getattr(_t, 'n', 1)",
+        "p._t.n = 2",
+    ),
+    "context": (
+        "import contextvars\nV = contextvars.ContextVar('v', default=1)\nanswer = lambda: V.get()",
+        "p.V.set(2)",
+    ),
+    "slots": (
+        "class C:\n __slots__ = ('n',)\nc = C()\nc.n = 1\ndef answer(): return c.n",
+        "p.c.n = 2",
+    ),
+    "class": (
+        "class C:\n _n = 1\n @classmethod\n def put(c, n): c._n = n\ndef answer(): return C()._n",
+        "p.C.put(2)",
+    ),
+    "replaced": (
+        "import dataclasses\n@dataclasses.dataclass(frozen=True)\nclass C: _n: int\n_c = C(1)\n"
+        "def put(c):\n global _c\n _c = c\ndef answer(): return _c._n",
+        "p.put(p.C(2))",
+    ),
+    "made": (
+        "class C:\n def __init__(s, n): s.n = n\n_c = None\n"
+        "def put(n):\n global _c\n _c = C(n)\ndef answer(): return _c.n if _c else 1",
+        "p.put(2)",
+    ),
+    "enumeration": (
+        "import enum\nE = enum.Enum('E', 'A B')\nMODE = E.A\ndef answer(): return MODE.value",
+        "p.MODE = p.E.B",
+    ),
+    "date": (
+        "import datetime\nD = datetime.date(2000, 1, 1)\ndef answer(): return D.day",
+        "p.D = p.D.replace(day=2)",
+    ),
+    "backend": (
+        "def _a(): return 1\ndef _b(): return 2\n_f = _a\n"
+        "def use(name):\n global _f\n _f = globals()[name]\ndef answer(): return _f()",
+        "p.use('_b')",
+    ),
+    "patched": ("def f(): return 1\ndef g(): return 2\ndef answer(): return f()", "p.f = p.g"),
+    "user's function": ("def f(): return 1\ndef answer(): return f()", "p.f = mine"),
+    "user's method": (
+        "class C:\n def f(s): return 1\ndef answer(): return C().f()",
+        "p.C.f = mine",
+    ),
+    "hooks": ("H = []\ndef answer(): return max([1, *(f() for f in H)])", "p.H.append(mine)"),
+    "dispatch": (
+        "import functools\nf = functools.singledispatch(lambda x: 1)\ndef answer(): return f(0)",
+        "p.f.register(int, mine)",
+    ),
+    "by type": ("T = {}\ndef answer(): return T.get(int, lambda: 1)()", "p.T[int] = mine"),
+    "stack": (
+        "class C: n = 1\n_s = [C()]\ndef push(n):\n _s.append(c := C())\n c.n = n\n"
+        "def answer(): return _s[-1].n",
+        "p.push(2)",
+    ),
+    "cached object": (
+        "import functools, types\n@functools.cache\n"
+        "def settings(): return types.SimpleNamespace(n=1)\ndef answer(): return settings().n",
+        "p.settings().n = 2",
+    ),
+    "defaults": ("def answer(n=1): return n", "p.answer.__defaults__ = (2,)"),
+    "set and reset": (
+        "_n = 1\ndef put(n):\n global _n\n _n = n\n"
+        "def answer():\n old = _n\n put(9)\n put(old)\n return old",
+        "p.put(2)",
+    ),
+}
+
+
+def mine(*_):
+    return 2
+
+
+def installed(module, text):  # noqa: F811
+    return module(text, f"stateful{next(NUMBERS)}", "site-packages")
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_what_the_script_changes_in_a_package_takes_effect(mesh, module, way):  # noqa: F811
+    text, change = WAYS[way]
+    package = installed(module, text)
+    before = lambda a: a * package.answer()  # noqa: E731
+    assert mapped(before) == 1
+    exec(change, {"p": package, "mine": mine})
+    assert package.answer() == mapped(before) == 2
+
+
+# Whichever side has used it first, `answer()` is 1.
+LAZY = {
+    "flag": "_ready, _T = False, []\ndef answer():\n global _ready\n"
+    " if not _ready:\n  _T.append(1)\n  _ready = True\n return len(_T)",
+    "handle": "import threading\n_ready, _lock = False, None\n"
+    "def _start():\n global _ready, _lock\n"
+    " _ready, _lock = True, threading.Lock()\n"
+    "def answer():\n _ready or globals()['_st' + 'ART'.lower()]()\n with _lock: return 1",
+    "address": "import ctypes\n_n = ctypes.c_int(1)\nAT = ctypes.addressof(_n)\n"
+    "def answer(): return ctypes.c_int.from_address(AT).value",
+    "process": "import os\nclass C:\n def __init__(s): s.pid = os.getpid()\nc = C()\n"
+    "def answer(): return int(c.pid == os.getpid())",
+    "descriptor": "import os\nclass C:\n def __init__(s): s._fd = os.open(__file__, 0)\nc = C()\n"
+    "def answer(): return int(os.pread(c._fd, 6, 0) == b'import')",
+    "object": "class C:\n _ready = False\n def __init__(s): s._t = {}\n def get(s):\n"
+    "  if not s._ready: s._t['n'], s._ready = 1, True\n  return s._t['n']\nanswer = C().get",
+}
+
+
+@pytest.mark.parametrize("way", LAZY)
+@pytest.mark.parametrize("first", ["driver", "workers"])
+def test_what_a_package_keeps_for_itself_is_left_alone(mesh, module, way, first):  # noqa: F811
+    package = installed(module, LAZY[way])
+    for _ in range(2):
+        assert first == "workers" or package.answer() == 1
+        assert mapped(lambda a: a * package.answer()) == 1
+
+
+def test_a_large_array_that_has_been_changed_is_refused(mesh, module):  # noqa: F811
+    package = installed(module, "import numpy\nA = numpy.ones(10**5)\ndef answer(): return A[1]")
+    assert mapped(lambda a: a * package.answer()) == 1
+    package.A[1] = 2
+    with pytest.raises(RuntimeError, match="has been changed on the driver"):
+        mapped(lambda a: a * package.answer())
+
+
+def test_a_setting_that_cannot_be_sent_is_refused(mesh, module):  # noqa: F811
+    text = "_db = None\ndef put(x):\n global _db\n _db = x\ndef answer(): return 1 + bool(_db)"
+    package = installed(module, text)
+    package.put(importlib.import_module("sqlite3").connect(":memory:"))
+    with pytest.raises(RuntimeError, match="_db has been set to a Connection on the driver"):
+        mapped(lambda a: a * package.answer())
+
+
+KNOWN = {
+    "sklearn": ("with p.config_context(assume_finite=True)", "p.get_config()['assume_finite']"),
+    "dask": ("with p.config.set({'sea.depth': True})", "p.config.get('sea.depth', False)"),
+    "matplotlib": ("with p.rc_context({'image.lut': 7})", "p.rcParams['image.lut'] == 7"),
+    "numpy": ("with p.printoptions(precision=1)", "len(str(p.array([p.pi]))) == 5"),
+    "pandas": ("with p.option_context('compute.use_numba', True)", "p.options.compute.use_numba"),
+}
+
+
+@pytest.mark.parametrize("name", KNOWN)
+def test_an_option_of_a_well_known_package_holds_while_it_is_set(mesh, name):
+    block, answer = KNOWN[name]
+    names = {"p": pytest.importorskip(name), "mapped": mapped, "__name__": "__main__"}
+    function = names["f"] = eval(f"lambda a: a * ({answer})", names)
+    exec(f"{block}: found = mapped(f)", names)
+    assert (names["found"], mapped(function)) == (1, 0)
+
+
+LIBRARY = "int gain = 1; void set_gain(int k) { gain = k; } int answer(void) { return gain; }"
+WRAPPER = """
+import ctypes, os
+_library = ctypes.CDLL(os.path.dirname(__file__) + "/gain.so")
+def set_gain(k): _library.set_gain(k)
+def amplify(k): _library.set_gain(k)
+def answer(): return _library.answer()
+"""
+SCRIPT = """
+import sys
+sys.path.append("site-packages")
+import skerry as sk, wrapper
+{}
+with sk.Mesh(2):
+    try:
+        y = sk.apply_gufunc(lambda a: a * {}, "()->()", sk.ones(4), output_dtypes=float)
+        print(float(y.max()))
+    except TypeError as error:
+        print("refused" if "Set that inside the function" in str(error) else error)
+"""
+
+
+@pytest.mark.parametrize(
+    "line, answer, printed",
+    [
+        ("import options", "wrapper.answer()", "2.0"),
+        ("wrapper.set_gain(2)", "wrapper.answer()", "refused"),
+        ("wrapper.set_gain(2)", "(wrapper.set_gain(3) or wrapper.answer())", "3.0"),
+        ("wrapper.set_gain(2)", "4", "4.0"),
+    ],
+)
+def test_a_setting_in_a_compiled_library_holds_or_is_refused(tmp_path, line, answer, printed):
+    if not shutil.which("cc"):
+        pytest.skip("there is no C compiler")
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "wrapper.py").write_text(WRAPPER)
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "gain.so"]
+    subprocess.run(command, input=LIBRARY, text=True, check=True)
+    (tmp_path / "options.py").write_text("import wrapper\nwrapper.amplify(2)")
+    (tmp_path / "job.py").write_text(SCRIPT.format(line, answer))
+    done = subprocess.run([sys.executable, "job.py"], capture_output=True, text=True, cwd=tmp_path)
+    assert done.stdout.strip() == printed, done.stderr
