@@ -3,11 +3,13 @@
 import contextlib
 import importlib
 import os
+import shutil
+import subprocess
 import sys
 from pathlib import Path
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 
 def read_before_and_after_a_change(calibrated, first_read):
@@ -199,6 +201,33 @@ def nested_function_of_a_module_may_use_dask():
     with sk.Mesh(1):
         y = sk.apply_gufunc(add_one, "(i)->(i)", sk.ones((2, 2)), output_dtypes=float)
         assert float(y.sum()) == 8
+
+
+@known_bug
+@case("wrong")
+def setting_that_the_script_makes_in_c_by_any_name_holds():
+    """An installed package keeps a number in C, and the script sets it by a call like any other.
+
+    Cause: ops/shipping/natives.py knows such a line of the script's only by a setter's name.
+    """
+    if not shutil.which("cc"):
+        raise Skipped("it needs a C compiler")
+    (folder := Path("site-packages").absolute()).mkdir()
+    source = "int gain = 1; void put(int k) { gain = k; } int get(void) { return gain; }"
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "gain.so"]
+    subprocess.run(command, input=source, text=True, check=True)
+    (folder / "amplifier.py").write_text(
+        f"import ctypes\n_library = ctypes.CDLL({str(folder / 'gain.so')!r})\n"
+        "def amplify(k): _library.put(k)\n"
+        "def scaled(x): return x * _library.get()\n"
+    )
+    sys.path.append(str(folder))
+    import amplifier
+
+    amplifier.amplify(2)
+    with sk.Mesh(2), contextlib.suppress(RuntimeError, TypeError):
+        y = sk.apply_gufunc(amplifier.scaled, "()->()", sk.ones(4), output_dtypes=float)
+        assert float(y.max()) == 2
 
 
 if __name__ == "__main__":

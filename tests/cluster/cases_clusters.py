@@ -251,6 +251,24 @@ def machine_with_another_commit_of_skerry_is_refused():
 
 @case("wrong", seconds=90)
 @isolated
+def machine_with_another_numpy_is_refused():
+    """A machine whose NumPy has another version is refused, and is named."""
+    import skerry as sk
+
+    slurm(2)
+    Path("other").mkdir()
+    Path("other/sitecustomize.py").write_text("import numpy\nnumpy.__version__ = '2.4.0'")
+    choice = f"if [ $SLURMD_NODENAME = n2 ]; then export PYTHONPATH={Path('other').absolute()}; fi"
+    try:
+        sk.Mesh(4, cluster="slurm", job={"python": sys.executable, "prologue": [choice]})
+    except sk.MeshError as error:
+        assert "n2" in str(error) and "has NumPy 2.4.0" in str(error), error
+    else:
+        raise AssertionError("the mesh started")
+
+
+@case("wrong", seconds=90)
+@isolated
 def script_in_a_job_gives_the_bits_of_one_on_the_login_node():
     """On a mixed partition, a script in a job is held to the same instruction set as one that
     submits its own."""

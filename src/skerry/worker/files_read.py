@@ -16,13 +16,13 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
+from skerry.ops.shipping import rehearsals
+from skerry.ops.shipping.rehearsals import Act, Call, Verdict
 from skerry.units import MiB
-from skerry.worker import rehearsals
-from skerry.worker.rehearsals import Act, Call, Verdict
 
 _MOST_APPLICATIONS, _MOST_FILES = 256, 256
 _MOST_DIGESTED = MiB  # A larger file is known by its size and its time alone.
-_PATIENCE = 2  # seconds
+_PATIENCE, _LONGEST = 1, 10  # seconds, of a rehearsal
 _NOT_DATA = ".py", ".pyc", ".nbi", ".nbc"  # Code is compared as it is sent. Numba caches it.
 _MACHINES_OWN = "/proc/", "/sys/", "/dev/", "/etc/"
 
@@ -96,13 +96,10 @@ def _rehearsed(run: Callable[[], object]) -> dict[str, bool]:
             return Verdict.STOP
         if path.startswith("/") and _is_data(path):
             opened[path] = opened.get(path, True) and is_read
-        # What it has inherited, such as a pipe or a file's position, it shares with the worker.
-        is_shared = call.act is Act.READ and path not in fresh
-        fresh.update([os.path.realpath(path)] if call.act is Act.OPEN else [])
-        return Verdict.ALLOW if is_read and not is_shared else Verdict.PREVENT
+        is_file = path.startswith("/") and not path.startswith("/dev/null")
+        return Verdict.PREVENT if is_file and not is_read else Verdict.ALLOW
 
-    fresh: set[str] = set()
-    rehearsals.rehearse(run, judge, _PATIENCE, with_reads=True)
+    rehearsals.rehearse(run, judge, _PATIENCE, with_reads=True, longest=_LONGEST)
     return opened
 
 

@@ -19,10 +19,10 @@ from collections.abc import Callable, Sequence
 from types import CodeType, FrameType
 from typing import Any, NoReturn
 
+from skerry.ops.shipping import rehearsals
 from skerry.ops.shipping.owners import is_users, package_of
 from skerry.ops.shipping.refusals import refuse
-from skerry.worker import rehearsals
-from skerry.worker.rehearsals import Act, Call, Verdict
+from skerry.ops.shipping.rehearsals import Act, Call, Verdict
 
 # Each event, and how many of its first arguments are paths.
 _DESTROYING = {"os.remove": 1, "os.rmdir": 1, "os.truncate": 1, "shutil.rmtree": 1, "os.rename": 2}

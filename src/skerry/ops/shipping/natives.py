@@ -7,6 +7,7 @@ that module. A script cannot be imported, so then the function is refused.
 
 import ast
 import contextlib
+import functools
 import inspect
 import re
 import sys
@@ -20,7 +21,8 @@ from typing import Any, NamedTuple
 from skerry.ops.shipping.owners import attributes_of, is_users, package_of
 from skerry.ops.shipping.reach import Reach, is_followed, is_native
 
-# All that they keep in C, and that can change a result, is among the `options`.
+# All that they keep in C, and that can change a result, is among the `options`, but for the
+# backends of SciPy's transforms.
 _WITHOUT_SETTINGS = {"scipy", "sklearn", "netCDF4", "cftime", "gsw", "numcodecs", "statsmodels"}
 _SETTER = re.compile(r"_*(set|init|config|enable|disable|use)", re.IGNORECASE)
 _OF_THE_PROCESS = re.compile(r"thread|cpu|log|verbos|debug|cache", re.IGNORECASE)
@@ -33,13 +35,20 @@ class Line(NamedTuple):
     is_setting: bool  # If not, it is some other call whose result is thrown away.
 
 
+_read: dict[str, tuple[Any, list[Line]]] = {}  # Loading a module again gives it a new spec.
+
+
 def lines_for(packages: Collection[str], module: str) -> Iterator[Line]:
     """What a module or the script does to the compiled code of `packages`, as it runs."""
-    if packages := set(packages) - _WITHOUT_SETTINGS:
+    if packages:
         names = attributes_of(module)
-        for source in _sources_of(names):
-            lines = _lines(_parsed(source), dict(names), set())
-            yield from (x for x in lines if x.package in packages)
+        spec, lines = _read.get(module, (None, None))
+        if lines is None or spec is not names.get("__spec__") or module == "__main__":
+            trees = map(_parsed, _sources_of(names))
+            lines = [x for tree in trees for x in _lines(tree, dict(names), set())]
+            if not getattr(names.get("__spec__"), "_initializing", False):
+                _read[module] = names.get("__spec__"), lines
+        yield from (x for x in lines if x.package in packages)
 
 
 def _sources_of(names: dict[str, Any]) -> list[str]:
@@ -50,6 +59,7 @@ def _sources_of(names: dict[str, Any]) -> list[str]:
     return cells if type(cells) is list else []
 
 
+@functools.lru_cache(maxsize=64)
 def _parsed(source: str) -> ast.Module:
     with warnings.catch_warnings(action="ignore"), contextlib.suppress(SyntaxError, ValueError):
         return ast.parse(source)
@@ -90,7 +100,8 @@ def _acting(
     homes = [x.__name__ if type(x) is ModuleType else getattr(x, "__module__", "") for x in path]
     home = next(filter(None, reversed(homes)), "builtins")
     name = text.partition("(")[0].rpartition(".")[2]
-    if is_followed(home) and not _OF_THE_PROCESS.search(name):
+    is_known = package_of(home) in _WITHOUT_SETTINGS and not name.endswith("_backend")
+    if is_followed(home) and not (is_known or _OF_THE_PROCESS.search(name)):
         package = package_of(home)
         if is_native(path[-1]) or package in Reach((), path[-1:], ()).natives:
             yield Line(package, text, name, is_setting)

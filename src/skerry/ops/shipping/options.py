@@ -18,6 +18,13 @@ KNOWN_PACKAGES = {
     *("xarray", "pandas", "dask", "distributed", "zarr", "matplotlib", "numba", "llvmlite"),
     *("pint", "h5py", "ray", "mpi4py", "threadpoolctl", "joblib", "pytest", "_pytest", "IPython"),
 }
+# Their dicts of plug-ins, and Python's: the package that uses one, its module, and the way to it.
+REGISTRIES = (
+    ("matplotlib", "matplotlib.cm", "_colormaps", "_cmaps"),
+    *(("zarr", "zarr.registry", x) for x in ("__codec_registries", "_codec_registries")),
+    *(("sqlite3", "sqlite3", x) for x in ("adapters", "converters")),
+    *((x, "copyreg", "dispatch_table") for x in ("copy", "pickle")),
+)
 _CREDENTIAL = re.compile(
     r".*(ACCESS_?KEY|API_?KEY|TOKEN|SECRET|PASSWORD|PASSWD|PASSPHRASE|CREDENTIAL|WEBHOOK).*"
     r"|.*_(KEY|PASS|PWD|PAT|AUTH|JWT|COOKIE|DSN|CONNECTION_STRING)",
@@ -137,9 +144,8 @@ def _xarrays_defaults(xarray: Any) -> Options:
 
 
 def _pandas_options(pandas: Any) -> Options:
-    groups = pandas._config.config._global_config
-    named = ("mode", "future", "compute")
-    return {f"{x}.{name}": value for x in named for name, value in groups.get(x, {}).items()}
+    flat = _flattened(pandas._config.config._global_config)
+    return {".".join(key): value for key, value in flat if key[0] != "plotting"}
 
 
 @functools.cache
@@ -149,7 +155,7 @@ def _pandas_defaults(pandas: Any) -> Options:
 
 
 def _flattened(tree: Mapping[str, Any], above: tuple[str, ...] = ()) -> Iterator[Any]:
-    """The tree of Dask's or Zarr's options. A worker does not use the driver's Dask cluster."""
+    """A tree of options. A worker does not use the driver's Dask cluster."""
     for key, value in tree.items():
         if type(value) is dict and key != "distributed":
             yield from _flattened(value, (*above, key))
@@ -209,6 +215,10 @@ def _set_limits(_: Any, options: Options) -> None:
 _LOCALES = locale.LC_NUMERIC, locale.LC_TIME, locale.LC_COLLATE
 _ACCESS = {
     "numpy": _Access(_numpys, _set_numpys),
+    "numpy.ma": _Access(
+        lambda x: {k: y for k, y in x.core.default_filler.items() if _is_simple(y)},
+        lambda x, options: x.core.default_filler.update(_given(options)),
+    ),
     "xarray": _Access(
         lambda x: _xarrays(x.core.options.OPTIONS),
         lambda x, options: x.core.options.OPTIONS.update(_given(options)),

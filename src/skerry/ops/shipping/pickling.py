@@ -4,12 +4,18 @@ What it needs of the user's modules goes by value. If that cannot be pickled, th
 name instead, with their fingerprints. The script itself always goes by value.
 """
 
+import abc
+import collections.abc
 import contextlib
+import contextvars
 import ctypes
 import enum
 import functools
 import importlib.util
 import io
+import logging
+import numbers
+import operator
 import pickle
 import pkgutil
 import sys
@@ -22,14 +28,16 @@ from typing import Any, NamedTuple, NewType, TypeVar
 import cloudpickle
 import numpy as np
 
-from skerry.ops.shipping import compiled, namespaces, natives
+from skerry.ops.shipping import compiled, memos, namespaces, natives, residents
 from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import (
     Digester,
     Fingerprints,
+    closure_of,
     is_drawn_from,
     python_function_of,
 )
+from skerry.ops.shipping.holders import parts_of
 from skerry.ops.shipping.owners import (
     ANY_ATTRIBUTE,
     ANY_GLOBAL,
@@ -47,9 +55,14 @@ from skerry.ops.shipping.reach import Reach, is_followed, is_native
 from skerry.ops.shipping.settings import Settings, Survey, is_plain
 from skerry.ops.shipping.snapshots import Closing, Opening
 from skerry.ops.shipping.surroundings import Surroundings
+from skerry.units import MiB
 
 _CACHED = type(functools.cache(abs))
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+_MOST_REMEMBERED = MiB  # bytes of what one cached function has returned
+_ABSTRACT = [
+    x for y in (numbers, collections.abc) for x in vars(y).values() if type(x) is abc.ABCMeta
+]
 _NATIVE = 1 << 8  # the flag of an immutable type, which no Python code has defined
 _BASICS = ("__file__", "__package__", "__version__", "__all__")  # Every stand-in has these.
 _MACHINERY = {"__builtins__", "__loader__", "__spec__", "__path__"}
@@ -93,6 +106,14 @@ class _Module(NamedTuple):
     sent: set[str]  # its attributes
 
 
+class _Resident(NamedTuple):
+    """An installed module's own object, which the user's code holds. See `residents`."""
+
+    value: Any
+    place: tuple[str, str]
+    found: _Call
+
+
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, by_value: bool) -> None:
         self._file, self._by_value = io.BytesIO(), by_value
@@ -116,6 +137,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._has_users_code = False
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
+        self._subclasses: list[type] = []  # the user's, of installed classes
+        self._registries: set[str] = set()  # the modules that hold any that are sent
+        self._residents: dict[int, _Resident] = {}
         self._sets: dict[int, tuple[Any, _Call]] = {}
         self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
@@ -123,6 +147,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def pickled(self, function: Any) -> bytes:
         self.dump(function)
+        float_errors: dict[str, Any] = dict(np.geterr())
+        if {"call", "log"} & {*float_errors.values()}:
+            float_errors["call"] = np.geterrcall()
+            self.dump(_Call(_nothing, float_errors))
         self._dump_what_is_named()
         fingerprints, met, settings = self._dump_settings()
         if self._sets and not self._compared.isdisjoint(("set", "frozenset")):
@@ -134,7 +162,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             *self._packages(),
             *(x for x in settings if x in self._by_name or is_followed(x)),
         }
-        packages |= self._by_name.intersection(self._users)
+        packages |= self._by_name.intersection(self._users) | self._registries
         in_order = [*sorted(packages), *self._with_settings_in_c()]
         script = self._modules.get(sys.modules["__main__"])
         closing = Closing(
@@ -143,9 +171,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             script and script.stand_in,
             in_order,
             settings,
+            self._subclasses,
             self.sources,
             "random" in self._by_name or "random" in met,
-            np.geterr() if self._has_users_code else {},
+            float_errors if self._has_users_code else {},
             list(self._filters()),
         )
         self.dump(closing)
@@ -165,10 +194,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             met = {} if self._by_value else digester.modules
             held = [*self._functions, *self._hosts, *(() if self._by_value else digester.installed)]
             names = names.union(*met.values(), self._words if names & ANY_ATTRIBUTE else ())
-            reach = Reach({*self._by_name, *met}, held, names)
-            survey, self._natives = Survey(reach, self._can_be_sent), self._natives | reach.natives
+            reach = Reach({*self._by_name, *met, "builtins"}, held, names)
+            self._natives |= reach.natives
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
             self._reached = reach.names | set(map(package_of, (*self._by_name, *met, *homes)))
+            survey = Survey(reach, self._can_be_sent)
+            survey.add_registries(self._reached, self._words)
+            self._subclasses, self._registries = survey.subclasses, survey.registries
             known = len(self._names), len(self._by_name), len(self._functions), len(self._hosts)
             if survey.users:
                 self.dump(_Call(_nothing, survey.users))
@@ -213,6 +245,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def persistent_id(self, obj: Any) -> Any:
         """Sets do not come to `reducer_override`. Most of integers need no help."""
+        if resident := self._residents.get(id(obj)):
+            return resident.found
         if (type(obj) is not set and type(obj) is not frozenset) or len(obj) < 2:
             return None
         if all(type(x) is int for x in obj) and list(obj) == list(set(iter(obj))):
@@ -236,7 +270,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.has_locks = True
             return _LOCKS[kind], ()
         elif kind is _CACHED and self._sends(obj.__module__):
-            return _cached, (obj.__wrapped__, obj.cache_parameters())
+            return self._cached(obj)
+        elif kind in (threading.local, contextvars.ContextVar) and self._by_value:
+            return _of_context(obj)
+        elif kind in (logging.Logger, logging.RootLogger) and logging.getLogger(obj.name) is obj:
+            return _logger, (obj.name, obj.getEffectiveLevel())
         elif kind is TypeVar and self._sends(obj.__module__):
             return TypeVar, (obj.__name__,)
         elif kind is functools.cached_property:  # before Python 3.12, it has a lock
@@ -244,6 +282,19 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif function := python_function_of(obj):
             return self._compiled(obj, function)
         return self._object(obj)
+
+    def _cached(self, cached: Any) -> Any:
+        if id(cached) not in self._taken_apart:  # One that calls itself comes here again.
+            self._taken_apart.add(id(cached))
+            own = {k: x for k, x in vars(cached).items() if is_ordinary(k)}
+            self._hooks += ((cached, *x) for x in own.items() if x[0] != "cache_parameters")
+            entries, room = [], _MOST_REMEMBERED
+            for entry in memos.entries_of(cached):
+                if size := _pickled_size(entry, room):
+                    entries.append(entry)
+                    room -= size
+            self._hooks.append((_Call(operator.attrgetter("_memory"), cached), "entries", entries))
+        return memos.remade, (cached.__wrapped__, cached.cache_parameters())
 
     def _object(self, obj: Any) -> Any:
         home = getattr(obj, "__module__", None)
@@ -311,9 +362,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduced is not NotImplemented or is_users(module):
             self._has_users_code = True
             self._note_imports(function)
+            self._note_residents(function)
         else:
             self._refer_to(self._importable_by(function, self._users))
         return reduced
+
+    def _note_residents(self, function: FunctionType) -> None:
+        names = mentions_of(function.__code__).globals & function.__globals__.keys()
+        held = {name: function.__globals__[name] for name in sorted(names)} | closure_of(function)
+        for name, x in held.items():
+            if id(x) not in self._residents and (place := residents.place_of(name, x)):
+                found = _Call(residents.found, *place, type(x).__qualname__)
+                self._residents[id(x)] = _Resident(x, place, found)
+                self._by_name.add(place[0])
+                self._names.add(place[1])
 
     def _note_member(self, definition: Any) -> None:
         """It goes in its module's stand-in too, so that a search by name finds the same object."""
@@ -364,7 +426,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classes.setdefault(cls, [])
         hooks = ("__init_subclass__", *(("__new__", "__init__") if issubclass(cls, type) else ()))
         self._hooks += ((cls, name, attributes.pop(name)) for name in hooks if name in attributes)
-        for member in cls if issubclass(cls, enum.Enum) else ():  # cloudpickle keeps only values
+        for base in (x for x in _ABSTRACT if issubclass(cls, x) and x not in cls.__mro__):
+            self._hooks.append((_Call(base.register, cls), "__module__", cls.__module__))
+        if issubclass(cls, enum.Enum):  # cloudpickle leaves out aliases
+            members = {name: x.value for name, x in cls.__members__.items()}
+            arguments = (*arguments[:3], members, *arguments[4:])
+            attributes = {name: x for name, x in attributes.items() if name not in members}
+        for member in cls if issubclass(cls, enum.Enum) else ():  # and keeps only values
             own = (x for x in vars(member).items() if not x[0].endswith("_"))
             self._hooks += ((member, *x) for x in own)
         # With no id for cloudpickle to track it by, each snapshot has a class of its own.
@@ -434,7 +502,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             for name in names
         ]
         hosts = list(filter(None, owners))
-        owners = [*hosts, *self._hosts, *map(sys.modules.get, sorted(self._by_name))]
+        owners = [*hosts, *self._hosts, *map(sys.modules.get, sorted({*self._by_name, "builtins"}))]
         added = {}
         for owner in (x for x in owners if x and not is_users(_home_of(x))):
             attributes = vars(owner)
@@ -497,8 +565,45 @@ def _can_be_pickled(x: Any) -> bool:
     return True
 
 
-def _cached(function: Any, parameters: dict[str, Any]) -> Any:
-    return functools.lru_cache(**parameters)(function)
+class _Counter:
+    def __init__(self, most: int) -> None:
+        self.size, self._most = 0, most
+
+    def write(self, data: Any) -> None:
+        self.size += memoryview(data).nbytes
+        if self.size > self._most:
+            raise OverflowError
+
+
+def _pickled_size(x: Any, most: int) -> int:
+    """Zero if it is larger, or cannot be pickled."""
+    try:
+        cloudpickle.dump(x, counter := _Counter(most), 5)
+    except Exception:
+        return 0
+    return counter.size
+
+
+def _of_context(x: Any) -> Any:
+    if type(x) is threading.local:
+        return threading.local, (), dict(vars(x))
+    default = []
+    with contextlib.suppress(LookupError):
+        default = [contextvars.Context().run(x.get)]
+    return _context_variable, (x.name, default, [*parts_of(x).values()])
+
+
+def _context_variable(name: str, default: list[Any], value: list[Any]) -> Any:
+    """Each list may be empty. The value is also the default, for the sake of other threads."""
+    made = contextvars.ContextVar[Any](name, **dict(zip(["default"], value or default)))
+    for x in value:
+        made.set(x)
+    return made
+
+
+def _logger(name: str, level: int) -> logging.Logger:
+    (logger := logging.getLogger(name)).setLevel(level)
+    return logger
 
 
 def _same(x: Any) -> Any:

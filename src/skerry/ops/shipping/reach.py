@@ -14,6 +14,7 @@ from skerry.ops.shipping.options import KNOWN_PACKAGES
 from skerry.ops.shipping.owners import SHARED, attributes_of, is_users, mentions_of, package_of
 
 _MOST_FOLLOWED = 600  # functions, the nearest first
+_MADE_AT_RUN_TIME = 1 << 9  # the flag of a type on the heap
 _DEEPEST = 3  # objects within one another
 _MOST_SEARCHED = 100  # items of a collection, for more code
 _WRAPPERS = property, classmethod, staticmethod, functools.cached_property, functools.partial
@@ -41,11 +42,11 @@ def is_native(x: Any) -> bool:
     if issubclass(kind, ctypes.CDLL | ctypes._CFuncPtr) or kind.__name__ == "fortran":  # type: ignore[attr-defined]
         return True
     if issubclass(kind, ModuleType):
-        home = _name_of(x)
-    elif kind is BuiltinFunctionType or kind.__name__ == "cython_function_or_method":
+        return str(parts_of(x).get("__file__")).endswith(".so") and is_followed(_name_of(x))
+    if kind is BuiltinFunctionType or kind.__name__ == "cython_function_or_method":
         return bool(x.__module__) and is_followed(x.__module__)
-    else:
-        home = kind.__module__
+    if (home := kind.__module__) not in sys.modules:  # A type in C may name any module.
+        return not kind.__flags__ & _MADE_AT_RUN_TIME
     return str(attributes_of(home).get("__file__")).endswith(".so") and is_followed(home)
 
 
@@ -88,7 +89,7 @@ class Reach:
         self.places: dict[str, set[str]] = {}  # the globals of each module that may be used
         self.functions: list[FunctionType] = []
         self.natives: set[str] = set()  # the packages whose compiled code may be called
-        self._classes: list[type] = []
+        self.classes: list[type] = []
         self._seen: dict[int, Any] = {}
         for module in sorted({*modules, *map(package_of, modules)}):
             self._module(module, self.names, set())
@@ -96,7 +97,7 @@ class Reach:
             self._visit(x)
         done = 0
         while True:
-            for cls in list(self._classes):
+            for cls in list(self.classes):
                 attributes = vars(cls)
                 for name in sorted(
                     x for x in attributes if x in self.names or x in _CALLED_UNNAMED
@@ -157,7 +158,7 @@ class Reach:
         elif issubclass(kind, type):
             for cls in (y for y in x.__mro__ if is_followed(y.__module__)):
                 self._note_definition(cls)
-                self._classes += [] if any(cls is y for y in self._classes) else [cls]
+                self.classes += [] if any(cls is y for y in self.classes) else [cls]
         elif kind in _WRAPPERS or kind in (MethodType, CACHED):
             inner = (getattr(x, name, None) for name in _WRAPPED)
         elif kind in (dict, list, tuple):

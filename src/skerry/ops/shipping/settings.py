@@ -18,7 +18,7 @@ import re
 import sys
 import threading
 from collections import ChainMap
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -27,7 +27,7 @@ import numpy as np
 from skerry.ops.shipping import refusals
 from skerry.ops.shipping.fingerprints import SCALARS, Digester, is_drawn_from
 from skerry.ops.shipping.holders import CACHED, CONTENTS, MISSING, Change, is_dispatcher, parts_of
-from skerry.ops.shipping.options import is_secret
+from skerry.ops.shipping.options import REGISTRIES, is_secret
 from skerry.ops.shipping.owners import SHARED, attributes_of, is_installed, is_users, package_of
 from skerry.ops.shipping.reach import Reach, is_followed, stores_of
 from skerry.units import KiB, MiB
@@ -90,6 +90,7 @@ class Survey:
 
     def __init__(self, reach: Reach, can_send: Callable[[Any], bool]) -> None:
         self._reach, self._can_send = reach, can_send
+        self.registries: set[str] = set()  # the modules that hold any
         self._within: dict[int, Any] = {}
         self.users: list[Any] = []  # the user's own objects that it has found
         stores = [
@@ -99,10 +100,32 @@ class Survey:
         ]
         self._assigned = {name for _, x in stores for names in x for name in names}
         self._kept = {(home, name) for home, x in stores for name in x.fixed | x.counted}
+        bases = reach.classes if "__subclasses__" in reach.names else ()
+        below = dict.fromkeys(x for base in bases for x in _descendants_of(base))
+        self.subclasses = [x for x in below if _is_users(x) and self._of_users(x)]
         self.settings: Settings = {}
         for module, names in sorted(reach.places.items()):
             if states := dict(self._globals(module, sorted(names))):
                 self.settings[module] = states
+
+    def add_registries(self, packages: Collection[str], words: Collection[str]) -> None:
+        """Of the `packages` whose code is not followed: what the user's code has added to them, and
+        the entries that it names."""
+        for package, module, *path in REGISTRIES:
+            holders = [attributes_of(module).get(path[0]) if package in packages else None]
+            holders += (parts_of(holders[0]).get(name) for name in path[1:])
+            entries = parts_of(holders[-1]) if isinstance(holders[-1], dict) else {}
+            states: dict[Any, Any] = {}
+            for key, x in entries.items():
+                inner = x.values() if isinstance(x, dict) else ()
+                is_wanted = key in words or any(map(_is_users, (key, x, *inner)))
+                if is_wanted and self._of_users((key, x)):
+                    states[key] = _Value(x, True)
+            for holder, name in reversed(list(zip(holders, path, strict=True))) if states else ():
+                states = {name: _Holder(_kind_of(holder), states)}
+            if states:
+                self.settings.setdefault(module, {}).update(states)
+                self.registries.add(module)
 
     def _globals(self, module: str, names: list[str]) -> Iterator[tuple[str, Any]]:
         attributes = attributes_of(module)
@@ -110,6 +133,8 @@ class Survey:
             for name in (x for x in names if x[0] != "_" or x == "__version__"):
                 if is_plain(value := attributes[name]):
                     yield name, _Value(value)
+                elif alias := _alias(module, name, value):
+                    yield name, alias
                 elif package_of(module) not in SHARED and (fields := self._named_in(value)):
                     yield name, _Holder(_kind_of(value), fields)
             return
@@ -140,6 +165,8 @@ class Survey:
         states = {}
         for name in names:
             value = parts[name]
+            if value is None and name in self._assigned:  # It may be made when it is needed.
+                continue
             if name in kept and not _is_users(value) and not _is_holder(value):
                 continue
             may_be_new = name not in kept and (name[0] != "_" or name in own.settable)
@@ -207,6 +234,22 @@ class Survey:
         return states
 
 
+def _alias(module: str, name: str, x: Any) -> _Name | None:
+    """For a function or a class that a module has from elsewhere, as by `np.float = float`."""
+    is_code = callable(x) and isinstance(getattr(x, "__name__", None), str) and not _is_users(x)
+    home = getattr(x, "__module__", None) if is_code else None
+    if home and (x.__name__ != name or package_of(home) != package_of(module)):
+        return _name_of(x) if module != "builtins" else None
+    return None
+
+
+def _descendants_of(cls: type) -> Iterator[type]:
+    subclasses: list[type] = type.__subclasses__(cls)
+    for subclass in subclasses:
+        yield subclass
+        yield from _descendants_of(subclass)
+
+
 def _opaque(x: Any) -> _Holder | _Digest | None:
     """For what has no parts that could be changed one by one."""
     if is_drawn_from(x) or type(x) is object:
@@ -227,7 +270,7 @@ def _own_of(functions: Iterable[Any]) -> _Own:
     kept, settable = set[str](), set[str]()
     for x in functions:
         x = x.fset if type(x) is property else x
-        x = x.__func__ if type(x) in (classmethod, staticmethod) else x
+        x = getattr(x, "__func__", None) if type(x) in (classmethod, staticmethod) else x
         x = vars(x).get("__wrapped__", x) if type(x) in (FunctionType, CACHED) else x
         if type(x) is FunctionType and not _is_constructor(x):
             given, fixed, counted = stores_of(x.__code__)
@@ -374,7 +417,9 @@ def changes_for(settings: Settings) -> list[Change]:
             ours = attributes.get(name, MISSING)
             if name == "__version__":
                 _require_version(module, getattr(state, "value", ours), ours)
-            elif ours is MISSING or package_of(module) not in _UNCHANGED:
+            elif (
+                ours is MISSING or type(state) is not _Value or package_of(module) not in _UNCHANGED
+            ):
                 changes += _changes(holder, name, ours, state, f"{module}.{name}")
     return changes
 
@@ -444,9 +489,10 @@ def _replacing(holder: Any, key: Any, ours: Any, state: _Value) -> Iterator[Chan
     elif kind is dict:
         # What is not plain has been cached or registered by the worker itself.
         own = {k: x for k, x in ours.items() if not (state.is_exact and is_plain((k, x), 4))}
-        if not _is_same(ours, merged := own | value):
+        made = {k: x for k, x in ours.items() if value.get(k, 0) is None and not is_plain(x)}
+        if not _is_same(ours, merged := own | value | made):
             yield Change(ours, CONTENTS, merged)
-    elif state.is_exact and (value or is_plain(tuple(ours))):
+    elif state.is_exact and (is_plain(tuple(ours)) or any(x is not None for x in value)):
         yield Change(ours, CONTENTS, value)
 
 
@@ -454,9 +500,9 @@ def _made(state: _Holder) -> Any:
     if state.pickled:
         with contextlib.suppress(Exception):
             return pickle.loads(state.pickled)
-    if state.kind != "dict":
+    if state.kind != "dict" and state.length is None:
         return MISSING
-    made: dict[Any, Any] = {}
+    made: Any = {} if state.kind == "dict" else []
     for key, inner in state.parts.items():
         for change in _changes(made, key, MISSING, inner, ""):
             change.make(contextlib.ExitStack())

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import gc
 import importlib
 import io
 import pickle
@@ -46,6 +47,7 @@ class Closing(NamedTuple):
     script: Any  # the stand-in for `__main__`, if there is one
     packages: list[str]  # installed modules that the user's have imported
     settings: Settings
+    subclasses: list[type]  # of installed classes, for code that asks those for theirs
     sources: list[Any]  # random generators and iterators
     uses_random: bool  # Python's module of that name
     float_errors: Any  # as `np.geterr` gives them. The user's code may catch the warning or error
@@ -85,7 +87,10 @@ class Snapshot:
         self._changes = changes
         self._patches += closing.patches
         errors = closing.float_errors.items()
-        self._float_errors = {kind: how for kind, how in errors if how in ("warn", "raise")}
+        self._float_errors = {kind: how for kind, how in errors if how not in ("ignore", "print")}
+        self._subclasses = closing.subclasses
+        if closing.subclasses:  # Those of functions that have gone would still be listed.
+            gc.collect()
         self._filters = [*filters, _FLOAT_WARNINGS]
         if closing.script:
             self._patches.append((sys.modules, "__main__", closing.script))

@@ -37,6 +37,7 @@ class Surroundings(NamedTuple):
     variables: dict[str, str | None]  # of the environment. None is for one that has been removed
     options: dict[str, Options]  # of well-known packages
     decimals: decimal.Context
+    umask: int
 
     @classmethod
     def of_driver(cls, words: Collection[str], names: Collection[str] = ()) -> "Surroundings":
@@ -45,7 +46,7 @@ class Surroundings(NamedTuple):
         folder = os.readlink("/proc/self/cwd")  # unlike `getcwd`, it works in a deleted folder
         path = tuple(os.path.normpath(os.path.join(folder, entry)) for entry in sys.path)
         variables, known = _variables(words), options.of_driver(names)
-        return cls(folder, path, tuple(sys.argv), variables, known, decimal.getcontext())
+        return cls(folder, path, tuple(sys.argv), variables, known, decimal.getcontext(), _umask())
 
     def enter(self, undo: contextlib.ExitStack) -> None:
         """The folder and the path stay until the worker calls another function."""
@@ -58,6 +59,7 @@ class Surroundings(NamedTuple):
             del changes["HOME"]
         undo.callback(_set_variables, {name: os.environ.get(name) for name in changes})
         _set_variables(changes)
+        undo.callback(os.umask, os.umask(self.umask))
         undo.enter_context(decimal.localcontext(self.decimals))
         for package in self.options:  # No worker imports a package just to set its options.
             if package in sys.modules:
@@ -65,6 +67,12 @@ class Surroundings(NamedTuple):
 
     def set_options(self, undo: contextlib.ExitStack, package: str) -> None:
         options.put_in_place(package, self.options[package], undo)
+
+
+def _umask() -> int:
+    """`os.umask` tells it only by changing it, which another thread could meet."""
+    with open("/proc/self/status", "rb") as lines:
+        return next((int(x.split()[1], 8) for x in lines if x.startswith(b"Umask:")), 0o022)
 
 
 def note_variables() -> None:

@@ -2,6 +2,9 @@
 
 It is run in a copy of this process. The kernel holds each of the copy's calls on a file until this
 process has judged it (see `seccomp_unotify`). That takes Linux 5.5, and elsewhere nothing is seen.
+
+The copy has no sockets, sends no signals, and cannot write to memory that it shares. Code that
+needs one of those fails there, and what it would have done next is not seen.
 """
 
 import contextlib
@@ -10,11 +13,14 @@ import enum
 import errno
 import faulthandler
 import fcntl
+import math
+import mmap
 import os
 import resource
 import select
 import signal
 import socket
+import stat
 import struct
 import sys
 import time
@@ -81,13 +87,23 @@ _SYSCALLS = {
     "renameat2": _Syscall((316, 276), Act.REMOVE, ((0, 1), (2, 3))),
     "mkdir": _Syscall((83, None), Act.CREATE, _PATH),
     "mkdirat": _Syscall((258, 34), Act.CREATE, _PATH_AT),
+    "mmap": _Syscall((9, 222), Act.WRITE, ((4, None),)),  # only if it is shared and writable
     "execve": _Syscall((59, 221), Act.RUN, _PATH),
 }
+_FORBIDDEN = {
+    "socket": (41, 198),
+    "kill": (62, 129),
+    "pidfd_send_signal": (424, 424),
+    "process_vm_writev": (311, 271),
+    "io_uring_setup": (425, 425),
+    "openat2": (437, 437),
+}
 _PROCESSOR = {"x86_64": 0, "aarch64": 1}.get(os.uname().machine)
-_SECCOMP = 317, 277
+_SECCOMP, _ARCHITECTURE = (317, 277), (0xC000003E, 0xC00000B7)
 _BY_NUMBER = {x.numbers[_PROCESSOR or 0]: x for x in _SYSCALLS.values()}
 _SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
-_LOAD, _JUMP_IF_EQUAL, _RETURN, _ALLOW, _NOTIFY = 0x20, 0x15, 0x06, 0x7FFF0000, 0x7FC00000
+_LOAD, _IF_EQUAL, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
+_ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.ENOSYS
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
@@ -110,9 +126,11 @@ def rehearse(
     judge: Callable[[Call, set[str]], Verdict],
     patience: float,
     with_reads: bool = False,
+    longest: float = math.inf,
 ) -> None:
     """`judge` is also given the copy's notes. The copy has none of our other threads, and may wait
-    for one of them, so it is given up once it has done nothing for `patience` seconds."""
+    for one of them, so it is given up once it has done nothing for `patience` seconds.
+    It is given `longest` seconds in all."""
     if _PROCESSOR is None or is_rehearsal():
         return
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
@@ -132,7 +150,7 @@ def rehearse(
         if is_readable(ours, max(patience, 10)):
             for listener in socket.recv_fds(ours, 1, 1)[1]:
                 stack.callback(os.close, listener)
-                _watch(child, listener, ours, judge, patience)
+                _watch(child, listener, ours, judge, patience, time.monotonic() + longest)
 
 
 def _end(child: int) -> None:
@@ -148,13 +166,9 @@ def _be_watched(notes: socket.socket, with_reads: bool) -> None:
     faulthandler.disable()
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     signal.set_wakeup_fd(-1)
-    sys.stdout = sys.stderr = nowhere = open(os.devnull, "w")  # noqa: SIM115
-    os.dup2(nowhere.fileno(), 1)
-    os.dup2(nowhere.fileno(), 2)
-    numbers = [k for k, x in _BY_NUMBER.items() if with_reads or x.act is not Act.READ]
-    numbers = [k for k in numbers if k is not None]
-    tests = [(_JUMP_IF_EQUAL, len(numbers) - k, 0, x) for k, x in enumerate(numbers)]
-    steps = [(_LOAD, 0, 0, 0), *tests, (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)]
+    sys.stdout = sys.stderr = nowhere = open(os.devnull, "r+")  # noqa: SIM115
+    _share_nothing(nowhere.fileno(), notes.fileno())
+    steps = _filter(with_reads)
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
     _libc.prctl(_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
@@ -165,18 +179,60 @@ def _be_watched(notes: socket.socket, with_reads: bool) -> None:
     _notes = notes
 
 
+def _share_nothing(nowhere: int, kept: int) -> None:
+    """Files are opened again, since their positions and locks would be shared too."""
+    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {nowhere, kept}:
+        try:
+            is_file = descriptor > 2 and stat.S_ISREG(os.fstat(descriptor).st_mode)
+        except OSError:  # It was the listing's own.
+            continue
+        own = nowhere
+        with contextlib.suppress(OSError):
+            if is_file:
+                flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
+                own = os.open(f"/proc/self/fd/{descriptor}", flags)
+                os.lseek(own, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+        os.dup2(own, descriptor, inheritable=descriptor <= 2)
+        if own != nowhere:
+            os.close(own)
+    with open("/proc/self/maps", "rb") as lines:
+        spans = [line.split()[0].split(b"-") for line in lines if line.split()[1][1::2] == b"ws"]
+    for start, end in ((int(a, 16), int(b, 16)) for a, b in spans):
+        if _libc.mprotect(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.PROT_READ):
+            raise OSError(ctypes.get_errno(), "shared memory could not be protected")
+
+
+def _filter(with_reads: bool) -> list[tuple[int, int, int, int]]:
+    """Each step is an operation, the steps to skip if its test holds and if not, and a constant."""
+    processor = _PROCESSOR or 0
+    held = [k for k, x in _BY_NUMBER.items() if k is not None and (with_reads or x.act != Act.READ)]
+    outcomes = dict.fromkeys(held, _NOTIFY) | {x[processor]: _FAIL for x in _FORBIDDEN.values()}
+    mapping = _SYSCALLS["mmap"].numbers[processor] or 0
+    steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, _ARCHITECTURE[processor]), (_RETURN, 0, 0, _FAIL)]
+    steps += (_LOAD, 0, 0, 0), (_IF_ANY_BIT, 0, 1, 1 << 30), (_RETURN, 0, 0, _FAIL)  # x32's calls
+    for number in outcomes.keys() - {mapping}:
+        steps += (_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, outcomes[number])
+    return [
+        *steps,
+        *((_IF_EQUAL, 0, 5, mapping), (_LOAD, 0, 0, 32), (_IF_ANY_BIT, 0, 3, mmap.PROT_WRITE)),
+        *((_LOAD, 0, 0, 40), (_IF_ANY_BIT, 0, 1, mmap.MAP_SHARED), (_RETURN, 0, 0, _NOTIFY)),
+        (_RETURN, 0, 0, _ALLOW),
+    ]
+
+
 def _watch(
     child: int,
     listener: int,
     notes: socket.socket,
     judge: Callable[[Call, set[str]], Verdict],
     patience: float,
+    end: float,
 ) -> None:
     poller, noted = select.poll(), set[str]()
     poller.register(listener, select.POLLIN)
     poller.register(notes, select.POLLIN)
     used, deadline = 0, time.monotonic() + patience
-    while time.monotonic() < deadline:
+    while time.monotonic() < min(deadline, end):
         events = dict(poller.poll(100))
         while is_readable(notes, 0):
             if not (text := notes.recv(2 * _LONGEST_PATH)):

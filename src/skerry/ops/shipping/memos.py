@@ -1,0 +1,62 @@
+"""What `functools.lru_cache` remembers, which may no longer be what its function would give."""
+
+import functools
+import gc
+from collections.abc import Iterator
+from typing import Any
+
+Entry = tuple[tuple[Any, ...], dict[str, Any], Any]  # arguments, keywords and the result
+
+
+def entries_of(cached: Any) -> Iterator[Entry]:
+    """Only the garbage collector shows the keys. Each result is then asked for, and is a hit."""
+    held, count = gc.get_referents(cached), cached.cache_info().currsize
+    tables = [x for x in held if type(x) is dict and x is not vars(cached) and len(x) == count]
+    marks = [x for x in held if type(x) is object]
+    for key in list(tables[-1]) if tables and marks else ():
+        parts = key if type(key) is tuple else (key,)
+        end = next((k for k, x in enumerate(parts) if x is marks[-1]), len(parts))
+        if cached.cache_parameters()["typed"]:  # The types of all the arguments come last.
+            parts = parts[
+                : len(parts) - (len(parts) // 2 if end == len(parts) else _typed(parts, end))
+            ]
+        arguments, pairs = parts[:end], parts[end + 1 :]
+        keywords = dict(zip(pairs[::2], pairs[1::2], strict=True))
+        try:
+            is_there = key in tables[-1]  # It is not, if an argument's hash has changed.
+        except TypeError:
+            is_there = False
+        if is_there:
+            yield arguments, keywords, cached(*arguments, **keywords)
+
+
+def _typed(parts: tuple[Any, ...], positional: int) -> int:
+    return positional + (len(parts) - 2 * positional - 1) // 3
+
+
+def remade(function: Any, parameters: dict[str, Any]) -> Any:
+    known: list[Any] = []
+
+    @functools.wraps(function)
+    def computed(*arguments: Any, **keywords: Any) -> Any:
+        return known.pop() if known else function(*arguments, **keywords)
+
+    cached: Any = functools.lru_cache(**parameters)(computed)
+    cached.__wrapped__, cached._memory = function, _Memory(cached, known)
+    return cached
+
+
+class _Memory:
+    """Its `entries` are set last, once the arguments are whole and can be hashed."""
+
+    def __init__(self, cached: Any, known: list[Any]) -> None:
+        vars(self).update(cached=cached, known=known)
+
+    def __setattr__(self, _: str, entries: list[Entry]) -> None:
+        for arguments, keywords, result in entries:
+            self.known[:] = [result]
+            self.cached(*arguments, **keywords)
+        self.known.clear()
+
+    cached: Any
+    known: list[Any]
