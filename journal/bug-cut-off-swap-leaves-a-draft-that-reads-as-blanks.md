@@ -1,31 +1,36 @@
 # After a killed overwrite, the "whole replacement" reads as blanks
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
-It was found by cutting off a swap at each rename, and not by a run. A script that is killed in `to_zarr(overwrite=True)`, once the
-new chunks have moved up and before their `zarr.json` has, leaves a target that does not open. Beside it `skerry-new-…` has metadata,
-so docs/data.md calls it a whole replacement. It opens, and every element is the fill value. A user who moves it into place has
-a wrong array and no error (P54). At 212931b the draft was whole at this moment.
-
-`skerry-old-…-part` likewise opens with blanks, between the move of the old metadata and that of the old chunks.
-
-Nothing is lost. At every cut the next write from Skerry puts the old array back, or keeps the whole new one.
+A script that was killed in `to_zarr(overwrite=True)`, once the new chunks had moved up and before their `zarr.json` had,
+left a target that did not open. The `skerry-new-…` within it opened, and every element was the fill value. So did
+`skerry-old-…-part` a moment earlier. In Zarr 2 the target also opened for a moment without its attributes.
 
 ## Cause
 
-`Replacement._move_in` orders its moves so that the *target* never has metadata without chunks. That leaves the other end of each move
-with just that. `_put_back` does the same when it undoes a swap.
+The moves were ordered so that the *target* never had metadata without chunks. That left the other end of each move with just that.
 
 ## Fix
 
-None has been tried. While a folder's members are on the move, its metadata could have names that zarr does not open.
+Where the file system can, the draft and the old folder are exchanged in one step (`io/formats/exchanging.py`), so the
+target always opens. That needs a folder of our own, in one that we may write to, and not the current one.
+
+Elsewhere the members still move, but their metadata waits under names that zarr does not open (`_move_node`). Whatever
+opens is whole, and at every moment the target, the old copy or the new one does. The next write puts the old one back.
+
+To keep the draft whole with hard links was rejected. Removing them changes each chunk's time, so a job that had just
+opened the new store would take it for changed.
 
 ## Cost
 
-None.
+A replaced folder is a new one, with the old one's owners, mode and access lists, as it is when zarr replaces it. A killed
+script can leave litter beside the store, until that is next replaced. Zarr's consolidated lists above the store leave it
+out during the swap, and after a kill there until the next write to the group.
 
 ## Tests
 
-`tests/history/cases_found.py`: `swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks`, which is expected to fail.
+`tests/history/cases_found.py`: `swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks`.
+`tests/io/formats/test_replacing.py`: `test_whatever_opens_while_members_move_is_whole`, `test_an_exchange_that_fails_is_undone`,
+`test_a_writer_that_waited_claims_the_folder_that_is_in_place_by_then`. The campaign again demands a draft that is whole as it stands.

@@ -1,6 +1,6 @@
 # A planted Zarr group learns a private store's attributes
 
-Kind: security. State: partly fixed.
+Kind: security. State: fixed.
 
 ## How it showed
 
@@ -13,15 +13,20 @@ We cannot tell a planted group from a colleague's real one, whose consolidated m
 
 ## Fix
 
-What lies behind another person's link is left out. A closed store that lies in the folder itself is not: leaving it out
-would also hide, with no error, a variable that someone with a strict umask had added to a shared store. The way on is
-to change only the written node's entry in a group that lies outside the named store.
+All the metadata that we write passes through `io/formats/discretion.py`. If someone else may write in a group's folder, and
+could read our new file there, then an entry changes only if they could read the member's own file. Otherwise it stays as it
+was, or stays out, so nothing that was listed is hidden. That file is opened, judged by its descriptor and compared with
+the entry, so it does not help to swap folders. What we were asked to write into the named store is always listed.
+
+Metadata that is itself another person's link to a closed file is not rewritten.
 
 ## Cost
 
-None.
+In a folder that others may write to, each entry that changes is read twice. A closed member that nobody had listed stays unlisted.
 
 ## Tests
 
 `tests/io/formats/test_publishing.py`: `test_a_planted_link_brings_nothing_into_consolidated_metadata`.
-`tests/io/formats/cases_files.py`: `a_planted_group_learns_nothing_of_a_private_store`, which is expected to fail.
+`tests/io/formats/cases_files.py`: `a_planted_group_learns_nothing_of_a_private_store`. `tests/cluster/cases_links.py`:
+`planted_group_is_told_nothing_however_it_is_written_to`, `metadata_that_is_a_planted_link_is_not_copied`,
+`closed_member_of_a_common_store_stays_listed`.

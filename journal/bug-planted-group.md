@@ -1,6 +1,6 @@
 # A Zarr group that a colleague left above my store read its attributes, or stopped my writes
 
-Kind: security. State: partly fixed.
+Kind: security. State: fixed.
 
 ## How it showed
 
@@ -13,19 +13,16 @@ A replacement brings up to date the groups that its store lies in, whoever made 
 
 ## Fix
 
-In a folder like `/tmp`, another person's metadata makes no group. Elsewhere the write is refused if others may write to
-such a group, it has a member that is closed to all but its owner, and the umask would leave the copy readable. To leave
-that member out instead would hide a variable from its owner.
-
-It is checked once, before the write. A member that is open to some other group, or is moved in later, is still copied.
-To refuse by the group alone would also refuse folders that are shared by access lists, whose members' groups differ.
+In a folder like `/tmp`, another person's metadata makes no group. Elsewhere [a group is told only what its writers could
+read anyway](bug-planted-group-reads-private-attributes.md), by modes, groups and access lists. If the store that is written is itself closed to one
+of them, the write is refused, as to leave it out would hide a variable from its owner.
 
 ## Cost
 
-That refusal, which says to open the member or move it.
+That refusal, which says to open the store or move it. A closed neighbour no longer causes one.
 
 ## Tests
 
 `tests/cluster/cases_links.py`: `planted_group_is_told_nothing_of_a_closed_store`,
-`group_that_is_left_in_a_folder_like_tmp_stops_nobody`. Still failing:
+`group_that_is_left_in_a_folder_like_tmp_stops_nobody`,
 `planted_group_is_told_nothing_of_a_store_that_is_open_to_another_group`.

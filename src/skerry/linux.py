@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import functools
 import mmap
@@ -87,6 +88,14 @@ class Semaphore:
 
     def __exit__(self, *_: object) -> None:
         self.release()
+
+
+def exchange(folder: int, name: str, other_folder: int, other: str) -> None:
+    """Give two entries each other's names in one step. NFS and Lustre cannot, among others."""
+    rename, both_ways = getattr(ctypes.CDLL(None, use_errno=True), "renameat2", None), 2
+    if not rename or rename(folder, os.fsencode(name), other_folder, os.fsencode(other), both_ways):
+        number = ctypes.get_errno() if rename else errno.ENOSYS
+        raise OSError(number, os.strerror(number), name, None, other)
 
 
 def is_in_memory(folder: str) -> bool:

@@ -9,7 +9,6 @@ import os
 import random
 import shutil
 import subprocess
-import tempfile
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -180,9 +179,9 @@ class Write(NamedTuple):
 
     def looks(self) -> Iterator[dict[str, Any]]:
         """`holds` says which kinds of element the target has, and is None if it does not open."""
-        drafts = [(path, "") for path in self.target.glob("sst/skerry-new-*")]
-        drafts += [(path, "sst") for path in self.target.glob("skerry-new-*")]
-        has_whole_draft = any(self._holds_in_draft(*draft) == ["right"] for draft in drafts)
+        drafts = [path.parent for path in self.target.glob("sst/skerry-new-*/zarr.json")]
+        drafts += self.target.glob("skerry-new-*/sst")
+        has_whole_draft = any(self._holds(_open(path)) == ["right"] for path in drafts)
         look = {"seed": self.seed, "has_whole_draft": has_whole_draft}
         if "netcdf" in self.way:
             yield look | {"holds": self._holds_in_netcdf(self.target / "sst.nc")}
@@ -190,18 +189,6 @@ class Write(NamedTuple):
             yield look | {"holds": self._holds(_open(self.target / "sst"))}
         if self.way in _CONSOLIDATED:
             yield look | {"holds": self._holds(_listed(self.target)), "is_consolidated": True}
-
-    def _holds_in_draft(self, draft: Path, member: str) -> list[str] | None:
-        """Once all the old members are aside, the draft's move up into their place one by one.
-        But a draft that opens is judged as it stands, since a user would take it for whole."""
-        if (array := _open(draft / member)) is not None:
-            return self._holds(array)
-        with tempfile.TemporaryDirectory() as whole:
-            if draft.with_name(draft.name.replace("-new-", "-old-")).exists():
-                ours = shutil.ignore_patterns("skerry-*", ".skerry-*")
-                shutil.copytree(draft.parent, whole, ignore=ours, dirs_exist_ok=True)
-            shutil.copytree(draft, whole, dirs_exist_ok=True)
-            return self._holds(_open(Path(whole, member)))
 
     def _holds_in_netcdf(self, path: Path) -> list[str] | None:
         if not path.exists():

@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from tests.cluster.cases_security import ANN, BOB, LAB, STORE, Lab, last, need, set_acl, until
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 WRITING = """
 import warnings, xarray as xr
@@ -215,7 +215,6 @@ def planted_group_is_told_nothing_of_a_closed_store():
         assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
 
 
-@known_bug
 @case("security", seconds=60)
 def planted_group_is_told_nothing_of_a_store_that_is_open_to_another_group():
     """Ann's store may be read by a group that Bob is not in."""
@@ -225,6 +224,48 @@ def planted_group_is_told_nothing_of_a_store_that_is_open_to_another_group():
         code = "data(1, np).assign_attrs(site='Atlantis').to_zarr('closed.zarr', mode='a')\n"
         ann(lab, code + "sk.Mesh(1); attempt(lambda: sk.to_zarr(sk.ones(3), 'a.zarr'))", cwd=group)
         assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
+
+
+@case("security", seconds=90)
+def planted_group_is_told_nothing_however_it_is_written_to():
+    """Ann names Bob's group as her store. One store there is closed, one has only its metadata
+    closed, and one is behind a link of her own. Her open store is listed all the same."""
+    with Lab() as lab:
+        plant_a_group(lab, group := lab.group_folder("project"))
+        secret = "data(1, np).assign_attrs(site='Atlantis').to_zarr({!r}, mode='a')\n"
+        paths = f"{group}/closed", f"{group}/half", "private/linked"
+        ann(lab, "".join(map(secret.format, paths)) + f"data(1, np).to_zarr('{group}/open')")
+        for path in group / "closed", group / "half/zarr.json", lab.top / "ann/private":
+            path.chmod(0o700)
+        link(ANN, group / "linked", lab.top / "ann/private/linked")
+        code = "import zarr; sk.Mesh(1); sk.to_zarr(sk.ones(3), '.', 'a')\n"
+        code += "for mode in 'w', 'a': data(1).to_zarr('.', group='b', mode=mode)\n"
+        code += "assert {'a', 'b', 'open'} <= set(zarr.open_consolidated('.'))"
+        ann(lab, code, cwd=group)
+        assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
+
+
+@case("security", seconds=60)
+def metadata_that_is_a_planted_link_is_not_copied():
+    """Bob's `zarr.json` is a link to that of Ann's closed store, which a write would replace with
+    a file that he could read."""
+    with Lab() as lab:
+        code = "data(1, np).assign_attrs(site='Atlantis').to_zarr('closed.zarr')"
+        ann(lab, code, umask=0o077)
+        group = lab.group_folder("project")
+        link(BOB, group / "zarr.json", lab.top / "ann/closed.zarr/zarr.json")
+        ann(lab, "sk.Mesh(1); attempt(lambda: sk.to_zarr(sk.ones(3), 'a.zarr'))", cwd=group)
+        assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
+
+
+@case("promise", seconds=60)
+def closed_member_of_a_common_store_stays_listed():
+    """Ann has listed it herself, and her later writes neither hide it nor are refused."""
+    with Lab() as lab:
+        group = lab.group_folder("project")
+        code = "import zarr; data(1, np).to_zarr('.', mode='a'); os.chmod('sst', 0o700)\n"
+        code += "sk.Mesh(1); sk.to_zarr(sk.ones(3), 'a'); sk.to_zarr(sk.ones(3), '.', 'b')\n"
+        ann(lab, code + "assert set(zarr.open_consolidated('.')) == {'a', 'b', 'sst'}", cwd=group)
 
 
 @case("promise", seconds=60)

@@ -19,7 +19,7 @@ import zarr
 
 import skerry as sk
 from tests.history import world
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -130,7 +130,6 @@ def mesh_that_has_said_it_failed_returns_no_array():
         assert (values == np.arange(100.0)).all()
 
 
-@known_bug
 @case("wrong", seconds=120)
 def swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks():
     """data.md: a `skerry-new-…` with metadata in it is "A whole replacement".

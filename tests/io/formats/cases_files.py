@@ -683,7 +683,6 @@ def an_enormous_length_in_a_header_is_a_store_error():
         raise AssertionError("it opened")
 
 
-@known_bug
 @case("security", seconds=60)
 def a_planted_group_learns_nothing_of_a_private_store():
     """A colleague makes a shared folder look like a consolidated Zarr group. A write of ours in

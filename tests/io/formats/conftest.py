@@ -1,7 +1,21 @@
+import errno
+import os
+
 import pytest
 
+from skerry import linux
 from skerry.driver.data import transfers
 from tests.io.store.conftest import s3  # noqa: F401
+
+
+@pytest.fixture
+def without_exchange(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The file system cannot exchange two folders, as NFS and Lustre cannot."""
+
+    def refuse(*_):
+        raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
+
+    monkeypatch.setattr(linux, "exchange", refuse)
 
 
 @pytest.fixture

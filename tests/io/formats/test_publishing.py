@@ -120,6 +120,7 @@ def finish_by_hand(path):
 
 @pytest.mark.parametrize("version", [2, 3])
 @pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.usefixtures("without_exchange")
 def test_a_driver_that_dies_at_any_step_loses_nothing(mesh, tmp_path, monkeypatch, kind, version):
     """A copy of the store as it is before a step is what a kill at that moment would leave."""
     (write, right), target, states = KINDS[kind], archive(tmp_path / "out", version), {}
@@ -151,6 +152,7 @@ def test_a_driver_that_dies_at_any_step_loses_nothing(mesh, tmp_path, monkeypatc
 
 
 @pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.usefixtures("without_exchange")
 def test_a_failure_at_any_step_loses_nothing(mesh, tmp_path, monkeypatch, kind):
     write, right = KINDS[kind]
     for failing in itertools.count():
@@ -341,6 +343,7 @@ def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.usefixtures("without_exchange")
 def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, monkeypatch, kind):
     """The handler raises as one for a time limit does."""
 

@@ -1,5 +1,6 @@
 """`to_zarr(overwrite=True)` keeps the old array until the new one is whole."""
 
+import contextlib
 import errno
 import os
 import sys
@@ -12,7 +13,7 @@ from numpy.testing import assert_array_equal
 from zarr.storage import LocalStore
 
 import skerry as sk
-from skerry.io.formats import replacing
+from skerry.io.formats import folders, metadata_last, replacing, trees
 
 OLD, NEW = np.arange(48.0).reshape(8, 6), -np.arange(30)
 cloudpickle.register_pickle_by_value(sys.modules[__name__])  # workers lack `tests`
@@ -59,17 +60,18 @@ def test_nothing_of_the_old_array_is_left(mesh, tmp_path, formats):
     assert (tmp_path / "elsewhere/kept").exists()
 
 
+@pytest.mark.usefixtures("without_exchange")
 def test_a_failure_while_swapping_leaves_the_old_array(mesh, tmp_path, monkeypatch):
     zarr.create_array(tmp_path, data=OLD, chunks=(2, 3))
-    before, move, calls = files(tmp_path), replacing._move_members, []
+    before, move, calls = files(tmp_path), replacing._move_node, []
 
     def failing(*arguments):
         move(*arguments)
-        if calls.append(None) or len(calls) == 3:  # the new members have all come in
+        if calls.append(None) or len(calls) == 2:  # the new members have all come in
             raise OSError(errno.EIO, "Input/output error")
 
     with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="is as it was"):
-        patch.setattr(replacing, "_move_members", failing)
+        patch.setattr(replacing, "_move_node", failing)
         sk.to_zarr(sk.asarray(NEW), tmp_path, chunks=(5,), overwrite=True)
     assert files(tmp_path) == before
 
@@ -82,3 +84,81 @@ def test_a_draft_that_an_earlier_version_left_as_the_only_copy_is_kept(mesh, tmp
     sk.to_zarr(sk.open_zarr(draft), tmp_path, overwrite=True)
     assert_array_equal(zarr.open_array(tmp_path)[...], NEW)
     assert sorted(os.listdir(tmp_path)) == ["c", "zarr.json"]
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.usefixtures("without_exchange")
+def test_whatever_opens_while_members_move_is_whole(
+    mesh, tmp_path, monkeypatch, version, is_undone
+):
+    """With its attributes, which may say how it is scaled. And one of the two always opens."""
+    options = {"zarr_format": version, "attributes": {"units": "K"}}
+    zarr.create_array(tmp_path, data=OLD, chunks=(2, 3), **options)
+    rename, moments = os.rename, []
+
+    def look_and_rename(*arguments, **names):
+        found = []
+        for place in tmp_path, *tmp_path.glob("skerry-*"):
+            with contextlib.suppress(FileNotFoundError):
+                array = zarr.open_array(place, mode="r")
+                is_whole = any(np.array_equal(array[...], x) for x in (OLD, NEW))
+                found.append(is_whole and dict(array.attrs) == {"units": "K"})
+        moments.append(found)
+        rename(*arguments, **names)
+
+    monkeypatch.setattr(os, "rename", look_and_rename)
+    if is_undone:
+        monkeypatch.setattr(metadata_last, "make_parents", lambda *_: 1 / 0)
+    with pytest.raises(sk.StoreError) if is_undone else contextlib.nullcontext():
+        sk.to_zarr(sk.asarray(NEW), tmp_path, chunks=(5,), overwrite=True, **options)
+    assert len(moments) > 8
+    assert all(found and all(found) for found in moments), moments
+    assert_array_equal(zarr.open_array(tmp_path)[...], OLD if is_undone else NEW)
+
+
+def test_an_exchange_that_fails_is_undone(mesh, tmp_path, monkeypatch):
+    zarr.create_array(tmp_path / "g", name="a", data=OLD)
+    with pytest.warns(UserWarning):
+        zarr.consolidate_metadata(tmp_path / "g")
+    monkeypatch.setattr(metadata_last, "make_parents", lambda *_: 1 / 0)
+    with pytest.raises(sk.StoreError, match="is as it was"):
+        sk.to_zarr(sk.asarray(NEW), tmp_path / "g", "a", overwrite=True)
+    assert_array_equal(zarr.open_consolidated(tmp_path / "g")["a"][...], OLD)
+    assert not list(tmp_path.rglob("*skerry*"))
+
+
+def test_a_replaced_folder_keeps_its_rights_and_a_link_still_leads_to_it(mesh, tmp_path):
+    zarr.create_array(real := tmp_path / "real", data=OLD)
+    (tmp_path / "link").symlink_to(real)
+    if os.geteuid() == 0:
+        os.chown(real, 54321, 54322)
+    real.chmod(0o2750)
+    before = real.stat()
+    sk.to_zarr(sk.asarray(NEW), tmp_path / "link", overwrite=True)
+    for field in "st_mode", "st_uid", "st_gid":
+        assert getattr(real.stat(), field) == getattr(before, field)
+    assert_array_equal(zarr.open_array(real)[...], NEW)
+    assert (tmp_path / "link").is_symlink()
+
+
+def test_the_current_folder_is_replaced_where_it_is(mesh, tmp_path, monkeypatch):
+    zarr.create_array(tmp_path, data=OLD)
+    monkeypatch.chdir(tmp_path)
+    sk.to_zarr(sk.asarray(NEW), ".", overwrite=True)
+    assert_array_equal(zarr.open_array(".")[...], NEW)
+
+
+def test_a_writer_that_waited_claims_the_folder_that_is_in_place_by_then(tmp_path, monkeypatch):
+    (place := tmp_path / "a").mkdir()
+    take = folders._take_claim
+
+    def overtaken(*arguments):
+        monkeypatch.undo()
+        place.rename(tmp_path / "old")
+        place.mkdir()
+        return take(*arguments)
+
+    monkeypatch.setattr(folders, "_take_claim", overtaken)
+    with trees.tree_of(LocalStore(place)).claimed(""):
+        assert os.listdir(place) == [folders.CLAIM]

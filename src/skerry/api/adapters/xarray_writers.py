@@ -114,7 +114,7 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
     def finish() -> None:
         metadata_last.make_parents(target, version)
         if consolidates and not is_root:
-            metadata_last.consolidate(root, version)
+            metadata_last.consolidate(root, target, version)
 
     with replacing.draft_for(target, parents) as new, store.abandoned_on_error():
         store.write_within(new.draft.path)

@@ -8,9 +8,8 @@ from pathlib import Path, PurePosixPath
 from typing import Any
 
 from skerry.errors import StoreError
-from skerry.io.formats.folders import NEW, OLD, OURS
+from skerry.io.formats import discretion
 from skerry.io.formats.zarrs import Options, answered, local_root, location, store_at, sync
-from skerry.io.store.disks import rights
 
 _OF_GROUPS = "zarr.json", ".zgroup"
 
@@ -40,36 +39,19 @@ def outside(store: Any, where: Any = None, options: Options = None) -> list[Any]
 
 
 def refuse_to_disclose(place: Any, parents: Sequence[Any]) -> None:
-    """A colleague can make a group of any folder that they may write to. If we then brought its
-    consolidated metadata up to date, they could read that of our closed stores in it."""
+    """A group outside the store must list the node that we write, or it would hide it from its own
+    readers. But it may be a colleague's bait; see `discretion`."""
     for group in parents:
-        top = local_root(group.store)
-        if group.store is place.store or not top or not rights.others_may_write(os.stat(top)):
+        if group.store is place.store or not (top := local_root(group.store)):
             continue
         if (node := group_at(group)) is None or node.metadata.consolidated_metadata is None:
             continue
-        if ~_umask() & 0o044 and (closed := next(_closed_members(top, location(place)), None)):
+        nearest = next(filter(os.path.isdir, [path := Path(location(place)), *path.parents]))
+        if discretion.Audience(top).is_kept_out_of(str(nearest)):
             raise StoreError(
-                f"{closed} is closed to others, but its metadata would be copied to that of the "
+                f"{nearest} is closed to others, but its metadata would be copied to that of the "
                 f"Zarr group {top}, so nothing was written. Open it, or move it out of that group"
             )
-
-
-def _closed_members(folder: str, written: str) -> Iterator[str]:
-    """`written` is the location of one that may have no metadata yet."""
-    names = (name for name in sorted(os.listdir(folder)) if not name.startswith((OURS, NEW, OLD)))
-    for path in (os.path.join(folder, name) for name in names):
-        with contextlib.suppress(OSError):
-            if written.startswith(f"{path}/") or has_metadata(os.listdir(path)):
-                if not os.stat(path).st_mode & 0o011:
-                    yield path
-                elif not os.path.islink(path):
-                    yield from _closed_members(path, written)
-
-
-def _umask() -> int:
-    """`os.umask` could tell only by changing it, for every thread."""
-    return int(Path("/proc/self/status").read_text().partition("Umask:")[2].split()[0], 8)
 
 
 def format_within(groups: Sequence[Any], asked: int | None) -> int | None:

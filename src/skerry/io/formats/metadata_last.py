@@ -19,8 +19,8 @@ from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath, WrapperStore
 
 from skerry.errors import StoreError
-from skerry.io.formats import groups, staging, trees, zarrs
-from skerry.io.formats.folders import UNDO
+from skerry.io.formats import discretion, groups, staging, trees, zarrs
+from skerry.io.formats.folders import UNDO, planted_link
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, join
 from skerry.io.formats.zarrs import METADATA
@@ -43,6 +43,8 @@ class MetadataLast(WrapperStore[Any]):
         self.is_holding = True
         self.is_template = False  # the values of chunked arrays come after the commit
         self.reads_itself = False  # some of the values come from the arrays that are written
+        self.own_node: str | None = None  # one that we have written by other means
+        self.absent: str | None = None  # the location of a node that no listing is to show
         self._held: dict[str, bytes | None] = {}
         self._seen: dict[str, bytes | None] = {}  # metadata, as it was when we first looked
         self._members: dict[str, Container[str]] = {}  # of each group, when we first listed it
@@ -161,7 +163,9 @@ class MetadataLast(WrapperStore[Any]):
         held = [key.split("/")[depth] for key in self._held_under(prefix)]
         self._members.setdefault(prefix.strip("/"), set(names := await self._answer(stored())))
         for name in dict.fromkeys([*held, *names]):
-            if not (trees.is_ours(name) or self.tree.has_planted_link(join(prefix, name))):
+            key = join(prefix, name)
+            is_absent = self.absent and self.absent == zarrs.location(StorePath(self._store, key))
+            if not (trees.is_ours(name) or is_absent or self.tree.has_planted_link(key)):
                 yield name
 
     def _held_under(self, prefix: str) -> dict[str, bytes]:
@@ -176,7 +180,7 @@ class MetadataLast(WrapperStore[Any]):
         if prefix:
             held = self._held_under(prefix)
             for key in metadata_in_order(held):
-                self.tree.write(key, held[key])
+                self.tree.write(key, self._discreet(key, None, held[key]))
         elif nodes := [*self._drafts, *map(posixpath.dirname, self._held)]:
             for draft in self._drafts.values():  # the claim would make its folder again
                 self.tree.check_is_untouched(draft.key)
@@ -300,8 +304,28 @@ class MetadataLast(WrapperStore[Any]):
         return json.dumps(new, indent=2).encode()
 
     def _changes(self) -> Changes:
-        changes = {key: (self.tree.read(key), new) for key, new in self._held_under("").items()}
-        return {key: (old, new) for key, (old, new) in changes.items() if old != new}
+        changes: Changes = {}
+        for key, content in self._held_under("").items():
+            old = self.tree.read(key)
+            if old != (new := self._discreet(key, old, content)):
+                if self.tree.has_planted_link(key):  # our new file would tell what it leads to
+                    raise planted_link(self.tree.name_of(key))
+                changes[key] = old, new
+        return changes
+
+    def _discreet(self, key: str, old: bytes | None, new: bytes) -> bytes:
+        """All the metadata that we write comes through here."""
+        if not isinstance(self.tree, Disk) or not discretion.may_list_members(key, new):
+            return new
+        group, own = posixpath.dirname(key), self.own_node
+        nodes = {*map(posixpath.dirname, self._held), own or ""}
+        written = {above for node in nodes for above in trees.chain_to(node)}
+
+        def is_ours(member: str) -> bool:
+            node = join(group, member).rstrip("/")
+            return node in written or own in trees.chain_to(node)
+
+        return discretion.without_secrets(join(self.tree.root, key), old, new, is_ours)
 
     @contextlib.contextmanager
     def abandoned_on_error(self) -> Iterator[None]:
@@ -329,10 +353,17 @@ def metadata_in_order(keys: Iterable[str]) -> list[str]:
     return sorted(names, key=lambda key: (-key.count("/"), METADATA.index(names[key])))
 
 
-def consolidate(place: Any, zarr_format: Any = None) -> None:
-    """Bring a group's copy of its members' metadata up to date. Given the `zarr_format`, it makes
-    one if there is none. Like `make_parents`, it must be called under the claim."""
+def consolidate(
+    place: Any, written: Any = None, zarr_format: Any = None, is_absent: bool = False
+) -> None:
+    """Bring a group's copy of its members' metadata up to date, after a write to the place
+    `written`. If that `is_absent`, it is left out. Given the `zarr_format`, it makes a copy if
+    there is none. Like `make_parents`, it must be called under the claim."""
     store = MetadataLast(place.store)
+    if written is not None and written.store is place.store:
+        store.own_node = written.path
+    if is_absent:
+        store.absent = zarrs.location(written)
     if zarr_format:
         zarr.consolidate_metadata(StorePath(store, place.path), zarr_format=zarr_format)
     elif (group := groups.group_at(StorePath(store, place.path))) is not None:

@@ -1,10 +1,15 @@
 """Putting a whole Zarr array or group in its place, so that the old or the new is always whole.
 
 The new one is written as a *draft* in a folder within the old one, where the workers are sure to be
-able to write. The driver then swaps them, under a claim. On a file system it moves the old members
-aside and the new ones in, and deletes the old only once all that is synced. An object store cannot
-rename, so there it deletes the old keys and copies the new. Either way the draft is by then not
-named as litter, since it may be the only copy.
+able to write. The driver then swaps them, under a claim, in the best way that the store allows:
+
+- Most local file systems can exchange two folders in one step, so the place always opens.
+- On others, such as NFS and Lustre, the old members move aside and the new ones in. A folder's
+  metadata has names that zarr does not open while its members are on the move, so whatever opens is
+  whole, and one of the two always does.
+- An object store cannot rename, so there the old keys are deleted and the new are copied.
+
+The old one is deleted only once the new one is synced, and litter is never the only copy.
 """
 
 import contextlib
@@ -18,15 +23,18 @@ import zarr
 from zarr.storage import StorePath
 
 from skerry.errors import StoreError
-from skerry.io.formats import folders, groups, metadata_last, trees
+from skerry.io.formats import exchanging, folders, groups, metadata_last, trees
 from skerry.io.formats.folders import CLAIM, NEW, OLD, closing
 from skerry.io.formats.metadata_last import Guard, metadata_in_order
 from skerry.io.formats.trees import DRAFT, LEASES, UNTOUCHED, Disk, Tree, is_ours, join
-from skerry.io.formats.zarrs import METADATA
 
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
 _OF_AN_ARRAY = ".zarray", "zarr.json"  # without which it cannot be opened
+_AS_IT_WAS = "The old one is as it was"
 _LEAVING = "-part"  # ends the name of the folder for the old members, until it has them all
+_HIDDEN = ".moving"  # ends the names of a folder's metadata while its members are on the move
+# In the order in which they arrive. Zarr opens a folder only if it has one of the last three.
+_METADATA = ".zattrs", ".zmetadata", ".zarray", ".zgroup", "zarr.json"
 
 
 def is_vacant(place: Any) -> bool:
@@ -44,6 +52,7 @@ class Replacement:
         self.held: int | None = None  # the place's folder, on a file system
         self.litter = [posixpath.basename(draft)]  # what to remove from the place afterwards
         self.has_replaced = False
+        self.lobby: exchanging.Lobby | None = None
 
     def swap_in(
         self, check: Callable[[], None], finish: Callable[[], None], uninterrupted: Guard
@@ -56,13 +65,16 @@ class Replacement:
         with trees.claimed(tree, [place.path], outer or groups.outside(place.store)):
             tree.check_is_untouched(self.draft.path)
             check()
-            _refresh(self.parents)  # if it cannot be done, this is the time to find out
+            self._refresh()  # if it cannot be done, this is the time to find out
             with uninterrupted():
                 if self.held is None:
                     self._copy_in(finish)
                 else:
-                    self._move_in(self.held, finish)
+                    self._swap_on_disk(self.held, finish)
                 self.has_replaced = True
+
+    def _refresh(self, is_absent: bool = False) -> None:
+        _refresh(self.parents, self.place, is_absent)
 
     def _copy_in(self, finish: Callable[[], None]) -> None:
         tree, folder, draft = self.tree, self.place.path, self.draft.path
@@ -76,13 +88,13 @@ class Replacement:
             # Metadata goes first and comes last, or missing chunks would read as blanks.
             for key in reversed(metadata_in_order(old)):
                 tree.delete(folder, [key])
-            _refresh(self.parents)
+            self._refresh()
             tree.delete(folder, set(old) - set(metadata_in_order(old)))
             tree.publish(draft, folder, new - set(metadata_in_order(new)))
             for key in metadata_in_order(new):
                 tree.publish(draft, folder, [key])
             finish()
-            _refresh(self.parents)
+            self._refresh()
         except Exception as error:
             raise StoreError(
                 f"{self.place} could not be replaced: {error!r}. "
@@ -93,7 +105,7 @@ class Replacement:
             with contextlib.suppress(OSError):
                 tree.delete(folder, [key])
 
-    def _move_in(self, top: int, finish: Callable[[], None]) -> None:
+    def _swap_on_disk(self, top: int, finish: Callable[[], None]) -> None:
         assert isinstance(self.tree, Disk)
         with self.tree.opened(self.place.path) as now:
             if not os.path.samestat(os.fstat(now), os.fstat(top)):
@@ -102,41 +114,79 @@ class Replacement:
                 )
         _put_back_if_cut_off(top)
         draft = posixpath.basename(self.draft.path)
-        token = draft.removeprefix(DRAFT)
-        new, old = NEW + token, OLD + token
         try:
             with _opened(top, draft) as inner:
                 within = [name for name, is_folder in trees.walk(inner) if is_folder]
                 trees.sync_folders(inner, ["", *within])
+        except OSError as error:
+            raise self._failure(error) from None
+        if not (groups.has_metadata(os.listdir(top)) and self._exchange(top, draft, finish)):
+            self._move_in(top, draft, finish)
+
+    def _exchange(self, top: int, draft: str, finish: Callable[[], None]) -> bool:
+        """Whether the file system could. The groups above do not list the node meanwhile, as they
+        would describe the new chunks with the old metadata."""
+        if (lobby := exchanging.lobby_beside(top)) is None:
+            return False
+        self.lobby, is_in_place = lobby, False
+        try:
+            with _opened(top, draft) as new, folders.claimed(new):  # the claim is in the old folder
+                if not lobby.admit(top, draft, new):
+                    return False
+                self._refresh(is_absent=True)
+                lobby.exchange()
+                is_in_place = True
+                lobby.sync()
+                finish()
+                self._refresh()
+        except Exception as error:
+            outcome = _AS_IT_WAS
+            try:
+                if is_in_place:
+                    with contextlib.suppress(Exception):  # the old node must come back all the same
+                        self._refresh(is_absent=True)
+                    lobby.exchange()
+                    lobby.sync()
+                self._refresh()
+            except Exception:
+                outcome = "It is whole, but may be the old one or the new. Write it again"
+            raise self._failure(error, outcome) from None
+        return True
+
+    def _move_in(self, top: int, draft: str, finish: Callable[[], None]) -> None:
+        token = draft.removeprefix(DRAFT)
+        new, old = NEW + token, OLD + token
+        try:
             _rename(top, draft, new)
             os.mkdir(old + _LEAVING, 0o700, dir_fd=top)
             with _opened(top, old + _LEAVING) as aside:
-                _move_members(top, aside, lambda name: name in METADATA)
-                _refresh(self.parents)
-                _move_members(top, aside)
+                _move_node(top, aside, aside, self._refresh)
             _rename(top, old + _LEAVING, old)
             with _opened(top, new) as inner:
-                _move_members(inner, top)
+                _move_node(inner, top, inner)
             finish()
-            _refresh(self.parents)
+            self._refresh()
         except Exception as error:
             self._put_back(top, token, error)
         self.litter = [_as_litter(top, name) for name in os.listdir(top) if _is_left_over(name)]
 
     def _try_to_refresh(self) -> None:
         with contextlib.suppress(Exception):  # the old node must come back all the same
-            _refresh(self.parents)
+            self._refresh()
 
     def _put_back(self, top: int, token: str, error: Exception) -> None:
         try:
             _put_back(top, token, self._try_to_refresh)
-            _refresh(self.parents)
-            outcome = "The old one is as it was"
+            self._refresh()
+            outcome = _AS_IT_WAS
         except Exception:
             outcome = (
                 f"Keep what is in {OLD}{token} and {NEW}{token} there, until it is written again"
             )
-        raise StoreError(f"{self.place} could not be replaced: {error!r}. {outcome}") from None
+        raise self._failure(error, outcome) from None
+
+    def _failure(self, error: Exception, outcome: str = _AS_IT_WAS) -> StoreError:
+        return StoreError(f"{self.place} could not be replaced: {error!r}. {outcome}")
 
 
 @contextlib.contextmanager
@@ -157,6 +207,8 @@ def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
             for name in replacement.litter:
                 with contextlib.suppress(OSError):
                     tree.remove(join(place.path, name), wholly=replacement.has_replaced)
+            if replacement.lobby:
+                replacement.lobby.clear(tree, replacement.has_replaced)
             if place.path:
                 tree.remove_if_empty(place.path)
 
@@ -168,13 +220,19 @@ def recover(place: Any, parents: Sequence[Any] = ()) -> None:
     """Undo what a writer that died as it published has left half done, at `place` or above it."""
     tree = trees.tree_of(place.store)
     for folder in trees.chain_to(place.path):
-        if isinstance(tree, Disk) and _tokens_of_swaps(tree.names(folder)):
+        names = tree.names(folder) if isinstance(tree, Disk) else []
+        if any(map(exchanging.is_lobby, names)):  # a member may be missing from the groups' lists
+            claim = trees.claimed(tree, [folder], groups.outside(place.store))
+            with contextlib.suppress(Exception), claim:  # they may not be ours to change
+                _refresh([StorePath(place.store, x) for x in trees.chain_to(folder)[::-1]])
+        if isinstance(tree, Disk) and _tokens_of_swaps(names):
             groups.refuse_to_disclose(place, parents)
             with trees.claimed(tree, [folder], groups.outside(place.store)):
                 with tree.opened(folder) as top:
                     litter = _put_back_if_cut_off(top)
                 above = [StorePath(place.store, x) for x in trees.chain_to(folder)[-2::-1]]
-                _refresh([*above, *(x for x in parents if x.store is not place.store)])
+                outer = (x for x in parents if x.store is not place.store)
+                _refresh([*above, *outer], StorePath(place.store, folder))
             for name in litter:
                 with contextlib.suppress(OSError):
                     tree.remove(join(folder, name))
@@ -221,9 +279,9 @@ def _refuse_a_link_to_other_files(path: str, folder: int) -> None:
             raise FileExistsError(f"{path} is a link to a folder that is not Zarr, so it is kept")
 
 
-def _refresh(parents: Sequence[Any]) -> None:
+def _refresh(parents: Sequence[Any], written: Any = None, is_absent: bool = False) -> None:
     for group in parents:
-        metadata_last.consolidate(group)
+        metadata_last.consolidate(group, written, is_absent=is_absent)
 
 
 def _opened(top: int, name: str) -> closing:
@@ -235,15 +293,24 @@ def _rename(top: int, name: str, new: str) -> None:
     folders.sync(top)
 
 
-def _move_members(
-    source: int, target: int, is_wanted: Callable[[str], bool] = lambda _: True
+def _move_node(
+    source: int, target: int, aside: int, when_hidden: Callable[[], None] = lambda: None
 ) -> None:
-    """The metadata moves last, once the rest is sure to have."""
-    names = [name for name in os.listdir(source) if is_wanted(name) and not is_ours(name)]
-    metadata = metadata_in_order(names)
-    for batch in filter(None, (set(names) - set(metadata), metadata)):
-        for name in batch:
-            os.rename(name, name, src_dir_fd=source, dst_dir_fd=target)
+    """Neither folder opens until all has moved, as the metadata waits under other names in `aside`,
+    which is the one of the two that we made. It can go on from any point, in either direction."""
+    names = os.listdir(source)
+    _move(source, aside, {x: x + _HIDDEN for x in reversed(_METADATA) if x in names})
+    when_hidden()
+    metadata = {*_METADATA, *(name + _HIDDEN for name in _METADATA)}
+    _move(source, target, {x: x for x in names if not (is_ours(x) or x in metadata)})
+    waiting = os.listdir(aside)
+    _move(aside, target, {x + _HIDDEN: x for x in _METADATA if x + _HIDDEN in waiting})
+
+
+def _move(source: int, target: int, new_names: dict[str, str]) -> None:
+    for name, new_name in new_names.items():
+        os.rename(name, new_name, src_dir_fd=source, dst_dir_fd=target)
+    if new_names:
         folders.sync(target)
         folders.sync(source)
 
@@ -253,13 +320,11 @@ def _put_back(top: int, token: str, before_the_rest: Callable[[], None] = lambda
     new, old, names = NEW + token, OLD + token, os.listdir(top)
     if old in names:
         with _opened(top, new) as inner:
-            _move_members(top, inner, lambda name: name in METADATA)
-            before_the_rest()
-            _move_members(top, inner)
+            _move_node(top, inner, inner, before_the_rest)
         _rename(top, old, old + _LEAVING)
     if old in names or old + _LEAVING in names:
         with _opened(top, old + _LEAVING) as aside:
-            _move_members(aside, top)
+            _move_node(aside, top, aside)
         os.rmdir(old + _LEAVING, dir_fd=top)
     if new in names:
         _rename(top, new, DRAFT + token)
@@ -286,7 +351,7 @@ def _put_back_if_cut_off(top: int) -> list[str]:
         elif new not in names or not _has_members(top, new):
             if new in names:
                 with _opened(top, new) as inner:
-                    _move_members(inner, top)  # the consolidated metadata of Zarr 2
+                    _move_node(inner, top, inner)  # an earlier version moved .zmetadata last
             litter += [_as_litter(top, name) for name in (old, new) if name in names]
     return litter
 

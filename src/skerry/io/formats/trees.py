@@ -252,9 +252,9 @@ class Disk(Tree):
     def remove(self, folder: str, wholly: bool = False) -> None:
         above, name = posixpath.split(folder)
         with contextlib.suppress(FileNotFoundError), self.opened(above) as parent:
-            self._remove_within(parent, name, wholly, is_top=True)
+            self.remove_within(parent, name, wholly, is_top=True)
 
-    def _remove_within(self, parent: int, name: str, wholly: bool, is_top: bool = False) -> None:
+    def remove_within(self, parent: int, name: str, wholly: bool, is_top: bool = False) -> None:
         """It follows no link at all. A colleague can bring a closed folder here only within an
         open one."""
         try:
@@ -267,7 +267,7 @@ class Disk(Tree):
                 names = os.listdir(folder) if is_ours else []
                 for inner in sorted(names, key=lambda inner: inner != UNTOUCHED):
                     with contextlib.suppress(OSError):  # as much as can be is removed
-                        self._remove_within(folder, inner, wholly)
+                        self.remove_within(folder, inner, wholly)
             os.rmdir(name, dir_fd=parent)
         self._progress += 1
 
@@ -277,8 +277,20 @@ class Disk(Tree):
 
     @contextlib.contextmanager
     def claimed(self, folder: str) -> Iterator[None]:
-        with self.opened(folder, make=True) as top, folders.claimed(top):
-            yield
+        """While we wait, the holder may exchange the folder for another, and delete it."""
+        while True:
+            with self.opened(folder, make=True) as top, contextlib.ExitStack() as stack:
+                try:
+                    stack.enter_context(folders.claimed(top))
+                except FileNotFoundError:
+                    if os.fstat(top).st_nlink:
+                        raise
+                    continue
+                with self.opened(folder, make=True) as now:
+                    is_in_place = os.path.samestat(os.fstat(top), os.fstat(now))
+                if is_in_place:
+                    yield
+                    return
 
     def kept(self, draft: str) -> str:
         above, name = posixpath.split(draft)

@@ -12,6 +12,7 @@ import pwd
 import stat
 import struct
 from pathlib import Path
+from typing import NamedTuple
 
 # The mode of a folder that has been made, and is yet to be opened. Nobody gives it to one of their
 # own, since the sticky bit means nothing where only the owner can write.
@@ -72,6 +73,38 @@ def _is_in(person: int, group: int, owner: int) -> bool:
         return grp.getgrgid(group).gr_gid in os.getgrouplist(account.pw_name, account.pw_gid)
     except KeyError:
         return group not in (0, owner)
+
+
+class Person(NamedTuple):
+    """An account, or else anyone at all who is in a group, or else anyone."""
+
+    account: int | None = None
+    group: int | None = None
+
+    def is_in(self, group: int) -> bool:
+        if self.account is None:
+            return group == self.group
+        return _is_in(self.account, group, os.geteuid())
+
+    def may_use(self, path: str, wanted: int) -> bool:
+        if self.account is not None:
+            return _allows(self.account, path, wanted)
+        status = os.stat(path)
+        rows = _access_list(path) or {(_OWN_GROUP, _NO_ID): 7}
+        granted = rows.get((_GROUP, self.group), 0) if self.group is not None else 0
+        granted |= rows[_OWN_GROUP, _NO_ID] if self.group == status.st_gid else 0
+        return wanted in (status.st_mode & wanted, granted & status.st_mode >> 3 & wanted)
+
+
+def other_writers(folder: str) -> list[Person]:
+    """Those who may make entries in it, apart from this account and root."""
+    status, rows = os.stat(folder), _access_list(folder)
+    people = [Person(), *(Person(account=who) for tag, who in rows if tag == _USER)]
+    people += [Person(group=who) for tag, who in rows if tag == _GROUP]
+    people += [Person(group=status.st_gid)] if others_may_write(status) else []
+    people += [Person(account=status.st_uid)]
+    others = (person for person in people if person.account not in (0, os.geteuid()))
+    return [person for person in others if person.may_use(folder, os.W_OK)]
 
 
 def is_settled(entry: os.stat_result, folder: os.stat_result) -> bool:
