@@ -28,24 +28,27 @@ A second reading found that scalars, which xarray never chunks, stayed in the fi
 reads them. Without a store, a persisted dataset was refused leave to replace its own Zarr store. And
 the names and dates that stay on the driver could no longer be assigned to.
 
-Still open: the recovery of an array of over 4 MiB needs its file, and refuses if that has gone, if the
-mesh has no store, or the checkpoint failed or had no room. The last two are logged. To raise would end
-jobs that persist only for speed, and the driver cannot hold a copy. xarray does not call us at all to
-persist an object that has nothing on the mesh.
+What no store takes, because there is none, it is full or the checkpoint fails, goes a tile at a time
+to a file with no name on the driver's disk, as a large `asarray` does. That includes small arrays once the
+driver's memory has its fill of them. xarray's `persist` is wrapped, so it reads names, dates and scalars
+even if nothing of the object is on the mesh.
+
+Still open: beyond 16 GiB, or a quarter of the driver's free disk, no copy is kept. That is logged, and a
+recovery then needs the file. To raise would end jobs that persist only for speed. A second copy on another
+machine's spill disk would not do, since a recovery ends every worker, and spill ends with its worker.
 
 ## Cost
 
 On a mesh with a store, `persist()` of something that comes from files takes as long as a save, and
-that much room. Without a store, `release()` now returns False while such an array lives. `concat`
+that much room. Without one it passes through the driver, at 1.4 s a gigabyte on a busy machine, and takes that much of its disk.
+If no copy could be kept, `release()` returns False while such an array lives. There is one more patch to xarray. `concat`
 of a persisted array is stored, and not streamed. Opening a dataset reads its small variables of
 names and dates.
 
 ## Tests
 
-`tests/io/formats/test_persist.py`; the four cases on `persist` and
+`tests/io/formats/test_persist.py`; the cases on `persist` and
 `a_saved_array_is_recovered_from_its_save_and_not_from_its_file` in
 `tests/io/formats/cases_files.py`; `release_drops_the_only_copy_of_a_persisted_array` in
 `tests/driver/recovery/cases_hangs.py`.
-Expected to fail, in `cases_files.py`: `a_large_persisted_array_is_recovered_without_a_store`,
-`a_persisted_array_is_recovered_though_the_store_had_no_room` and
-`names_are_persisted_without_any_numbers_beside_them`.
+Expected to fail, in `cases_files.py`: `a_persisted_array_that_fits_no_store_nor_the_drivers_disk_is_recovered`.

@@ -834,22 +834,16 @@ def _outlasts_its_file_and_a_worker(mesh):
     assert np.array_equal(x.to_numpy(), data)
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_large_persisted_array_is_recovered_without_a_store():
-    """Cause: above 4 MiB a checkpoint needs a store, so the replay goes back to the file.
-
-    Fix: keep a second copy of each shard on another worker, or on the driver's disk.
-    """
+    """A persisted array outlasts its file and a worker, on a mesh that has no store."""
     with sk.Mesh(2, on_failure="recover") as mesh:
         _outlasts_its_file_and_a_worker(mesh)
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_persisted_array_is_recovered_though_the_store_had_no_room():
-    """Cause: a checkpoint that fails or has no room is only logged, as raising would end jobs that
-    persist for speed and keep their files. Fix: as for a mesh without a store."""
+    """And so it does on one whose store is full."""
     with (
         mock.patch("skerry.driver.data.saving.has_room", return_value=False),
         sk.Mesh(2, store=f"file://{os.path.abspath('saves')}", on_failure="recover") as mesh,
@@ -858,10 +852,22 @@ def a_persisted_array_is_recovered_though_the_store_had_no_room():
 
 
 @known_bug
+@case("lost", seconds=60)
+def a_persisted_array_that_fits_no_store_nor_the_drivers_disk_is_recovered():
+    """Cause: a recovery ends all the workers, and their spill ends with them.
+
+    Fix: have each machine's agent keep its neighbour's shards through a recovery.
+    """
+    with (
+        mock.patch("skerry.driver.recovery.copies.MOST_ON_DISK", 0),
+        sk.Mesh(2, on_failure="recover") as mesh,
+    ):
+        _outlasts_its_file_and_a_worker(mesh)
+
+
 @case("promise", seconds=60)
 def names_are_persisted_without_any_numbers_beside_them():
-    """Cause: xarray's `persist` calls us only if some variable is on the mesh, so over 65,536 names
-    or dates, or a scalar, stay in their file. Fix: wrap `persist` itself."""
+    """`persist` reads names, though nothing of the dataset is on the mesh."""
     names = np.arange(70_000).astype(str)
     xr.Dataset({"name": ("float", names)}).to_zarr("floats.zarr")
     kept = xr.open_zarr("floats.zarr", **SKERRY).persist()

@@ -6,12 +6,14 @@ import shutil
 import signal
 
 import numpy as np
+import psutil
 import pytest
 import xarray as xr
 import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
+from skerry.driver.recovery import copies
 
 DATA = np.random.default_rng(0).random((12, 20, 30))
 BEFORE = {
@@ -92,7 +94,8 @@ def test_it_outlasts_its_file_and_a_worker(tmp_path, rows):
         assert_array_equal(y.to_numpy(), data[::-1] + 1)
 
 
-def test_a_mesh_without_a_store_keeps_its_workers_for_it(tmp_path):
+def test_a_mesh_that_can_keep_no_copy_keeps_its_workers_for_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
     with sk.Mesh(1) as mesh:
         x = opened(tmp_path, np.ones((1000, 1000)), (500, 1000)).persist()
         assert not mesh.release() and x.sum() == x.size
@@ -152,8 +155,62 @@ def test_a_dataset_may_replace_the_store_that_it_was_persisted_from(tmp_path):
     assert xr.open_zarr(tmp_path, chunks=None, **options).equals(whole + 1)
 
 
-def test_it_says_so_if_the_store_has_no_room_for_a_checkpoint(tmp_path, caplog):
+def test_it_says_so_if_the_store_has_no_room_for_a_checkpoint(tmp_path, caplog, monkeypatch):
+    monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
     with sk.Mesh(1, store=(tmp_path / "store").as_uri()) as mesh:
         mesh._program.checkpoints._has_room = lambda nbytes: False
         opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
     assert "would need its files" in caplog.text
+
+
+@pytest.mark.parametrize("loss", ["kill", "release"])
+def test_without_a_store_arrays_of_any_size_and_layout_outlast_their_file(tmp_path, loss):
+    """The many small ones are more than the driver keeps in memory, and take no descriptors."""
+    data = np.random.default_rng(0).random((1001, 1500))
+    ways = [
+        lambda x: x,
+        lambda x: x.T[::-1],
+        lambda x: x[None, 3:].astype("c8"),
+        lambda x: np.stack([x > 0.5] * 3),
+        *(lambda x, k=k: x[k : k + 340] + k for k in range(24)),
+    ]
+    with sk.Mesh((2, 2), on_failure="recover") as mesh:
+        opened(tmp_path / "x", data, (100, 500))
+        descriptors = psutil.Process().num_fds()
+        kept = [way(sk.open_zarr(tmp_path / "x")).persist() for way in ways]
+        assert psutil.Process().num_fds() < descriptors + 8
+        shutil.rmtree(tmp_path / "x")
+        kept[0][5] = -1
+        for _ in range(2):
+            if loss == "kill":
+                os.kill(mesh.workers[1].pid, signal.SIGKILL)
+            else:
+                assert mesh.release() or kept[0][5, 0] == -1
+            assert_array_equal(kept[0], np.where(np.arange(1001)[:, None] == 5, -1, data))
+        for x, way in zip(kept[1:], ways[1:], strict=True):
+            assert_array_equal(x.to_numpy(), way(data))
+
+
+def test_and_so_does_one_whose_checkpoint_fails(tmp_path):
+    def fail(value):
+        raise sk.StoreError("the disk has filled")
+
+    with sk.Mesh(2, store=(tmp_path / "store").as_uri(), on_failure="recover") as mesh:
+        mesh._program.checkpoints._shelve = fail
+        x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
+        shutil.rmtree(tmp_path / "x")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert x.sum() == x.size
+
+
+@pytest.mark.parametrize("kind", ["array", "tree", "scalar"])
+def test_what_has_nothing_on_the_mesh_is_persisted_too(mesh, tmp_path, kind):
+    days = xr.date_range("2020", periods=70_000, freq="h").values
+    whole = xr.Dataset({"day": ("x", days), "crs": 7})
+    whole.to_zarr(tmp_path / "x", consolidated=False)
+    options = {"engine": "zarr", "chunks": {}, "consolidated": False}
+    tree = xr.open_datatree(tmp_path / "x", chunked_array_type="skerry", **options)
+    name = "crs" if kind == "scalar" else "day"
+    kept = tree.persist()[name] if kind == "tree" else tree[name].persist()
+    shutil.rmtree(tmp_path / "x")
+    assert_array_equal(kept, whole[name])

@@ -15,6 +15,7 @@ import xarray
 from xarray.core import indexing
 
 from skerry.api import times, trends
+from skerry.api.adapters import xarray_files
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
 from skerry.api.adapters.xarray_writers import staging_writer
 from skerry.api.array import Array
@@ -63,6 +64,13 @@ def _chunk(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
         if encoding.get("chunks") == tuple(encoding.get("preferred_chunks", {}).values()):
             chunked.encoding = {key: x for key, x in encoding.items() if key not in stale}
     return chunked
+
+
+@wraps("xarray:Dataset._persist_inplace", "xarray:DataTree._persist_inplace", always=True)
+def _persist(original: Function, self: Any, /, **kwargs: Any) -> Any:
+    """xarray persists only the chunked variables, but the others must outlast their file too."""
+    xarray_files.persist_on_driver(self)
+    return original(self, **kwargs)
 
 
 @wraps("xarray:Variable._shift_one_dim", "xarray:Variable._roll_one_dim")

@@ -18,6 +18,7 @@ from xarray import DataTree
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
+from skerry.api.adapters.wrapping import array_in
 from skerry.errors import StoreError
 from skerry.io.formats import netcdf, packing, plain, zarrs
 from skerry.io.formats.archives import Watched
@@ -77,7 +78,6 @@ class OnDriver(BackendArray):
         self._file = Wrapped(data, data.shape, _backend_file(data), None)
         self.shape, self.dtype = data.shape, data.dtype
         self._elements: np.ndarray | None = None
-        # xarray's `persist` calls us only for a dataset that has an array on the mesh.
         if math.prod(self.shape) <= _READ_AT_ONCE:
             with contextlib.suppress(Exception):  # whoever reads it will hear of that
                 self._elements = self._read((slice(None),) * len(self.shape))
@@ -107,12 +107,15 @@ def left_on_driver(data: Any) -> Any:
 
 def persist_on_driver(data: Any) -> None:
     """Read the names, dates and scalars of a dataset or a tree, which xarray has not chunked."""
-    for node in data.subtree if isinstance(data, DataTree) else [data]:
-        for variable in node.variables.values():
-            backend = innermost(variable._data)
-            is_small = isinstance(backend, BackendArray) and variable.size <= _READ_AT_ONCE
-            if is_small or isinstance(backend, OnDriver):
-                variable.load()
+    nodes = data.subtree if isinstance(data, DataTree) else [data]
+    variables = [x for node in nodes for x in node.variables.values()]
+    backends = [innermost(x._data) for x in variables]
+    is_ours = any(isinstance(x, OnDriver) or array_in([x]) is not None for x in backends)
+    for variable, backend in zip(variables, backends, strict=True):
+        # Nothing tells whose a dataset of scalars is, but reading those harms nobody.
+        is_small = variable.size <= _READ_AT_ONCE if is_ours else not variable.ndim
+        if isinstance(backend, OnDriver) or (is_small and isinstance(backend, BackendArray)):
+            variable.load()
 
 
 def _positions_below(

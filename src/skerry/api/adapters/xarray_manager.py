@@ -19,7 +19,7 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 from skerry.api import adapters, times, tracebacks
 from skerry.api.adapters import dask_client, writing, xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import is_dasks, sk
-from skerry.api.array import Array, caller
+from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
@@ -100,10 +100,6 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 
     def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        """xarray passes only the chunked variables, but the others must outlast their file too."""
-        if (frame := caller()).f_code.co_name == "_persist_inplace":
-            xarray_files.persist_on_driver(frame.f_locals["self"])
-
         def persisted(x: Any) -> Any:  # as Dask's is, a lazy one's result is an array of its own
             return x.persist().rechunk(None) if getattr(x, "_is_lazy", False) else x.persist()
 

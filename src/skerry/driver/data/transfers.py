@@ -7,7 +7,7 @@ import math
 import pickle
 import threading
 import warnings
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
@@ -182,6 +182,29 @@ def download(value: Value) -> np.ndarray:
                 job.stage(count * out.itemsize)
     copying.wait()
     return out
+
+
+def pieces_of(value: Value) -> Iterator[tuple[int, np.ndarray]]:
+    """A stored value of one dimension, a tile at a time, and where each begins. A tile lasts only
+    until the next is asked for. It must be within `restartable`, so that no worker is replaced."""
+    step, missing, turns = _download(value.spec), value.layout.size, itertools.count()
+    mailbox = _mailboxes(value.spec)[0]
+    with progress.job("keeping a copy", value.spec.nbytes) as job:
+        while missing:
+            replies = value.program.ask(step, [value], (next(turns), mailbox and mailbox.slot(0)))
+            if not replies:
+                raise MeshError("no worker sent the rest of this array, which is a bug in Skerry")
+            for rank, (box, tile) in replies.items():
+                if tile is None and mailbox:
+                    tile = mailbox.array(rank, extent(box), value.dtype)
+                yield value.layout.box(rank)[0].start + box[0].start, tile
+                missing -= tile.size
+                job.stage(tile.nbytes)
+
+
+def uploader(spec: Spec) -> Callable[[np.ndarray, Program], Value]:
+    """What uploads data for a recovery, and so keeps no further copy of it."""
+    return partial(_filled, spec)
 
 
 def _filled(spec: Spec, data: np.ndarray, program: Program) -> Value:

@@ -1,31 +1,37 @@
-"""The driver's copies of what `asarray` was given, from which an array can be made again.
+"""The driver's copies of arrays, from which they can be made again without a store.
 
-They are kept in memory while the lineage has room, and after that in files with no name.
+What `asarray` was given is kept in memory while the lineage has room, and after that in files with
+no name. So is an array that has been persisted from its files, if no store will take it.
 """
 
 import contextlib
+import errno
+import mmap
 import shutil
 import tempfile
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 import google_crc32c
 import numpy as np
 
+from skerry.driver.data import transfers
 from skerry.driver.graph import Value
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.errors import StoreError
-from skerry.units import GiB, MiB
+from skerry.linux import map_over
+from skerry.units import GiB, MiB, format_bytes
 from skerry.worker.spill import default_folder
 
 Put = Callable[[np.ndarray, Program], Value]
 
-MOST_ON_DISK = 16 * GiB  # for all the meshes of one process
-_SHARE = 0.5  # of the disk's free room, which others need too
-_SMALLEST, _MOST_FILES = 4 * MiB, 128  # Each file takes a descriptor.
-_BLOCK = 2**20  # elements that are written or checked at a time
+MOST_ON_DISK = 16 * GiB  # of each kind, for all the meshes of one process
+# Of the disk's free room, which others need too. A persisted array may still have its files.
+_SHARE, _SHARE_OF_PERSISTED = 0.5, 0.25
+_SMALLEST, _MOST_FILES = 4 * MiB, 2**13  # Each file takes one of the process's mappings.
+_BLOCK = 2**20  # elements that are written at a time
 
 
 def in_memory(data: np.ndarray, put: Put) -> Source:
@@ -35,37 +41,65 @@ def in_memory(data: np.ndarray, put: Put) -> Source:
 
 def on_disk(data: np.ndarray, put: Put) -> Source | None:
     """None if there is no room for it."""
-    used = [file.nbytes for file in _files]
+
+    def pieces() -> Iterator[tuple[int, np.ndarray]]:
+        start = 0
+        for block in np.nditer(data, ["external_loop", "buffered"], order="C", buffersize=_BLOCK):
+            yield start, (piece := np.asarray(block))
+            start += piece.size
+
     with contextlib.suppress(OSError):
-        free = shutil.disk_usage(folder := default_folder()).free
-        room = min(MOST_ON_DISK, _SHARE * (free + sum(used))) - sum(used)
-        if _SMALLEST < data.nbytes <= room and len(used) < _MOST_FILES:
-            return Source(partial(_File(data, folder).fetch, put))
+        if _SMALLEST < data.nbytes <= _room(_given, _SHARE):
+            _given.add(file := _File(data.shape, data.dtype, pieces()))
+            return Source(partial(file.fetch, put))
     return None
+
+
+def shelve(value: Value) -> Source:
+    """Copy a value of one dimension to the driver's disk. Raises `OSError` if there is no room."""
+    if value.spec.nbytes > (room := _room(_persisted, _SHARE_OF_PERSISTED)):
+        raise OSError(errno.ENOSPC, f"the driver's disk can spare only {format_bytes(room)}")
+    _persisted.add(file := _File(value.shape, value.dtype, transfers.pieces_of(value)))
+    return Source(partial(file.fetch, transfers.uploader(value.spec)))
+
+
+def _room(files: Iterable["_File"], share: float) -> int:
+    used = [file.nbytes for file in files]
+    free = shutil.disk_usage(default_folder()).free
+    room = int(min(MOST_ON_DISK, share * (free + sum(used)))) - sum(used)
+    return max(0, room) if len(used) < _MOST_FILES else 0
 
 
 class _File:
     """Its room is given back when nothing refers to it, or when the process ends in any way."""
 
-    def __init__(self, data: np.ndarray, folder: str) -> None:
-        self.nbytes, self._checksum = data.nbytes, 0
-        with tempfile.TemporaryFile(dir=folder) as file:
-            for block in np.nditer(
-                data, ["external_loop", "buffered"], order="C", buffersize=_BLOCK
-            ):
-                file.write(piece := np.asarray(block).tobytes())
-                self._checksum = google_crc32c.extend(self._checksum, piece)
+    def __init__(
+        self, shape: tuple[int, ...], dtype: np.dtype, pieces: Iterable[tuple[int, np.ndarray]]
+    ) -> None:
+        """Each piece comes with the position of its first element, in any order."""
+        self.nbytes, self._checksums = 0, dict[tuple[int, int], int]()
+        with tempfile.TemporaryFile(dir=default_folder()) as file:
+            for position, piece in pieces:
+                file.seek(start := position * dtype.itemsize)
+                file.write(content := piece.tobytes())
+                self._checksums[start, start + len(content)] = google_crc32c.value(content)
+                self.nbytes += len(content)
             file.flush()
-            self._data = np.asarray(np.memmap(file, data.dtype, "r", shape=data.shape))
-        _files.add(self)
+            # An ordinary mapping keeps a descriptor, and a job may persist thousands of arrays.
+            self._pages = mmap.mmap(-1, self.nbytes, mmap.MAP_PRIVATE, mmap.PROT_READ)
+            self._data = np.frombuffer(self._pages, dtype).reshape(shape)
+            map_over(self._data.ctypes.data, self.nbytes, file.fileno())
 
     def fetch(self, put: Put, program: Program) -> Value:
-        flat, checksum = self._data.reshape(-1), 0
-        for start in range(0, flat.size, _BLOCK):
-            checksum = google_crc32c.extend(checksum, flat[start : start + _BLOCK].tobytes())
-        if checksum != self._checksum:
-            raise StoreError("the driver's copy of it has been damaged on disk")
-        return put(self._data, program)
+        content = self._data.reshape(-1).view(np.uint8)
+        try:
+            for (start, stop), checksum in self._checksums.items():
+                if google_crc32c.value(content[start:stop].tobytes()) != checksum:
+                    raise StoreError("the driver's copy of it has been damaged on disk")
+            return put(self._data, program)
+        finally:
+            self._pages.madvise(mmap.MADV_DONTNEED)
 
 
-_files: weakref.WeakSet[_File] = weakref.WeakSet()
+_given: weakref.WeakSet[_File] = weakref.WeakSet()
+_persisted: weakref.WeakSet[_File] = weakref.WeakSet()

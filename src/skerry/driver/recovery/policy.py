@@ -81,16 +81,24 @@ class CheckpointPolicy:
         """The user may now delete the files that this came from."""
 
         def attempt() -> None:
+            if node.name is None:
+                return
             # The job's own save must still fit beside the checkpoint.
             large = bool(self._shelve) and (
                 is_small(node.spec) or self._has_room(2 * node.spec.nbytes)
             )
-            if self._shelve and not large:
-                _log.warning(
-                    "skerry: the store has too little room to checkpoint a persisted array, so a "
-                    "recovery would need its files"
-                )
-            self._checkpoint([node] if node.name is not None else [], large)
+            self._checkpoint([node], large)
+            if not is_safe(node):
+                with self._program.aside():
+                    errors = checkpoint(
+                        self._program, self.lineage, [node], copies.shelve, math.inf
+                    )
+                if errors:
+                    _log.warning(
+                        "skerry: no copy of a persisted array could be kept, so a recovery would "
+                        "need its files. Give the mesh a store= with room for it twice over (%s)",
+                        errors[node],
+                    )
 
         self.restartable(attempt)
 
