@@ -37,14 +37,24 @@ place. Dask's delayed write to an imagined store, computed after the look, retur
 written; it now raises. And a script that made its own input in two steps, or in an empty temporary
 file, lost the write; a look may now add to a place that it has itself made, though never clear it.
 
+Python's own writers still destroyed things: a script's `shutil.rmtree(output)`, `open(table, "w")`, `np.save` or zarr's
+`mode="w"`. `driver/look_files.py` now has one rule for them: what was there before the look is neither changed nor
+removed. An audit hook enforces it, however the function was reached. A hook can only refuse, which would end the
+explanation of every script that writes over its last plot, so the usual functions are wrapped to pretend. New files are
+real, since C libraries and other programs must be able to read them. An explanation removes them as it ends, each
+whole and only if it is just as the look left it. That takes away templates too.
+
+A program that a look starts also inherits a mark in its timer slack, which belongs to the starting thread and
+outlasts `env -i`. A Zarr store that cannot make a read-only copy of itself was taken for an empty one, and is now
+read through a wrapper. Zarr's event loop belonged to whichever look had started it, even as it served real jobs.
+
 Still open:
 
-- It cannot follow a job through Slurm or `ssh`, another launcher that drops the environment, or a
-  home-made pool that was already running. Python's own `open` and `np.save` still write.
-- `SKERRY_LOOKING` is taken away while a pool starts a process, and a program that another thread
-  starts just then, other than by `subprocess`, misses it. A lock around both could deadlock in a user's `__reduce__`.
-- NumPy's data is really written to a place that is new, since scripts make their own input so. A
-  template cannot be told from that, and readers do not see an imagined store.
+- A job that is handed to a running server, as by `ssh`, inherits nothing from the look.
+- C libraries, other programs and remote stores raise no audit events. Landlock would stop the first two, but it cannot
+  tell a new file from an old one, and cannot be lifted from a thread. An overlay mount needs user namespaces,
+  which many clusters forbid, and could serve only the command. Neither was built.
+- New files of a block, of a child process and of `tempfile` stay.
 
 ## Cost
 
@@ -56,10 +66,14 @@ data no longer replaces or changes a file through xarray: a table that an earlie
 as it is, with a line in the log. A process that was started during a look, even by another thread, is
 refused such a write, and loads the whole library at `import skerry`.
 
+`open` and nine functions of `os` are wrapped while a look is open, and the audit hook stays for the life of the process. `os.open`,
+`os.truncate` and `np.memmap` may not write to an old file in a look, nor may a child process. A file that an explanation has opened
+for writing is closed as it ends, and input that it has made for itself is gone.
+
 ## Tests
 
-`tests/tools/test_looks.py`; the first seven cases of `tests/tools/cases_crossings.py`;
+`tests/tools/test_looks.py` and `test_look_files.py`; the cases on looks in `tests/tools/cases_crossings.py`;
 `explaining_a_script_leaves_its_last_output_alone` and `a_dry_run_appends_nothing` in
 `tests/io/formats/cases_files.py`.
-Expected to fail, in `tests/tools/cases_crossings.py`: `explaining_leaves_no_new_template_behind`,
-`a_program_whose_launcher_drops_the_environment_writes_nothing_in_a_look` and `a_program_that_a_look_starts_while_a_pool_grows_writes_nothing`.
+Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_and_a_shell_change_nothing_in_a_look` and
+`a_job_that_a_look_hands_to_a_running_server_writes_nothing`.

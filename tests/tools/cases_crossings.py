@@ -15,6 +15,7 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+import netCDF4
 import numpy as np
 import xarray as xr
 from xarray.core import indexing
@@ -244,11 +245,9 @@ def a_copied_store_does_not_show_its_old_version_for_ever():
     assert (found == 1).all(), f"xarray finds {found}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def explaining_leaves_no_new_template_behind():
-    """Cause: xarray really writes NumPy's data to a place that is new, as a script may go on to
-    read it. The real job then finds its output there. Fix: let readers see an imagined store."""
+    """The real job does not find a template of NumPy's data where its output is to go."""
 
     def job():
         xr.Dataset(coords={"x": np.arange(4)}).to_zarr("out.zarr")
@@ -264,23 +263,47 @@ _WRITE = "import skerry as sk; sk.to_zarr(sk.ones(4), 'out.zarr')"
 
 @known_bug
 @case("lost", seconds=60)
-def a_program_whose_launcher_drops_the_environment_writes_nothing_in_a_look():
-    """Here that is `env -i`, which stands for `ssh` and `sbatch --export=NONE`.
+def a_c_library_and_a_shell_change_nothing_in_a_look():
+    """Cause: only Python's own writers raise audit events. Landlock would stop the others, but it
+    cannot tell a new file from an old one, so no script could make its own input.
 
-    Cause: only a variable tells a process of the look. Fix: none is known for other machines.
+    Fix: run `skerry explain` on an overlay file system, where user namespaces are allowed.
     """
+    for name in "ab":
+        xr.Dataset({"sst": ("x", np.ones(4))}).to_netcdf(f"{name}.nc")
+
+    def job():
+        netCDF4.Dataset("a.nc", "w").close()
+        os.system("rm b.nc")
+
+    with sk.Mesh(1), contextlib.suppress(*REFUSALS):
+        sk.explain(job, show=False)
+    assert os.path.exists("b.nc") and "sst" in xr.load_dataset("a.nc"), "the last output has gone"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_job_that_a_look_hands_to_a_running_server_writes_nothing():
+    """Here that is a shell, which stands for `sshd` and for Slurm with `--export=NONE`.
+
+    Cause: the job inherits nothing from the look. Fix: none is known.
+    """
+    with subprocess.Popen("sh", stdin=subprocess.PIPE, text=True) as server, sk.Mesh(1):
+        sk.explain(lambda: server.communicate(f'{sys.executable} -c "{_WRITE}"'), show=False)
+    assert not os.path.exists("out.zarr"), "sk.explain has really written"
+
+
+@case("lost", seconds=60)
+def a_program_whose_launcher_drops_the_environment_writes_nothing_in_a_look():
+    """Here that launcher is `env -i`."""
     with sk.Mesh(1):
         sk.explain(lambda: subprocess.run(["env", "-i", sys.executable, "-c", _WRITE]), show=False)
     assert not os.path.exists("out.zarr"), "sk.explain has really written"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_program_that_a_look_starts_while_a_pool_grows_writes_nothing():
-    """Cause: driver/looks.py takes `SKERRY_LOOKING` away while any thread's pool starts a process.
-
-    Fix: tell each child by itself, as `subprocess`'s are, and leave the driver's environment alone.
-    """
+    """A pool's process must not be told of the look, but one that starts beside it must."""
     is_starting, has_run = threading.Event(), threading.Event()
 
     class Slow:

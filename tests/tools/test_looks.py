@@ -360,10 +360,11 @@ def test_a_look_may_make_its_own_input_in_several_steps(mesh, tmp_path, look):
         whole[["depth"]].to_netcdf(file, mode="a")
         whole.isel(t=slice(3)).to_zarr(store)
         whole.isel(t=slice(3, 6)).to_zarr(store, append_dim="t")
+        seen.extend([xr.load_dataset(file), xr.load_dataset(store, engine="zarr")])
 
+    seen = []
     look(job)
-    assert xr.load_dataset(file).equals(whole)
-    assert xr.load_dataset(store, engine="zarr").equals(whole)
+    assert [x.equals(whole) for x in seen] == [True, True]
 
 
 def test_but_not_change_what_a_real_job_has_put_there_since(tmp_path):

@@ -3,7 +3,7 @@
 A look belongs to the thread that began it, and follows the work that this hands on: to a new
 thread, to a pool of Python's or joblib's, or to a new process. Everything that publishes
 asks `check_write` first. So a write within a look is only planned, or else refused, and one that
-returns outside a look has really happened.
+returns outside a look has really happened. Other packages' writers are left to `look_files`.
 """
 
 import contextlib
@@ -13,12 +13,13 @@ import os
 import subprocess
 import sys
 import threading
-import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from importlib import import_module
 from typing import TYPE_CHECKING, Any, Literal
 
+from skerry import linux
+from skerry.driver import look_files
 from skerry.driver.graph import next_serial
 from skerry.errors import PlanError
 
@@ -32,6 +33,9 @@ Kind = Literal["block", "function", "script"]
 _KINDS: tuple[Kind, ...] = "block", "function", "script"
 _Guards = list[Callable[[], None]]
 _VARIABLE = "SKERRY_LOOKING"  # tells a child process which kind of look started it
+# A launcher may drop that, so a program also inherits the kind in its starter's timer slack. That
+# is a thread's own, outlasts `exec`, and does no harm. `skerry/__init__.py` looks for it too.
+_USUAL_SLACK, _SLACKS = 50_000, dict(zip(_KINDS, (50_731, 50_732, 50_733), strict=True))
 # Each pool's module and class, and its methods that are given a task.
 _POOLS = (
     ("concurrent.futures.thread", "ThreadPoolExecutor", "submit"),
@@ -52,6 +56,11 @@ class Look:
         self.made_up: list[bool] = outer.made_up if outer else []  # has an item if zeros were read
         self.written: dict[str, Any] = outer.written if outer else {}  # imagined stores, by place
         self.made: dict[str, Any] = outer.made if outer else {}  # new places that it really wrote
+        # A block's files outlast an explanation within it, which has a record of its own.
+        self.owns_files = not (outer and outer.is_open and (outer.explains or kind == "block"))
+        self.files: look_files.Files = (
+            outer.files if outer and not self.owns_files else look_files.Files(self.explains)
+        )
         self.is_inherited = False  # from a parent process, in which it may still be open
         self.began = next_serial()
         self._ended = mmap.mmap(-1, 1)  # which forked processes share
@@ -72,20 +81,22 @@ class Look:
 def _from_parent() -> Look | None:
     """Any thread of the parent may have started this process, and it may outlive the look. So it
     cannot be known to be within it, and its writes are refused, which is never silent."""
+    for marked in (kind for kind in _KINDS if _SLACKS[kind] == linux.timer_slack()):
+        os.environ[_VARIABLE] = marked
+        linux.set_timer_slack(_USUAL_SLACK)  # or a real mesh's workers would inherit it
     if (kind := os.environ.get(_VARIABLE)) not in _KINDS:
         return None
     look = Look(kind)
     look.end()
-    look.is_inherited = True
+    look.is_inherited, look.files.pretends = True, look.is_open
     return look
 
 
 # This context's looks, innermost last. A real mesh's block within a dry run's is None.
 _entered: ContextVar[tuple[Look | None, ...]] = ContextVar("looks", default=())
-_of_threads = weakref.WeakKeyDictionary[threading.Thread, Look]()
 _of_process = _from_parent()
 _open: list[Look] = []
-_originals: dict[tuple[type, str], Any] = {}  # of the methods that are wrapped while any is open
+_originals: dict[tuple[Any, str], Any] = {}  # of the methods that are wrapped while any is open
 _lock = threading.RLock()
 # Called as each look begins, to guard other packages' writers, which need none of our arrays.
 # They are pickled for another process, which may not have imported their modules.
@@ -96,7 +107,11 @@ def here() -> Look | None:
     """The look that the calling code is within, or that started it."""
     if entered := _entered.get():
         return entered[-1]
-    return _of_threads.get(threading.current_thread(), _of_process) if _of_threads else _of_process
+    return _of_process
+
+
+def _files_here() -> look_files.Files | None:
+    return look.files if (look := here()) and (look.is_open or look.is_inherited) else None
 
 
 def explanation() -> Look | None:
@@ -110,6 +125,7 @@ def enter(mesh: "Mesh") -> None:
         _begin(look := Look("block", mesh, here()))
     elif not look and (outer := here()):
         outer.made.clear()  # A real job may now put its output there.
+        outer.files.forget_own()
     _entered.set((*_entered.get(), look))
 
 
@@ -123,14 +139,14 @@ def leave(mesh: "Mesh") -> None:
 
 
 @contextlib.contextmanager
-def explaining(kind: Kind) -> Iterator[Look]:
+def explaining(kind: Kind, keeps_files: bool = False) -> Iterator[Look]:
     look = Look(kind, None, here())
     try:
         _begin(look)
         with _within(look):
             yield look
     finally:
-        _finish(look)
+        _finish(look, keeps_files)
 
 
 def check_write(program: "Program") -> None:
@@ -198,7 +214,7 @@ def _begin(look: Look) -> None:
         _open.append(look)
         _tell_children()
         _wrap(threading.Thread, "start", _start)
-        _wrap(subprocess.Popen, "__init__", _start_program)
+        _guard_files_and_programs()
         for module, name, methods in _POOLS:
             if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
@@ -209,25 +225,38 @@ def _begin(look: Look) -> None:
         _wrap(import_module("multiprocessing.popen_forkserver").Popen, "__init__", _from_server)
 
 
-def _finish(look: Look) -> None:
+def _guard_files_and_programs() -> None:
+    look_files.listen(_files_here)
+    for owner, name, method in look_files.WRAPPED:
+        if (owner, name) not in _originals:
+            _originals[owner, name] = getattr(owner, name)
+            setattr(owner, name, look_files.Wrapper(owner, name, method, _files_here))
+    _wrap(subprocess.Popen, "__init__", _start_program)
+    for name in ("system", "posix_spawn", "posix_spawnp"):
+        _wrap(os, name, _marking)
+
+
+def _finish(look: Look, keeps_files: bool = False) -> None:
     with _lock:
         look.end()
         if look in _open:
             _open.remove(look)
         _tell_children()
-        while _originals and not _open:
+        while _originals and not (_open or _of_process):
             (owner, name), original = _originals.popitem()
             if getattr(vars(owner)[name], "__wrapped__", None) is original:
                 setattr(owner, name, original)
+    if look.owns_files:
+        look.files.end(keeps_files)
 
 
-def _wrap(owner: type, name: str, wrapper: Callable[..., Any]) -> None:
+def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
     if (owner, name) not in _originals:
         original = _originals[owner, name] = vars(owner)[name]
 
         @functools.wraps(original)
-        def wrapped(self: Any, /, *args: Any, **kwargs: Any) -> Any:
-            return wrapper(original, self, *args, **kwargs)
+        def wrapped(*args: Any, **kwargs: Any) -> Any:
+            return wrapper(original, *args, **kwargs)
 
         setattr(owner, name, wrapped)
 
@@ -241,11 +270,18 @@ def _tell_children(nothing: bool = False) -> None:
 
 
 def _start(original: Callable[..., None], thread: threading.Thread) -> None:
-    """The library's own threads serve real meshes, and so belong to no look."""
+    """The library's own threads serve real meshes, and so belong to no look. Nor do the event loops
+    that serve a whole process, whose tasks each bring their caller's context."""
     starter = sys._getframe(2).f_globals.get("__name__", "")
-    if (look := here()) and not starter.startswith("skerry."):
-        _of_threads[thread] = look
+    if (look := here()) and not starter.startswith(("skerry.", "zarr.", "fsspec.")):
+        thread.run = functools.partial(_run_thread, look, thread, thread.run)  # type: ignore[method-assign]
     original(thread)
+
+
+def _run_thread(look: Look, thread: threading.Thread, run: Callable[[], None]) -> None:
+    del thread.run
+    _entered.set((look,))
+    run()
 
 
 def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) -> None:
@@ -253,7 +289,20 @@ def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) 
     if (look := here()) and look.is_open and len(args) < 12:  # or `env` is among `args`
         given = kwargs.get("env")
         kwargs["env"] = {**(os.environ if given is None else given), _VARIABLE: look.kind}
-    original(*args, **kwargs)
+    if sys._getframe(2).f_globals.get("__name__", "").startswith("skerry."):
+        return original(*args, **kwargs)
+    return _marking(original, *args, **kwargs)
+
+
+def _marking(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    if not ((look := here()) and (look.is_open or look.is_inherited)):
+        return start(*args, **kwargs)
+    before = linux.timer_slack()
+    try:
+        linux.set_timer_slack(_SLACKS[look.kind])
+        return start(*args, **kwargs)
+    finally:
+        linux.set_timer_slack(before)
 
 
 def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -291,6 +340,7 @@ def _run_as_child(kind: Kind, parents: _Guards, run: Callable[[], None]) -> None
     global _of_process
     os.environ[_VARIABLE] = kind
     _of_process = _from_parent()
+    _guard_files_and_programs()
     _guard(parents)
     run()
 
@@ -302,9 +352,9 @@ def _is_of_threads(pool: Any) -> bool:
 def _run(
     look: Look | Kind, parents: _Guards, task: Callable[..., Any], /, *args: Any, **kwargs: Any
 ) -> Any:
-    """A pool's task. In another process, it has a look of its own."""
+    """A pool's task. In another process, it has a look of its own, whose new files are kept."""
     _guard(parents)
-    with _within(look) if isinstance(look, Look) else explaining(look):
+    with _within(look) if isinstance(look, Look) else explaining(look, keeps_files=True):
         return task(*args, **kwargs)
 
 
@@ -317,3 +367,5 @@ def _after_fork() -> None:
 
 
 os.register_at_fork(after_in_child=_after_fork)
+if _of_process:
+    _guard_files_and_programs()

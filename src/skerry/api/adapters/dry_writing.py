@@ -7,20 +7,19 @@ given the real target, and none of the protocol for real writes runs.
 import functools
 import importlib
 import inspect
-import logging
 import os
+from collections.abc import Mapping
 from types import SimpleNamespace
 from typing import Any
 
 import xarray
 
 from skerry.api.adapters.wrapping import Function, array_in
-from skerry.api.files import check_write, refuse_to_clear_a_source
+from skerry.api.files import are_read_from, check_write, refuse_to_clear_a_source
 from skerry.driver import looks
 from skerry.errors import PlanError
 from skerry.io.formats import zarrs
 
-_log = logging.getLogger("skerry")
 _TOO_LATE = "this write comes from a dry run, so nothing would be written"
 
 
@@ -63,8 +62,8 @@ def _arrays_of(data: Any) -> list[Any]:
 def _begin_pretending(look: looks.Look, arrays: list[Any], place: Any) -> None:
     """NumPy's data may be the job's template, but in a block also a table of the sizes tried."""
     looks.check_is_open(look)
-    if not (arrays or look.explains):
-        _log.warning("skerry: %s was left as it is, since this is a dry run's block", place)
+    if not arrays:
+        look.files.warn(place)
 
 
 def _claim(look: looks.Look, name: str, is_vacant: bool, store: Any = None) -> bool:
@@ -86,10 +85,14 @@ def _may_write_file(look: looks.Look, path: Any, mode: str) -> bool:
 
 def _may_write_store(look: looks.Look, call: Any, place: Any, store: Any) -> bool:
     """A look may add to its own. It clears nothing, as a real job may have come there since."""
-    from zarr.storage import ZipStore
+    from zarr.storage import MemoryStore, ZipStore
 
     if isinstance(archive := call["store"], ZipStore):  # Merely opening one may empty it.
         return _may_write_file(look, archive.path, "a" if archive._is_open else "w")
+    if isinstance(given := call["store"], Mapping) and isinstance(place.store, MemoryStore):
+        return _claim(look, f"mapping {id(given)}", not given, given) and (
+            not given or call["mode"] != "w"
+        )
     is_own = _claim(look, zarrs.location(place), not store.has_any(place.path), store)
     return is_own and not (
         call["mode"] == "w" and store.has_any((place / (call["group"] or "")).path)
@@ -109,10 +112,15 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
     root = zarrs.location(type(place)(place.store))
     store = look.written.get(root) or Imagined(place.store)
     # The script may go on to read a new store of its own data, and that destroys nothing.
-    is_planned = arrays or look.made_up or root in look.written
+    path = zarrs.location(place).rstrip("/")
+    if is_removed := look.files.restore(path):
+        zarrs.sync(store.delete_dir(place.path))
+    is_planned = arrays or look.made_up or root in look.written or is_removed
     if not is_planned and _may_write_store(look, call, place, store):
         return original(**call)
     _begin_pretending(look, arrays, place)
+    if arrays and path in look.files.made and not are_read_from(arrays, f"{path}/"):
+        look.files.unwanted.add(path)  # It was the job's template.
     look.written[root], store.check = store, functools.partial(_check_is_planned, look)
     if call["mode"] == "w":
         refuse_to_clear_a_source(arrays, place / (call["group"] or ""))
@@ -124,12 +132,20 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
     """How NetCDF is written depends on the file, so a plan ends here as it does at a read."""
     path = call["filepath" if "filepath" in call else "path_or_file"]
     is_named = isinstance(path, (str, os.PathLike))  # or else the job has opened it itself
-    if path is None or (
-        not (arrays or look.made_up)
-        and (_may_write_file(look, path, call["mode"]) if is_named else not look.explains)
-    ):
+    if path is None or not (arrays or look.made_up or is_named or look.explains):
         return original(**call)
+    real = os.path.realpath(os.path.expanduser(path)) if is_named else ""
+    is_own = not os.path.lexists(real) or real in look.files.made
+    if is_named and not (arrays or look.made_up) and _may_write_file(look, path, call["mode"]):
+        try:
+            return original(**call)
+        finally:
+            if is_own:  # A C library has written it, unseen.
+                look.files.note_made(real)
     _begin_pretending(look, arrays, path)
+    look.files.restore(real)
+    if arrays and real in look.files.made and not are_read_from(arrays, f"{real}/"):
+        look.files.unwanted.add(real)
 
     def check() -> None:
         """A delayed write may be asked for after the look, when it must not pretend."""

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any
 
 from zarr.abc.store import Store
-from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath, WrapperStore
+from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath, WrapperStore, ZipStore
 
 from skerry.io.formats.zarrs import METADATA, sync
 from skerry.units import MiB
@@ -27,9 +27,24 @@ def read_only_place(where: Any, options: Any) -> StorePath:
     if type(where).__name__ == "FSMap":
         return StorePath(FsspecStore.from_mapper(where, read_only=True))
     if isinstance(where, Store):
-        with contextlib.suppress(NotImplementedError):  # opening a zip file may empty it
+        with contextlib.suppress(NotImplementedError):
             return StorePath(where.with_read_only(True))
+        if not isinstance(where, ZipStore):  # Opening a zip file may empty it.
+            return StorePath(_ReadOnly(where))
     return StorePath(MemoryStore(where if type(where) is dict else None, read_only=True))
+
+
+class _ReadOnly(WrapperStore[Any]):
+    """For a store that cannot make a read-only copy of itself."""
+
+    @property
+    def read_only(self) -> bool:
+        return True
+
+    async def _refuse(self, *args: Any, **kwargs: Any) -> None:
+        raise ValueError(f"{self._store} is not to be changed by a dry run")
+
+    set = set_if_not_exists = _set_many = delete = delete_dir = clear = _refuse
 
 
 class Imagined(WrapperStore[Any]):

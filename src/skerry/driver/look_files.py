@@ -1,0 +1,435 @@
+"""What a look does to local files, by whichever of Python's writers.
+
+Nothing that was there before the look is changed or removed. Python's audit events enforce that,
+but they can only refuse. So the usual functions are also wrapped, to pretend: `open` gives a
+private copy, and a removal is only noted. New files are really made, as other programs and C
+libraries may have to read them, and an explanation removes them as it ends.
+"""
+
+import _io
+import builtins
+import contextlib
+import errno
+import functools
+import io
+import itertools
+import logging
+import os
+import pkgutil
+import shutil
+import stat
+import sys
+import tempfile
+import weakref
+from collections.abc import Callable, Iterator, Sequence
+from contextvars import ContextVar
+from typing import Any, Literal
+
+from skerry.errors import PlanError
+from skerry.units import MiB
+
+Function = Callable[..., Any]
+_Caller = Literal["job", "log", "memmap", "exempt"]
+
+_MOST_COPIED = 256 * MiB
+_MOST_WARNINGS = 10  # for one look
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
+_CACHES = "/__pycache__/", "/.cache/", "/.config/", "/.ipython/"
+_ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
+_CALLERS: dict[str, _Caller] = {"logging": "log", "tempfile": "exempt"}
+# These call the job's own functions, which may be the standard library's.
+_RUN_JOBS = "skerry.driver.looks", "skerry.tools.", "skerry.api.adapters."
+# Each audit event that changes a file, with where its arguments have that file and its folder.
+_EVENTS: dict[str, list[tuple[int, int | None]]] = {
+    "open": [(0, None)],
+    "os.chmod": [(0, 2)],
+    "os.chown": [(0, 3)],
+    "os.link": [(1, 3)],
+    "os.mkdir": [(0, 2)],
+    "os.remove": [(0, 1)],
+    "os.rename": [(0, 2), (1, 3)],
+    "os.rmdir": [(0, 1)],
+    "os.symlink": [(1, 2)],
+    "os.truncate": [(0, None)],
+    "os.utime": [(0, 3)],
+}
+_log = logging.getLogger("skerry")
+_is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own work is not guarded.
+
+
+class Files:
+    """One look's record. A path here is absolute, and has no link among its folders."""
+
+    def __init__(self, explains: bool, pretends: bool = True) -> None:
+        self.explains, self.pretends = explains, pretends  # If it may not pretend, it refuses.
+        self.made: dict[str, object] = {}  # each with its stamp, as the look last left it
+        self.unwanted: set[str] = set()  # of those, what even a block removes as it ends
+        self.removed: set[str] = set()  # in pretence
+        self._emptied: set[str] = set()  # files that were there already, but had nothing to lose
+        self._copies: dict[str, str] = {}
+        self._folder: str | None = None  # that has those
+        self._numbers = itertools.count()
+        self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+        self._warned: set[str] = set()
+        self._pid = os.getpid()
+
+    def is_removed(self, path: str) -> bool:
+        is_within = bool(self.removed) and not self.removed.isdisjoint(_upwards(path))
+        return is_within and os.path.lexists(path) and not self._is_own(path)
+
+    def restore(self, path: str) -> bool:
+        """It has been written again in pretence, so what is there is the nearest thing to that.
+        Returns whether it had been removed."""
+        if was_removed := self.is_removed(path):
+            beneath = [x for x in list(self.removed) if x.startswith(f"{path}/")]
+            self.removed.difference_update(_upwards(path), beneath)
+        return was_removed
+
+    def _is_own(self, path: str) -> bool:
+        return path in self._emptied or any(x in self.made for x in _upwards(path))
+
+    def is_spared(self, path: str) -> bool:
+        """Whether nothing may really be done at this path. A new key would change a Zarr store."""
+        if path in self._copies or self.is_removed(path):
+            return True
+        if self._is_own(path):
+            return False
+        return os.path.lexists(path) or any(
+            os.path.exists(os.path.join(folder, name))
+            for folder in _upwards(os.path.dirname(path))
+            for name in _ZARR_METADATA
+        )
+
+    def note_made(self, path: str) -> None:
+        self.made[path] = _stamp(path)
+
+    def warn(self, place: object) -> None:
+        if str(place) not in self._warned and len(self._warned) < _MOST_WARNINGS:
+            self._warned.add(str(place))
+            why = "is only being explained" if self.explains else "is a dry run's block"
+            _log.warning("skerry: %s was left as it is, since this %s", place, why)
+
+    def forget_own(self) -> None:
+        """A real job may now put its output there."""
+        self.made.clear()
+        self._emptied.clear()
+
+    def end(self, keeps_all: bool) -> None:
+        """A file that is about to go is closed, so that a later write to it raises."""
+        if os.getpid() != self._pid:
+            return
+        roots = [x for x in list(self.made) if os.path.dirname(x) not in self.made]
+        going = {x for x in roots if self.explains and not keeps_all} | self.unwanted
+        with _unguarded():
+            for handle, path in list(self._handles.items()):
+                if handle in (sys.stdout, sys.stderr):  # The explanation has yet to be printed.
+                    going.difference_update(_upwards(path))
+                elif path in self._copies or not going.isdisjoint(_upwards(path)):
+                    with contextlib.suppress(OSError, ValueError):
+                        handle.close()
+            for root in going:
+                with contextlib.suppress(OSError):
+                    if all(map(self._is_as_left, _downwards(root))):
+                        shutil.rmtree(root) if _is_folder(root) else os.remove(root)
+            if self._folder:
+                shutil.rmtree(self._folder, ignore_errors=True)
+
+    def _is_as_left(self, path: str) -> bool:
+        """If not, a real job may have come there since. Empty files and folders lose nothing."""
+        stamp = _stamp(path)
+        return self.made.get(path) is not None and stamp in (self.made[path], _EMPTY)
+
+    def _may_write(self, path: str) -> bool:
+        if not self.is_spared(path):
+            return True
+        if path in self._copies or self.is_removed(path) or not os.path.exists(path):
+            return False
+        if not os.path.isfile(path):  # a device or a pipe
+            return True
+        if is_empty := not os.path.getsize(path):  # as `tempfile` makes them
+            self._emptied.add(path)
+        return is_empty
+
+    def _new_copy(self, path: str) -> str:
+        if not self._folder:
+            self._folder = tempfile.mkdtemp(prefix="skerry-look-")
+            weakref.finalize(self, _remove_folder, self._folder, os.getpid())
+        self._copies[path] = os.path.join(self._folder, str(next(self._numbers)))
+        return self._copies[path]
+
+    def _exists(self, path: str) -> bool:
+        return path in self._copies or (os.path.lexists(path) and not self.is_removed(path))
+
+    def open(self, original: Function, file: Any, mode: str = "r", *args: Any, **kw: Any) -> Any:
+        call = functools.partial(original, file, mode, *args, **kw)
+        is_read = not isinstance(mode, str) or set(mode).isdisjoint("wax+")
+        if (is_read and not (self._copies or self.removed)) or kw.get("opener") or len(args) > 5:
+            return call()
+        if not (path := _resolved(file, follow=True)) or (caller := _caller()) == "exempt":
+            return call()
+        if caller == "log":  # Its handler outlives the look, and so must write to the real file.
+            with _unguarded():
+                return original(file, mode.replace("w", "a"), *args, **kw)
+        if is_read and path not in self._copies:
+            if self.is_removed(path):
+                raise _error(errno.ENOENT, file)
+            return call()
+        if not is_read and "a" in mode and not self.explains and os.path.isfile(path):
+            with _unguarded():  # A block makes up no values, and this may be its table of sizes.
+                return call()
+        if not is_read and self._may_write(path):
+            return self._watched(call(), path)
+        if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
+            raise refusal(path)
+        with _unguarded():
+            copy = self._copy_for(path, file, mode)
+            opener = lambda _, flags: os.open(copy, flags, 0o600)  # noqa: E731
+            self._handles[handle := call(opener=opener)] = path
+        return handle
+
+    def _copy_for(self, path: str, file: Any, mode: str) -> str:
+        exists = self._exists(path)
+        if ("x" in mode and exists) or ("r" in mode and not exists):
+            raise _error(errno.EEXIST if exists else errno.ENOENT, file)
+        if path in self._copies:
+            return self._copies[path]
+        is_kept = exists and "w" not in mode
+        if is_kept and os.path.getsize(path) > _MOST_COPIED:
+            raise refusal(path)
+        if not self.is_removed(path):
+            self.warn(path)
+        copy = self._new_copy(path)
+        return shutil.copyfile(path, copy) if is_kept else copy
+
+    def _watched(self, handle: Any, path: str) -> Any:
+        """It is stamped as it is closed. It must not refer to itself, or dropping it would not."""
+        if path not in self.made:
+            return handle
+        reference = weakref.ref(handle)
+
+        def close() -> None:
+            if (own := reference()) is not None and not own.closed:
+                type(own).close(own)
+                if path in self.made:
+                    self.note_made(path)
+
+        handle.close, self._handles[handle] = close, path
+        return handle
+
+    def remove(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
+        if not (place := self._spared(path, kwargs.get("dir_fd"))):
+            return original(path, *args, **kwargs)
+        if place not in self._copies and not os.path.lexists(place):
+            raise _error(errno.ENOENT, path)
+        if _is_folder(place) != (original.__name__ == "rmdir"):
+            raise _error(errno.EISDIR if _is_folder(place) else errno.ENOTDIR, path)
+        names = os.listdir(place) if _is_folder(place) else ()
+        if not all(self.is_removed(os.path.join(place, name)) for name in names):
+            raise _error(errno.ENOTEMPTY, path)
+        if not (place in self._copies or self.is_removed(place) or kwargs.get("dir_fd")):
+            self.warn(place)
+        self._note_removed(place)
+        return None
+
+    def _note_removed(self, place: str) -> None:
+        if os.path.lexists(place):
+            self.removed.add(place)
+        self._copies.pop(place, None)
+        within = [x for x in list(self._copies) if x.startswith(f"{place}/")]
+        for path in within:
+            del self._copies[path]
+
+    def alter(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
+        """A change of mode, owner or times."""
+        place = self._spared(path, kwargs.get("dir_fd"), kwargs.get("follow_symlinks", True))
+        if place and (place in self._copies or os.path.lexists(place)):
+            return None
+        original(path, *args, **kwargs)
+        return self._restamp(_resolved(path, kwargs.get("dir_fd")))
+
+    def mkdir(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
+        if not (place := self._spared(path, kwargs.get("dir_fd"))) or self._exists(place):
+            return original(path, *args, **kwargs)
+        return None
+
+    def rename(self, original: Function, src: Any, dst: Any, **kwargs: Any) -> Any:
+        """Or a link, which leaves its source where it is."""
+        moves = original.__name__ != "link"
+        old, new = (
+            _resolved(src, kwargs.get("src_dir_fd")),
+            _resolved(dst, kwargs.get("dst_dir_fd")),
+        )
+        if not (old and new) or _caller() != "job":
+            return original(src, dst, **kwargs)
+        if not (self.is_spared(old) or self.is_spared(new)):
+            stamps = {new + x[len(old) :]: self.made.get(x) for x in _downwards(old)}
+            original(src, dst, **kwargs)
+            return self.made.update(stamps)
+        if not self._exists(old) or (self._exists(new) and not moves):
+            raise _error(*(errno.EEXIST, dst) if self._exists(old) else (errno.ENOENT, src))
+        if old not in self._copies:
+            self.warn(old if self.is_spared(old) else new)
+        with _unguarded():
+            source = self._copies.get(old, old)
+            if os.path.isfile(source) and os.path.getsize(source) <= _MOST_COPIED:
+                shutil.copyfile(source, self._new_copy(new))
+            else:
+                self.restore(new)
+            if moves and self.is_spared(old):
+                self._note_removed(old)
+            elif moves:
+                shutil.rmtree(old) if _is_folder(old) else os.remove(old)
+        return None
+
+    def _spared(self, path: Any, folder: int | None, follow: bool = False) -> str | None:
+        place = _resolved(path, folder, follow)
+        return place if place and self.is_spared(place) and _caller() == "job" else None
+
+    def _restamp(self, path: str | None) -> None:
+        if path and path in self.made:
+            self.note_made(path)
+
+    def audit(self, event: str, arguments: Sequence[Any]) -> None:
+        for name, folder in _EVENTS[event]:
+            descriptor = None if folder is None else arguments[folder]
+            follow = event in ("open", "os.truncate", "os.chmod")
+            if not (path := _resolved(arguments[name], descriptor, follow)):
+                continue
+            exists, caller = os.path.lexists(path), _caller()
+            if caller in ("exempt", "log"):
+                if not exists and event in ("open", "os.mkdir"):
+                    self.made.setdefault(path, None)  # With no stamp, it outlasts the look.
+            elif exists and event in ("os.mkdir", "os.symlink", "os.link"):
+                pass  # It is about to fail.
+            elif not (self._may_write(path) if event == "open" else not self.is_spared(path)):
+                raise refusal(path)
+            elif not exists and event not in ("os.remove", "os.rmdir"):
+                self.made[path] = _EMPTY
+
+
+_EMPTY = "empty"  # the stamp of any folder, and of a file that has no bytes
+
+
+def refusal(path: str) -> PlanError:
+    return PlanError(
+        f"this would really change {path} during a dry run or sk.explain. Do it outside them, or "
+        f"open the file only for reading"
+    )
+
+
+class Wrapper:
+    """Unlike a Python function, and like the one that it stands for, it is no method in a class."""
+
+    def __init__(self, owner: Any, name: str, method: Function, here: "_Here") -> None:
+        functools.update_wrapper(self, original := getattr(owner, name))
+        self._original, self._method, self._here = original, method, here
+        self._name = f"{owner.__name__}:{name}"
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
+        files = None if _is_ours.get() else self._here()
+        if files and files.pretends:
+            return self._method(files, self._original, *args, **kwargs)
+        return self._original(*args, **kwargs)
+
+    def __reduce__(self) -> Any:
+        return pkgutil.resolve_name, (self._name,)
+
+
+_Here = Callable[[], Files | None]
+WRAPPED: list[tuple[Any, str, Function]] = [
+    (builtins, "open", Files.open),
+    (io, "open", Files.open),
+    (os, "mkdir", Files.mkdir),
+    *((os, name, Files.remove) for name in ("remove", "unlink", "rmdir")),
+    *((os, name, Files.alter) for name in ("chmod", "chown", "utime")),
+    *((os, name, Files.rename) for name in ("rename", "replace", "link")),
+]
+
+
+@functools.cache
+def listen(here: _Here) -> None:
+    """Python cannot take such a hook away again, so it must be quick."""
+
+    def hook(event: str, arguments: Sequence[Any]) -> None:
+        if event in _EVENTS and (event != "open" or arguments[2] & _WRITING):
+            files = None if _is_ours.get() else here()
+            if files:
+                files.audit(event, arguments)
+
+    sys.addaudithook(hook)
+    _io.open.__module__ = "_io"  # as in newer Pythons, so that it pickles while it is wrapped
+
+
+@contextlib.contextmanager
+def _unguarded() -> Iterator[None]:
+    token = _is_ours.set(True)
+    try:
+        yield
+    finally:
+        _is_ours.reset(token)
+
+
+def _caller() -> _Caller:
+    """Whose doing this is: the nearest code that is not the standard library's has the say."""
+    frame: Any = sys._getframe()
+    while frame := frame.f_back:
+        module = str(frame.f_globals.get("__name__"))
+        package = module.partition(".")[0]
+        if package in _CALLERS:
+            return _CALLERS[package]
+        if module != __name__ and (package not in sys.stdlib_module_names or module == "__main__"):
+            if frame.f_code.co_qualname == "memmap.__new__":
+                return "memmap"
+            return "exempt" if package == "skerry" and not module.startswith(_RUN_JOBS) else "job"
+    return "job"
+
+
+def _resolved(path: Any, folder: int | None = None, follow: bool = False) -> str | None:
+    """None for a descriptor, and for other packages' caches, which they must keep in order."""
+    try:
+        name = os.fsdecode(path)
+        if name.startswith(_DESCRIPTORS):
+            return None
+        if folder is not None and folder >= 0:
+            name = os.path.join(f"/proc/self/fd/{folder}", name)
+        above, last = os.path.split(name.rstrip("/"))
+        is_whole = follow or last in ("", ".", "..")
+        name = os.path.realpath(name) if is_whole else os.path.join(os.path.realpath(above), last)
+    except (TypeError, ValueError, OSError):
+        return None
+    return None if any(cache in f"{name}/" for cache in _CACHES) else name
+
+
+def _upwards(path: str) -> Iterator[str]:
+    while len(path) > 1:
+        yield path
+        path = os.path.dirname(path)
+
+
+def _downwards(path: str) -> Iterator[str]:
+    yield path
+    for folder, folders, names in os.walk(path) if _is_folder(path) else ():
+        yield from (os.path.join(folder, name) for name in folders + names)
+
+
+def _is_folder(path: str) -> bool:
+    return os.path.isdir(path) and not os.path.islink(path)
+
+
+def _stamp(path: str) -> object:
+    with contextlib.suppress(OSError):
+        status = os.lstat(path)
+        has_bytes = stat.S_ISREG(status.st_mode) and status.st_size
+        return (status.st_ino, status.st_size, status.st_mtime_ns) if has_bytes else _EMPTY
+    return None
+
+
+def _error(code: int, path: Any) -> OSError:
+    return OSError(code, os.strerror(code), os.fspath(path))
+
+
+def _remove_folder(folder: str, pid: int) -> None:
+    if os.getpid() == pid:
+        with _unguarded():
+            shutil.rmtree(folder, ignore_errors=True)

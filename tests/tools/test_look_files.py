@@ -1,0 +1,326 @@
+"""A look spares what was there from Python's own writers, and the job runs on as if it had not."""
+
+import bz2
+import logging
+import os
+import pickle
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from os import remove
+from pathlib import Path
+
+import fsspec
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+from matplotlib.figure import Figure
+from zarr.storage import MemoryStore
+
+import skerry as sk
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated")
+DATASET = xr.Dataset({"sst": ("x", np.arange(4.0))}, {"x": np.arange(4)})
+
+
+def contents():
+    return {x: x.is_file() and (x.read_bytes(), x.stat().st_mtime_ns) for x in Path().rglob("*")}
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    """It holds the last run's output."""
+    monkeypatch.chdir(tmp_path)
+    os.makedirs("out/deeper")
+    for name in "old.txt", "old.npy", "old.png", "out/deeper/a.txt":
+        Path(name).write_text("old")
+    DATASET.to_zarr("out/old.zarr")
+    DATASET.to_netcdf("old.nc")
+    zarr.create_array("sparse.zarr", shape=(4,), chunks=(1,), dtype="f8")
+    os.symlink("old.txt", "link")
+
+
+@pytest.fixture
+def unchanged(folder):
+    before = contents()
+    yield
+    assert contents() == before
+
+
+def in_a_block(job):
+    with sk.Mesh(2, dry_run=True):
+        job()
+
+
+def explained(job):
+    explanation = sk.explain(job, past_reads=True, show=False)
+    assert not explanation.stopped, explanation
+
+
+def replaced_atomically():
+    Path("old.txt.tmp").write_text("new")
+    os.replace("old.txt.tmp", "old.txt")
+    assert Path("old.txt").read_text() == "new"
+
+
+def cleared_and_made_again():
+    shutil.rmtree("out")
+    os.makedirs("out/deeper")
+    with open("out/deeper/a.txt", "x") as file:
+        file.write("new")
+    DATASET.assign(more=("x", sk.ones(4))).to_zarr("out/old.zarr")
+
+
+def own_input_made_again():
+    shutil.rmtree("out/old.zarr", ignore_errors=True)
+    os.remove("old.nc")
+    DATASET.to_zarr("out/old.zarr")
+    DATASET.to_netcdf("old.nc")
+    assert xr.load_dataset("out/old.zarr", engine="zarr").equals(xr.load_dataset("old.nc"))
+
+
+def made_again_by_zarr():
+    shutil.rmtree("sparse.zarr")
+    zarr.create_array("sparse.zarr", data=np.ones(6), chunks=(2,))
+    assert zarr.open_array("sparse.zarr")[...].sum() == 6
+
+
+def saved_and_loaded():
+    np.save("old.npy", np.ones(3))
+    assert np.load("old.npy").sum() == 3
+
+
+def updated():
+    with open("old.txt", "r+") as file:
+        file.write("b")
+    assert Path("old.txt").read_text() == "bld"
+
+
+def in_a_pool():
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(shutil.rmtree, "out").result()
+
+
+def in_a_thread():
+    (thread := threading.Thread(target=os.remove, args=["old.txt"])).start()
+    thread.join()
+
+
+def with_a_temporary_folder():
+    with tempfile.TemporaryDirectory(dir=".") as name:
+        DATASET.to_netcdf(f"{name}/a.nc")
+        os.rename(f"{name}/a.nc", f"{name}/b.nc")
+        assert xr.load_dataset(f"{name}/b.nc").equals(DATASET)
+    with tempfile.NamedTemporaryFile(dir=".") as file:
+        file.write(b"some")
+        file.flush()
+        Path(file.name).write_text("other")
+        assert os.path.getsize(file.name) == 5
+
+
+PRETENDED = {
+    "text": lambda: Path("old.txt").write_text("new"),
+    "link": lambda: Path("link").write_text("new"),
+    "table": lambda: pd.DataFrame({"a": [1]}).to_csv("old.txt"),
+    "plot": lambda: Figure().savefig("old.png"),
+    "raw": lambda: np.ones(3).tofile("old.npy"),
+    "copy": lambda: shutil.copy2("old.npy", "old.txt"),
+    "move": lambda: shutil.move("out", "out.bak"),
+    "unlink": lambda: Path("old.txt").unlink(),
+    "empty folders": lambda: (
+        os.remove("out/deeper/a.txt"),
+        os.removedirs("out/deeper"),
+        updated(),
+    ),
+    "touch": lambda: Path("old.txt").touch(),
+    "fsspec": lambda: fsspec.filesystem("file").rm("out", recursive=True),
+    "zarr anew": lambda: zarr.open_group("out/old.zarr", mode="w").create_array(
+        "y", data=np.ones(2)
+    ),
+    "absent chunk": lambda: zarr.open_array("sparse.zarr").__setitem__(1, 5),
+    "attributes": lambda: zarr.open_group("out/old.zarr").attrs.update(done=True),
+    "device": lambda: Path(os.devnull).write_text("new"),
+} | {
+    job.__name__: job
+    for job in (
+        *(replaced_atomically, cleared_and_made_again, own_input_made_again, made_again_by_zarr),
+        *(saved_and_loaded, updated, in_a_pool, in_a_thread, with_a_temporary_folder),
+    )
+}
+REFUSED = {
+    "imported before": lambda: remove("old.txt"),
+    "descriptor": lambda: os.open("old.txt", os.O_WRONLY | os.O_TRUNC),
+    "truncate": lambda: os.truncate("old.txt", 0),
+    "memmap": lambda: np.memmap("old.npy", mode="w+", shape=2),
+    "compressed": lambda: bz2.open("old.txt", "w").close(),
+}
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("writer", PRETENDED)
+def test_the_usual_writers_only_pretend(mesh, unchanged, look, writer):
+    look(PRETENDED[writer])
+
+
+@pytest.mark.parametrize("writer", REFUSED)
+def test_any_other_is_refused(mesh, unchanged, writer):
+    with pytest.raises(sk.PlanError, match="would really change"):
+        in_a_block(REFUSED[writer])
+    assert sk.explain(REFUSED[writer], show=False).refused
+
+
+@pytest.mark.parametrize("writer", ["text", "netcdf", "zarr"])
+def test_what_is_left_out_is_logged(mesh, unchanged, caplog, writer):
+    more = {
+        "netcdf": lambda: DATASET.to_netcdf("old.nc"),
+        "zarr": lambda: DATASET.to_zarr("out/old.zarr", mode="w"),
+    }
+    explained((PRETENDED | more)[writer])
+    assert "was left as it is" in caplog.text
+
+
+def making_new_files():
+    os.makedirs("new/deeper")
+    np.save("new/deeper/total.npy", sk.ones(3).to_numpy())
+    DATASET.to_netcdf("unmade.nc")
+    Path("new/1998.done").touch()
+    open("progress.txt", "a").write("1998")  # noqa: SIM115
+    with open("old.txt", "a") as file:
+        file.write("1998")
+    os.rename("progress.txt", "out/progress.txt")
+    assert subprocess.check_output(["cat", "out/progress.txt"]) == b"1998"
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_an_explanation_leaves_nothing_new(mesh, unchanged):
+    def job():
+        DATASET.to_netcdf("input.nc")
+        DATASET.to_zarr("input.zarr")
+        making_new_files()
+
+    explained(job)
+    with sk.Mesh(2, dry_run=True):
+        explained(job)
+
+
+def test_nor_does_the_command(unchanged, tmp_path_factory):
+    (script := tmp_path_factory.mktemp("job") / "job.py").write_text(
+        "import os, shutil, skerry as sk\n"
+        "shutil.rmtree('out')\n"
+        "os.mkdir('new')\n"
+        "with open('old.txt', 'w') as old, open('new/totals.csv', 'w') as new:\n"
+        "    print('year,total', file=new)\n"
+        "    print(float(sk.ones(4).sum()), file=old)\n"
+    )
+    subprocess.run([sys.executable, "-m", "skerry", "explain", "--mesh", "2", script], check=True)
+
+
+def test_but_what_a_real_job_has_since_written_to_stays_whole(mesh, folder):
+    with ThreadPoolExecutor(1) as pool:
+        is_made = threading.Event()
+
+        def real():
+            is_made.wait(60)
+            DATASET.to_zarr("new.zarr", mode="a")
+            Path("new.txt").write_text("real")
+
+        def job():
+            DATASET.drop_vars("sst").to_zarr("new.zarr")
+            Path("new.txt").write_text("imagined")
+            is_made.set()
+            running.result()
+
+        running = pool.submit(real)
+        explained(job)
+    assert xr.load_dataset("new.zarr", engine="zarr").equals(DATASET)
+    assert Path("new.txt").read_text() == "real"
+
+
+def test_a_block_keeps_its_table_of_sizes_but_not_the_jobs_template(folder):
+    for size in 2, 4:
+        with sk.Mesh(size, dry_run=True), open("sizes.txt", "a") as table:
+            DATASET.drop_vars("sst").to_zarr("new.zarr")
+            xr.Dataset({"sst": ("x", sk.ones(4))}).to_zarr("new.zarr", mode="a")
+            print(size, file=table)
+    assert Path("sizes.txt").read_text() == "2\n4\n" and not os.path.exists("new.zarr")
+
+
+@pytest.mark.parametrize("name", ["old.txt", "new.txt"])
+def test_a_log_goes_on_after_a_look_and_any_other_file_raises(mesh, folder, name):
+    kept = []
+    explained(lambda: kept.append(open(name, "w")))  # noqa: SIM115
+    with pytest.raises(ValueError, match="closed file"):
+        kept.pop().write("lost")
+    explained(lambda: kept.append(logging.FileHandler(name, "w")))
+    kept[0].emit(logging.makeLogRecord({"msg": "real"}))
+    kept[0].close()
+    assert Path(name).read_text() == ("old" if name == "old.txt" else "") + "real\n"
+
+
+def test_a_child_process_spares_them_too(mesh, unchanged):
+    command = ["env", "-i", sys.executable, "-c", "import skerry; open('old.txt', 'w')"]
+    ends = []
+    explained(lambda: ends.append(subprocess.run(command, capture_output=True, text=True)))
+    assert "would really change" in ends[0].stderr
+
+
+def test_a_program_that_starts_after_a_look_is_not_marked(mesh, folder):
+    explained(lambda: os.system("true"))
+    subprocess.run([sys.executable, "-c", "import skerry; open('old.txt', 'w')"], check=True)
+
+
+def test_zarrs_own_thread_serves_a_real_job_though_a_look_started_it(tmp_path):
+    script = """if True:
+        import threading, numpy as np, skerry as sk, zarr
+        def real():
+            has_begun.wait()
+            zarr.open_array("x")[...] = 7
+        has_begun = threading.Event()
+        (thread := threading.Thread(target=real)).start()
+        with sk.Mesh(2, dry_run=True):
+            zarr.open_array("x")
+            has_begun.set()
+            thread.join()
+    """
+    array = zarr.create_array(tmp_path / "x", data=np.ones(4))
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+    assert (array[...] == 7).all()
+
+
+def test_a_function_that_uses_them_is_sent_to_real_workers_during_a_look(folder):
+    path = os.path.abspath("old.txt")
+
+    def function(block, opener=open):
+        with opener(path) as first, open(path) as second:
+            return block * len(first.read() + second.read()) * callable(os.remove)
+
+    with sk.Mesh(2, dry_run=True):
+        sk.map_blocks(function, sk.ones(4))
+        assert pickle.loads(pickle.dumps(os.remove)) is os.remove
+        with sk.Mesh(1):
+            assert sk.map_blocks(function, sk.ones(4)).sum() == 24
+    assert os.remove is remove
+
+
+class Custom(MemoryStore):
+    def with_read_only(self, read_only=False):
+        raise NotImplementedError
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_store_that_has_no_read_only_copy_is_spared(mesh, look):
+    DATASET.to_zarr(store := Custom(keys := {}))
+    before = dict(keys)
+
+    def job():
+        DATASET.to_zarr(store, append_dim="x")
+        DATASET.drop_vars("sst").to_zarr(store, mode="w")
+
+    look(job)
+    assert keys == before
