@@ -1,6 +1,6 @@
 # A dead worker goes unreported while the driver plans or opens a file
 
-Kind: hang. State: partly fixed.
+Kind: hang. State: fixed.
 
 ## How it showed
 
@@ -18,9 +18,14 @@ more, and the opening of a file, run on a thread while the caller calls that eve
 behind stops after its present pass. An opening in which nothing arrives for 22 s raises `StoreError`. The
 removal of old checkpoints looks too.
 
-The trial of a function stays on the main thread, and a signal breaks into it. What still does not look is a
-trial on another thread, which no signal reaches, and the calls that xarray itself makes to open a file, which come
-before any of ours.
+Other people's code is the business of `driver/foreign.py`. On the main thread a signal breaks into it, 5 s after the
+failure at the latest. That goes for the trial of a function, and for xarray's own `open_...` functions, which run before any of
+our code: the mesh's thread knows from their frames that they will give it their arrays. No signal reaches another thread,
+so a trial there runs on a thread of its own, whose operations the caller does for it, and which can be left behind.
+
+A thread for every trial was rejected. Functions that set handlers would no longer run, and one that Ctrl-C had left behind
+would go on using libraries, such as HDF5, that two threads must not share. So one call into compiled code that ignores signals
+is still waited for, as is xarray's own opening on another thread than the main one.
 
 At first a NetCDF file's progress was counted in the kernel's ticks of 10 ms, so a slow one that kept answering
 could be given up. It is now counted in nanoseconds.
@@ -28,7 +33,7 @@ could be given up. It is now counted in nanoseconds.
 ## Cost
 
 A thread for each long plan and each opening, which was not timed. A file that gives nothing for 22 s, as one
-on tape may, must be opened again.
+on tape may, must be opened again. The driver handles SIGURG from the first mesh on, unless the script does.
 
 ## Tests
 
@@ -36,5 +41,6 @@ tests/driver/recovery/cases_hangs.py: `long_plan_hides_a_dead_worker`, `hung_fil
 tests/driver/cases_core.py: `a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned`.
 tests/driver/recovery/test_waiting.py: the two on a silent file, the one on a slow file, and the one on a trial.
 tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker`,
-`trial_of_xarrays_map_blocks_hides_a_dead_worker`. Still open there:
-`xarrays_own_open_of_a_hung_file_hides_a_dead_worker`, `trial_on_another_thread_hides_a_dead_worker`.
+`trial_of_xarrays_map_blocks_hides_a_dead_worker`. So are
+`xarrays_own_open_of_a_hung_file_hides_a_dead_worker` and `trial_on_another_thread_hides_a_dead_worker`.
+tests/driver/recovery/test_foreign_code.py.

@@ -1,6 +1,6 @@
 # A dying or cancelled worker gives a row of NaN
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -27,9 +27,11 @@ swallowed it, as the exception's traceback shows, that worker refuses every func
 workers after every catch was rejected, since fits under a bare `except:` are common and finished arrays may not be
 safe to compute again.
 
-The driver breaks into the trial of a function in the same way, and forbears for 5 s. After that it must report the
-failure, so a cache in the script's own process can still take a fallback, as it can from Ctrl-C. Compiled code that
-clears the exception is not seen either.
+A `finally` may raise another error in the cancellation's place. If that comes out of the function, nothing was swallowed.
+
+The driver breaks into the trial of a function in the same way, and forbears for 5 s. After that, and at once for Ctrl-C, it
+traces the frames that it unwinds (`net.catching.insist`). An `except` that would swallow the exception is skipped, and if a context
+manager or a `return` does so, it is raised again before the next line. Compiled code that clears it is outside all this.
 
 ## Cost
 
@@ -37,10 +39,7 @@ A function's `finally` blocks no longer run when the mesh fails, as they never d
 waits for the end of a `try` with a bare `except:`, as it does for a call into compiled code. If that is the whole
 function, or the body of a `while` loop, the workers are replaced after 10 s.
 
-A worker also refuses every function if a `finally` or an `except:` raised another error in the cancellation's place,
-although nothing was swallowed. That error's traceback is not at hand, so it cannot be told from one that an outer
-`except Exception` turned into a fallback. `mesh.release()` gets new workers. This is still open:
-`cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable`, in tests/driver/recovery/cases_signals.py.
+A function on trial cannot catch Ctrl-C.
 
 ## Tests
 
@@ -49,7 +48,8 @@ tests/driver/recovery/cases_hangs.py: `sigterm_to_a_worker_becomes_a_wrong_value
 tests/cluster/cases_clusters.py: `disagreement_fails_the_mesh_though_the_function_catches_it`.
 tests/driver/recovery/cases_signals.py: `caught_cancellation_stays_in_a_modules_cache`.
 tests/driver/recovery/test_caught_failures.py: the first four, and the last four. tests/net/test_catching.py.
-Still open, in tests/driver/recovery/cases_signals.py: `trial_that_was_broken_into_leaves_a_fallback_in_the_scripts_cache`.
+tests/driver/recovery/cases_signals.py: `trial_that_was_broken_into_leaves_a_fallback_in_the_scripts_cache`,
+`cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable`. tests/driver/recovery/test_foreign_code.py.
 
 The case on Ctrl-C is a race, which mostly passes without the fix.
 `test_a_stand_in_for_a_cancelled_row_never_reaches_the_users_file` is the same without the race.

@@ -20,6 +20,8 @@ class Cancelled(BaseException):
     """Unwinds work that has been cancelled. It is no `Exception`, so that handlers of failures let
     it pass. It never reaches the user, who gets `concurrent.futures.CancelledError`."""
 
+    has_escaped = False  # It has come out of a user's function, or an error in its place has.
+
 
 class PlanError(RuntimeError):
     """An operation was refused before it ran. The mesh and its arrays are still usable."""

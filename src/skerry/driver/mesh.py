@@ -22,7 +22,7 @@ from skerry.cluster import allowance
 from skerry.cluster.messages import Start
 from skerry.cluster.resources import Resources, choose_launcher, default_lease, job_script
 from skerry.cluster.session import Session
-from skerry.driver import current, interrupts, looks, progress, sites
+from skerry.driver import current, foreign, interrupts, looks, progress, sites
 from skerry.driver.cells import cells
 from skerry.driver.data import saving
 from skerry.driver.forms.meshes import mesh_html, mesh_text
@@ -225,6 +225,8 @@ class Mesh:
         self._shorten_batches()
         program.retrying = self._supervisor.retrying
         program.cancel = self._supervisor.cancel
+        self._openings = foreign.Openings(self._look_if_default)
+        foreign.listen()
         in_background(self._send_when_idle)
         atexit.register(self.close)
         interrupts.raise_lost_interrupts()
@@ -424,7 +426,8 @@ class Mesh:
 
     def _send_when_idle(self) -> None:
         """It outlives any error, and one chore that keeps failing does not hold up the others."""
-        chores = self._program.flush_if_idle, self._release_if_wanted, self._look_at_time
+        chores = [self._openings.watch, self._program.flush_if_idle]
+        chores += self._release_if_wanted, self._look_at_time
         due, said = [0.0] * len(chores), [""] * len(chores)
         while not self._closing.wait(_IDLE):
             for k, chore in enumerate(chores):
@@ -438,6 +441,10 @@ class Mesh:
                     if said[k] != (text := f"{type(error).__name__}: {error}"):
                         said[k] = text
                         _log.warning("skerry: while the mesh was idle, it met %s", text)
+
+    def _look_if_default(self) -> None:
+        if self is (current.innermost() or current.newest()):
+            self._program.look_for_failure()
 
     def _look_at_time(self) -> None:
         self._shorten_batches()  # The limit may not have been known at the start.

@@ -1,17 +1,22 @@
-"""Whether an exception that a signal's handler raises would be swallowed by the code that it is in.
+"""Keeping an exception that a signal's handler raises from being swallowed by the code it is in.
 
 A bare `except:` that returns a fallback takes it for a failure of its own, and may keep that in a
 cache. A worker has no source for the user's functions, so this goes by their bytecode.
 """
 
+import bisect
 import dis
 import functools
+import itertools
+import sys
+import weakref
 from collections import ChainMap
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from types import CodeType, FrameType
 from typing import Any
 
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
+_ENDS = {dis.opmap[name] for name in ("RERAISE", "POP_EXCEPT", "PUSH_EXC_INFO")}
 _LOADS = {*dis.hasname, *dis.haslocal, *dis.hasfree}
 
 
@@ -21,7 +26,7 @@ def would_swallow(frame: FrameType) -> bool:
     Of the context managers, it knows only those that name `BaseException`, as `suppress` does.
     """
     code = _parsed(frame.f_code)
-    takes_all = functools.partial(_names_every_exception, frame)
+    takes_all = functools.partial(_names_one_of, frame, kinds=[BaseException])
     return any(code.goes_on(start, takes_all) for start in code.handlers(frame.f_lasti))
 
 
@@ -29,10 +34,79 @@ def has_handler(code: CodeType, offset: int) -> bool:
     return any(_parsed(code).handlers(offset))
 
 
-def _names_every_exception(frame: FrameType, steps: list[dis.Instruction]) -> bool:
+def chain_of(error: BaseException | None) -> list[BaseException]:
+    """It, and each exception that it has taken the place of."""
+    chain: list[BaseException] = []
+    while error is not None and not any(error is x for x in chain):
+        chain.append(error)
+        error = error.__context__
+    return chain
+
+
+def insist(error: BaseException, frames: Sequence[FrameType]) -> None:
+    """See to it that `error`, which is about to be raised in the first frame, leaves the last.
+
+    Each `finally`, each `with` and each `except` that raises again runs as usual. An `except` that
+    would swallow it is skipped, and if anything else does so, it is raised again at the next line.
+    """
+    if frames:
+        _Insistence(error, frames)
+
+
+class _Insistence:
+    def __init__(self, error: BaseException, frames: Sequence[FrameType]) -> None:
+        self._error, self._last, self._has_raised = error, id(frames[-1]), list[FrameType]()
+        tracer = sys.gettrace()
+        self._earlier: Any = getattr(tracer, "earlier", tracer)  # such as a debugger's
+        for frame in frames:
+            self._follow(frame, frozenset(_parsed(frame.f_code).handlers(frame.f_lasti)))
+
+    def _follow(self, frame: FrameType, handlers: frozenset[int]) -> None:
+        """Python drops a trace function that raises, and stops tracing. That is our cue to start
+        again, for the next handler."""
+        frame.f_trace = trace = functools.partial(self._trace, handlers)
+        weakref.finalize(trace, self._follow_again, handlers).atexit = False
+        ignore_calls = functools.partial(lambda *_: None)
+        vars(ignore_calls)["earlier"] = self._earlier
+        sys.settrace(ignore_calls)
+
+    def _follow_again(self, handlers: frozenset[int]) -> None:
+        if self._has_raised:
+            self._follow(self._has_raised.pop(), handlers)
+
+    def _trace(self, handlers: frozenset[int], frame: FrameType, event: str, _: Any) -> None:
+        code = _parsed(frame.f_code)
+        place, name = code.step_at(frame.f_lasti)
+        if event == "return":
+            is_swallowed = name.startswith("RETURN_")
+            if id(frame) == self._last:
+                sys.settrace(self._earlier)
+                if is_swallowed:
+                    raise self._error
+                return
+        elif event != "line" or name == "PUSH_EXC_INFO":
+            return
+        elif not any(self._error is x for x in chain_of(sys.exception())):
+            is_swallowed = True
+        else:
+            is_swallowed = place - 1 in handlers and self._would_go_on(frame, place - 1)
+        if is_swallowed:
+            self._has_raised.append(frame)
+            raise self._error
+
+    def _would_go_on(self, frame: FrameType, start: int) -> bool:
+        """Any clause may catch an error that a clean-up has raised in the place of ours."""
+        code, is_replaced = _parsed(frame.f_code), sys.exception() is not self._error
+        return code.has_clauses(start) and code.goes_on(
+            start, lambda steps: is_replaced or _names_one_of(frame, steps, type(self._error).mro())
+        )
+
+
+def _names_one_of(frame: FrameType, steps: list[dis.Instruction], kinds: Sequence[type]) -> bool:
     known = ChainMap[str, Any](frame.f_locals, frame.f_globals, frame.f_builtins)
     named = [known.get(step.argval) for step in steps if step.opcode in _LOADS]
-    return any(x is BaseException for y in named for x in (y if type(y) is tuple else [y]))
+    classes = (x for y in named for x in (y if type(y) is tuple else [y]))
+    return any(x is kind for x in classes for kind in kinds)
 
 
 class _Code:
@@ -50,6 +124,17 @@ class _Code:
             offset = entry.target
             if self._steps[self._places[offset]].opname == "PUSH_EXC_INFO":
                 yield self._places[offset]
+
+    def step_at(self, offset: int) -> tuple[int, str]:
+        """Its place and its name. The offset may be in the cache that follows the step."""
+        place = bisect.bisect(self._steps, offset, key=lambda step: step.offset) - 1
+        return place, self._steps[place].opname
+
+    def has_clauses(self, start: int) -> bool:
+        """Whether a handler is an `except`, and not a `finally` or a `with`."""
+        rest = self._steps[start + 1 :]
+        straight = itertools.takewhile(lambda x: x.opcode not in _JUMPS | _ENDS, rest)
+        return rest[0].opname == "POP_TOP" or any(x.opname == "CHECK_EXC_MATCH" for x in straight)
 
     def goes_on(self, start: int, takes_all: Callable[[list[dis.Instruction]], bool]) -> bool:
         """Whether some path through a handler drops the exception."""

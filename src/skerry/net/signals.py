@@ -12,6 +12,8 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
+OnError = Callable[[BaseException, FrameType | None], None]
+
 _OURS = f"{Path(__file__).parents[1]}/"
 # Those that people, timers and batch systems send to a running program.
 _NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
@@ -29,18 +31,21 @@ def held_back(only_in: str = "") -> contextlib.AbstractContextManager[None]:
 
 
 @contextlib.contextmanager
-def held_back_at_locks() -> Iterator[None]:
+def held_back_at_locks(on_error: OnError | None = None) -> Iterator[None]:
     """For a block in which other libraries wait for their threads, as zarr does for its loop.
 
     A signal waits while the standard library's Python code is taking or leaving a lock. An
     exception there would leave the lock held, and those threads waiting for it for ever.
+    `on_error` is shown what a handler raises, and the frame that is about to get it.
     """
-    with _diverted(is_at_a_lock):
+    with _diverted(is_at_a_lock, on_error):
         yield
 
 
 @contextlib.contextmanager
-def _diverted(is_bad_moment: Callable[[FrameType | None], bool] | None) -> Iterator[None]:
+def _diverted(
+    is_bad_moment: Callable[[FrameType | None], bool] | None, on_error: OnError | None = None
+) -> Iterator[None]:
     """With no test for it, every moment of the block is a bad one."""
     if threading.current_thread() is not threading.main_thread():  # no other is interrupted
         yield
@@ -64,7 +69,12 @@ def _diverted(is_bad_moment: Callable[[FrameType | None], bool] | None) -> Itera
                 is_trying = True
                 threading.Thread(target=keep_trying, name="skerry signals", daemon=True).start()
         else:  # as it also must be if another handler raised before this one had been put back
-            handlers[number](number, sys._getframe())  # which is how `refuse_handlers` knows it
+            try:
+                handlers[number](number, sys._getframe())  # `refuse_handlers` knows it by that.
+            except BaseException as error:
+                if on_error:
+                    on_error(error, frame)
+                raise
 
     try:
         for number in _SIGNALS:

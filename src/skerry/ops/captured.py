@@ -11,6 +11,8 @@ from typing import Any, Literal, NamedTuple, Self
 
 import numpy as np
 
+from skerry.errors import Cancelled
+from skerry.net.catching import chain_of
 from skerry.ops.shipping.compiled import OutOfDate
 from skerry.ops.shipping.draws import Draws
 from skerry.ops.shipping.fingerprints import state_of
@@ -112,6 +114,9 @@ class _FailingAlone(NamedTuple):
         pass
 
     def __exit__(self, kind: Any, error: BaseException | None, traceback: Any) -> None:
+        for earlier in chain_of(error):
+            if isinstance(earlier, Cancelled):
+                earlier.has_escaped = True
         if error is None or type(error).__module__.startswith("skerry."):
             return
         if isinstance(error, MemoryError) or not isinstance(error, Exception):

@@ -44,7 +44,7 @@ def look_for_swallowed() -> None:
     """
     replaced = [error.__context__ for error in _raised]
     for error in _raised:
-        if (last := error.__traceback__) and error not in replaced:
+        if (last := error.__traceback__) and not (error.has_escaped or error in replaced):
             code = last.tb_frame.f_code
             if not code.co_filename.startswith(_OURS) and has_handler(code, last.tb_lasti):
                 refusals.refuse_all(_SWALLOWED.format(code.co_qualname))

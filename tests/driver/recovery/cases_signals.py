@@ -99,13 +99,11 @@ def caught_cancellation_stays_in_a_modules_cache():
         assert float(y.sum()) == 8
 
 
-@known_bug
 @case("wrong", seconds=90)
 def trial_that_was_broken_into_leaves_a_fallback_in_the_scripts_cache():
     """Nor may a cache in the script's own process, where a function is tried to learn its dtype.
 
-    A worker dies during the load. The driver forbears for 5 s and then breaks in, and the function
-    catches that. After the recovery, the cache goes to the workers with its NaN.
+    A worker dies during a long load, and the function would catch the driver's breaking in.
     """
     cache = {}
 
@@ -157,7 +155,6 @@ def trial_of_xarrays_map_blocks_hides_a_dead_worker():
             xr.map_blocks(slowly, xr.DataArray(sk.ones((4, 4))))
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def xarrays_own_open_of_a_hung_file_hides_a_dead_worker():
     """A crash raises within 30 s, though xarray is waiting for a file that does not answer."""
@@ -175,7 +172,6 @@ def xarrays_own_open_of_a_hung_file_hides_a_dead_worker():
                 os.close(os.open(stuck, os.O_WRONLY | os.O_NONBLOCK))
 
 
-@known_bug
 @case("hang", seconds=90, measured=True, long=True)
 def trial_on_another_thread_hides_a_dead_worker():
     """A crash raises within 30 s, though a slow function is being tried on another thread."""
@@ -210,7 +206,6 @@ def ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped():
         assert float(x.sum()) == total + x.size
 
 
-@known_bug
 @case("promise", seconds=90)
 def cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable():
     """Work that was cut short runs again, though the function's `finally` raised as it was left."""

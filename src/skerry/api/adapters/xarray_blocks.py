@@ -15,7 +15,7 @@ from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
 from skerry.api.files import is_unread
-from skerry.driver import interrupts
+from skerry.driver import foreign
 from skerry.errors import MeshError
 from skerry.ops.arguments import own_copy
 from skerry.ops.captured import Casting
@@ -165,7 +165,7 @@ def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[st
     try:
         args = [empty(x) if isinstance(x, _LABELLED) else own_copy(x) for x in given]
         call = functools.partial(func, *args, **own_copy(dict(kwargs)))
-        result = interrupts.watched(call, mesh_of(given)._program.look_for_failure)
+        result = foreign.watched(call, mesh_of(given)._program.look_for_failure)
     except MeshError:
         raise
     except Exception as error:

@@ -22,7 +22,7 @@ from skerry.api.calls import operation, publish, running
 from skerry.api.functions.manipulation import expand_dims, moveaxis
 from skerry.api.time_array import held_as, ticks_of, time_dtype, with_dtype
 from skerry.api.wrappers import passing_on
-from skerry.driver import interrupts, operations
+from skerry.driver import foreign, operations
 from skerry.errors import MeshError
 from skerry.ops import blockwise
 from skerry.ops.blockwise import Results
@@ -193,7 +193,7 @@ def trial(
     try:
         with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
             call, look = functools.partial(function, *samples), look or running().look
-            return as_results(interrupts.watched(call, look), count)
+            return as_results(foreign.watched(call, look), count)
     except MeshError:
         raise
     except Exception as error:

@@ -1,0 +1,216 @@
+"""Reporting a mesh's failure while the driver is in other people's code, which may never return.
+
+That is a user's function on trial, or xarray as it opens a file for the mesh. On the main thread a
+signal breaks into it. No signal reaches another thread, so a trial there is made on a thread of its
+own, which can be left behind.
+"""
+
+import contextvars
+import queue
+import signal
+import sys
+import threading
+import traceback
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from types import FrameType
+from typing import Any, NamedTuple, TypeVar
+
+from skerry.driver import hooks
+from skerry.errors import Cancelled, MeshError
+from skerry.net.catching import insist, would_swallow
+from skerry.net.signals import held_back_at_locks, is_at_a_lock
+from skerry.net.threads import in_background
+from skerry.net.watchdog import TICK, Ticker, Watchdog
+
+_T = TypeVar("_T")
+Look = Callable[[], object]
+
+_OURS = f"{Path(__file__).parents[1]}/"
+_NUDGE = signal.SIGURG  # It is ignored unless there is a handler, and few libraries use it.
+_FORBEARANCE = 5 * TICK  # for code that is better left to end by itself
+
+
+class _Unwind(BaseException):
+    """It is no `Exception`, so that most handlers in a user's function let it pass."""
+
+
+class _BreakIn(NamedTuple):
+    entry: FrameType  # the outermost frame that is to be left
+    error: BaseException
+    is_urgent: bool  # if not, it waits for the end of a `try` that would swallow the error
+
+
+_requests: list[_BreakIn] = []
+
+
+def listen() -> bool:
+    """Make the main thread ready to be broken into. Returns whether this is it, and it is ready."""
+    if threading.current_thread() is not threading.main_thread():
+        return False
+    if signal.getsignal(_NUDGE) is signal.SIG_DFL:
+        signal.signal(_NUDGE, _on_nudge)
+    return signal.getsignal(_NUDGE) is _on_nudge
+
+
+def watched(call: Callable[[], _T], look: Look) -> _T:
+    """Call a user's function, which may set handlers or use the mesh, and `look` every second.
+
+    Once that raises, the caller gets its error, whatever the function would make of it.
+    """
+    return _in_place(call, look) if listen() else _at_arms_length(call, look)
+
+
+class Openings:
+    """xarray opens a file before it calls any of our code, so only its stack shows what for."""
+
+    def __init__(self, look: Look) -> None:
+        self._look, self._entry = look, 0
+        self._patience = Watchdog(_FORBEARANCE)
+
+    def watch(self) -> None:
+        """To be called often, from another thread than the main one."""
+        try:
+            self._look()
+        except MeshError as error:
+            entry = _opening_for_us(sys._current_frames().get(threading.main_thread().ident or 0))
+            is_new, self._entry = id(entry) != self._entry, id(entry)
+            if self._patience.expired(alive=is_new) and entry:
+                self._patience.silence -= TICK
+                _break_in(_BreakIn(entry, error.with_traceback(None), True))
+
+
+def _opening_for_us(frame: FrameType | None) -> FrameType | None:
+    """The outermost of xarray's `open_...` functions that will give its arrays to a mesh."""
+    for own in _stack(frame)[::-1]:
+        module = str(own.f_globals.get("__name__"))
+        if module.startswith("xarray.backends.") and own.f_code.co_name.startswith("open_"):
+            given = {**own.f_locals.get("kwargs", {}), **own.f_locals}
+            manager = given.get("chunked_array_type")
+            manager = manager or sys.modules["xarray"].get_options()["chunk_manager"]
+            is_chunked = given.get("chunks") is not None or own.f_code.co_name == "open_mfdataset"
+            if is_chunked and manager == "skerry":
+                return own
+    return None
+
+
+def _in_place(call: Callable[[], _T], look: Look) -> _T:
+    entries, ended, has_failed = list[FrameType](), threading.Lock(), False
+
+    def enter() -> _T:
+        entries.append(sys._getframe())
+        return call()
+
+    def watch() -> None:
+        nonlocal has_failed
+        patience = Watchdog(_FORBEARANCE)
+        while not ended.acquire(timeout=TICK):
+            try:
+                look()
+                patience.feed()
+            except (MeshError, Cancelled):
+                has_failed = True
+                for entry in entries[:1]:
+                    _break_in(_BreakIn(entry, _Unwind(), patience.expired()))
+
+    def on_error(error: BaseException, frame: FrameType | None) -> None:
+        """Nor may the function take Ctrl-C for a failure of its own."""
+        if entries and not isinstance(error, Exception):
+            insist(error, _up_to(entries[0], frame))
+
+    ended.acquire()
+    try:
+        in_background(watch)
+        with held_back_at_locks(on_error):
+            return enter()
+    finally:
+        ended.release()
+        entries.clear()
+        if has_failed:
+            try:
+                look()
+            except BaseException as error:
+                raise error from None
+
+
+def _at_arms_length(call: Callable[[], _T], look: Look) -> _T:
+    """The caller may hold the mesh's lock, so it does the function's operations for it."""
+    errands, is_waiting = queue.SimpleQueue[Callable[[], None]](), True
+    results = list[Callable[[], _T]]()
+
+    def hand_over(operation: hooks.Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        answer = queue.SimpleQueue[Callable[[], Any]]()
+        errands.put(lambda: answer.put(_outcome(partial(operation, *args, **kwargs))))
+        while is_waiting:
+            try:
+                result = answer.get(timeout=TICK)
+            except queue.Empty:
+                continue
+            return result()
+        threading.Event().wait()  # It has been left behind, and might cache whatever was raised.
+
+    def work() -> None:
+        hooks.around.set(hand_over)
+        errands.put(partial(results.append, _outcome(call)))
+
+    ticker = Ticker()
+    try:
+        in_background(contextvars.copy_context().run, work)
+        while not results:
+            try:
+                errand = errands.get(timeout=ticker.remaining())
+            except queue.Empty:
+                errand = None
+            if ticker.tick():
+                look()
+            if errand:
+                errand()
+        return results.pop()()
+    finally:
+        is_waiting = False
+
+
+def _outcome(call: Callable[[], _T]) -> Callable[[], _T]:
+    """Make a call now. What this gives will return its result, or raise its error."""
+    try:
+        result = call()
+    except BaseException as error:
+        return partial(_raise, error)
+    return lambda: result
+
+
+def _raise(error: BaseException) -> Any:
+    raise error
+
+
+def _break_in(request: _BreakIn) -> None:
+    if signal.getsignal(_NUDGE) is _on_nudge:
+        _requests[:] = [request]
+        signal.pthread_kill(threading.main_thread().ident or 0, _NUDGE)
+
+
+def _on_nudge(_: int, frame: FrameType | None) -> None:
+    if not _requests:
+        return
+    entry, error, is_urgent = _requests.pop()
+    frames = _up_to(entry, frame)
+    if frames and not _is_delicate(frames) and (is_urgent or not any(map(would_swallow, frames))):
+        insist(error, frames)
+        raise error
+
+
+def _stack(frame: FrameType | None) -> list[FrameType]:
+    return [x for x, _ in traceback.walk_stack(frame)] if frame else []
+
+
+def _up_to(entry: FrameType, frame: FrameType | None) -> list[FrameType]:
+    """From the inside out, and none if `entry` has been left."""
+    frames = _stack(frame)
+    return frames[: frames.index(entry) + 1] if entry in frames else []
+
+
+def _is_delicate(frames: list[FrameType]) -> bool:
+    """Whether it is in our own code or an import, or is taking or leaving a lock."""
+    is_importing = any("<frozen importlib" in x.f_code.co_filename for x in frames)
+    return is_importing or frames[0].f_code.co_filename.startswith(_OURS) or is_at_a_lock(frames[0])

@@ -1,0 +1,129 @@
+"""The driver leaves other people's code when it must, and that code cannot swallow the reason."""
+
+import contextlib
+import os
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.driver import foreign
+from tests.chaos.test_cancelling import cut_short
+from tests.driver.recovery.test_caught_failures import Swallowing
+
+
+def ctrl_c():
+    signal.raise_signal(signal.SIGINT)
+
+
+def bare(log):
+    try:
+        ctrl_c()
+    except:  # noqa: E722
+        log.append("fallback")
+    finally:
+        log.append("cleaned")
+
+
+def nested(log):
+    for _ in range(2):
+        try:
+            try:
+                bare(log)
+            except ValueError:
+                raise
+            except KeyboardInterrupt:
+                log.append("fallback")
+        except BaseException:
+            log.append("fallback")
+
+
+def in_a_manager(log):
+    with contextlib.ExitStack() as stack, Swallowing():
+        stack.callback(log.append, "cleaned")
+        ctrl_c()
+    log.append("fallback")
+
+
+def by_returning(log):
+    def load():
+        try:
+            ctrl_c()
+        finally:
+            log.append("cleaned")
+            return "fallback"  # noqa: B012
+
+    log.append(load())
+
+
+def after_a_failed_cleanup(log):
+    try:
+        try:
+            ctrl_c()
+        finally:
+            try:
+                os.unlink("")
+            except OSError:
+                log.append("cleaned")
+            os.unlink("")
+    except Exception:
+        log.append("fallback")
+
+
+def raising_again(log):
+    try:
+        ctrl_c()
+    except BaseException:
+        log.append("cleaned")
+        raise
+
+
+@pytest.mark.parametrize(
+    "function", [bare, nested, in_a_manager, by_returning, after_a_failed_cleanup, raising_again]
+)
+def test_a_function_on_trial_cleans_up_after_ctrl_c_and_keeps_no_fallback(function):
+    log, tracer = [], sys.gettrace()
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            foreign.watched(lambda: function(log), bool)
+    finally:
+        signal.signal(signal.SIGINT, before)
+    assert log == ["cleaned"] and sys.gettrace() is tracer
+
+
+def test_a_function_on_trial_on_another_thread_may_use_the_mesh_and_raise():
+    def work(function):
+        return sk.apply_gufunc(function, "(i)->(i)", x).to_numpy()
+
+    with sk.Mesh(1), ThreadPoolExecutor(1) as pool:
+        x = sk.ones((2, 2))
+        assert (pool.submit(work, lambda rows: sk.exp(rows)).result(60) == np.exp(1)).all()
+        with pytest.raises(ZeroDivisionError):
+            pool.submit(work, lambda rows: 1 // 0).result(60)
+
+
+def test_a_worker_whose_function_swallowed_a_failed_cleanup_runs_no_more(tmp_path):
+    def model(rows):
+        try:
+            try:
+                (tmp_path / "reached").touch()
+                while not (tmp_path / "open").exists():
+                    time.sleep(0.01)
+            finally:
+                (tmp_path / "open").stat()
+        except OSError:
+            return rows * np.nan
+        return rows
+
+    with sk.Mesh(1) as mesh:
+        y = sk.apply_gufunc(model, "(i)->(i)", sk.ones((2, 2)), output_dtypes=float)
+        with cut_short(tmp_path, mesh):
+            float(y.sum())
+        (tmp_path / "open").touch()
+        with pytest.raises(RuntimeError, match="caught the cancellation"):
+            float(y.sum())
