@@ -84,7 +84,8 @@ def _verify_schedule(batch: Batch, schedule: Schedule) -> None:
         assert kept.isdisjoint(drops), f"{what} drops a value that is to be kept"
         if type(step) is Stage:
             over = [k for k in step.over if k is not None]
-            assert sorted(over) == sorted(set(donated)), f"{what} writes over what it does not own"
+            spent = sorted([*over, *step.released])
+            assert spent == sorted(set(donated)), f"{what} writes over what it does not own"
         present = present.difference(drops).union(results)
     assert present - set(schedule.leftovers) == kept, "a value is lost, or is never dropped"
     stored = {call for call, _ in schedule.kept} | {call for call, _ in schedule.held}

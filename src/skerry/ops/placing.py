@@ -6,12 +6,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from skerry.layout import MONOIDS, Dim, Layout, Placement
+from skerry.layout import MONOIDS, Dim, Layout, Placement, Spec
 from skerry.layout.defaults import default_layout
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.exchange import AllReduce, maps_along
 from skerry.plan.kernel import Shape
 from skerry.plan.remapping import Remapping, remapped
+from skerry.plan.views import Reshape
 
 Placements = Sequence[Placement] | None
 
@@ -48,15 +49,18 @@ def alignment(operands: Operands, policy: Policy, layout: Layout) -> Plan:
 
 @rule
 def slab_alignment(
-    operands: Operands, policy: Policy, layout: Layout, axis: int, start: int, stop: int
+    operands: Operands, policy: Policy, layout: Layout, axis: int, runs: tuple[range, ...]
 ) -> list[Plan]:
-    """Gives each worker only `start:stop`, along one axis, of its shard in a plain `layout`."""
-    dim = layout.dims[axis]
-    runs = [range(*span)[start:stop] for (span,) in dim.spans]
+    """Gives each worker only one of `runs`, along one axis, of its shard in a plain `layout`."""
+    remapping = slab_of(layout, axis, runs)
+    return remapped(Draft("align", operands, policy, asked=True), [0], lambda _: remapping)
+
+
+def slab_of(layout: Layout, axis: int, runs: Sequence[range]) -> Remapping:
+    """There is a run of the array's own indices for each part of that dimension."""
     cuts = list(itertools.accumulate(map(len, runs), initial=0))
     maps = maps_along(layout, axis, zip(runs, map(range, cuts, cuts[1:])))
-    remapping = Remapping((maps,), (layout.with_dim(axis, Dim.cut(dim.axes, cuts)),))
-    return remapped(Draft("align", operands, policy, asked=True), [0], lambda _: remapping)
+    return Remapping((maps,), (layout.with_dim(axis, Dim.cut(layout.dims[axis].axes, cuts)),))
 
 
 @rule
@@ -82,11 +86,13 @@ def spreading(operands: Operands, policy: Policy) -> Plan:
 
 @rule
 def readable(operands: Operands, policy: Policy) -> Plan:
-    """to_numpy: reduced and plain. A tiny total need not come back down the tree to be read."""
+    """to_numpy: reduced, and with a dimension for each factor, which moves nothing. A tiny total
+    need not come back down the tree to be read."""
     plan = Draft("read", operands, policy, asked=True)
     slot = plan.resolve(0)
-    if not plan.layout(slot).plain:
-        slot = plan.align(slot, plan.layout(slot).rebalanced())
+    if not (layout := plan.layout(slot)).plain:
+        factors = (Dim([factor]) for dim in layout.dims for factor in dim.factors)
+        slot = plan.compute(Reshape(), [slot], Spec(layout.with_dims(factors), operands[0].dtype))
     elif plan.calls and isinstance(tree := plan.calls[-1].step, AllReduce):
         plan.calls[-1] = plan.calls[-1]._replace(step=dataclasses.replace(tree, to_all=False))
     return plan.returning(slot)

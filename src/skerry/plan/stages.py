@@ -39,6 +39,7 @@ class Stage(Step):
     scratch: int = 0
     lazy: bool = False  # its one result is not stored, but computed as the next step reads it
     any_tiles: bool = False  # then that step's own blocks would do as tiles
+    released: tuple[int, ...] = ()  # inputs whose pages are given back as the tiles pass them
 
     may_fault = alone = True
 
@@ -146,6 +147,33 @@ class SlabExchange(Step):
     @property
     def name(self) -> str:
         return self.exchange.name
+
+
+@dataclass(eq=False)
+class CombiningExchange(Step):
+    """An elementwise step of an array and of a move of that same array, such as `x + x.T`.
+
+    Each chunk is combined as it arrives, so the moved copy is never whole, and a page of the array
+    is released once both of its uses are over.
+    """
+
+    exchange: Exchange
+    compute: Compute
+    place: int  # of the moved operand, among the kernel's two
+    sent: tuple[int, ...]  # the transpose of the array that the exchange takes
+    beside: tuple[int, ...]  # and the one that is the kernel's other operand
+
+    def __post_init__(self) -> None:
+        self.results, self.moved = self.compute.results, self.exchange.moved
+        self.scratch = self.exchange.scratch
+
+    @property
+    def name(self) -> str:
+        return self.exchange.name
+
+    @property
+    def title(self) -> str:
+        return f"{self.name} and {self.compute.title}"
 
 
 def _span(dim: Dim, mapping: DimMap | None) -> range:

@@ -10,9 +10,10 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.tiles import Box, inside, whole
+from skerry.layout.tiles import Box, inside, tiles, whole
 from skerry.plan.exchange import Exchange
-from skerry.plan.stages import SlabExchange
+from skerry.plan.kernel import ShapeDtype
+from skerry.plan.stages import CombiningExchange, SlabExchange
 from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.copying import assign, contiguous
@@ -145,6 +146,53 @@ class Exchanger:
                     self._finish(into)
         return [out]
 
+    def combining(
+        self, step: CombiningExchange, shards: list[Any], scalars: tuple[Any, ...]
+    ) -> list[Local]:
+        """Each chunk goes through the kernel, with the same chunk of the array that stays."""
+        (array,), rounds = shards, range(self._step.rounds.total)
+        sent, beside = array.transpose(step.sent), array.transpose(step.beside)
+
+        def due(index: int, whole: np.ndarray) -> Iterator[np.ndarray]:
+            for piece in self._incoming:
+                if self._is_due(piece.peer, index):
+                    yield from self._chunk(piece.target.of(whole), index)
+
+        release = None
+        if len(rounds) > 1 and memory.is_donated(array):
+            reads = [[*self._reads([sent], 0, k), *due(k, beside)] for k in rounds]
+            release = Release(array, reads)
+        out = (memory.untouched if release else memory.empty)(self._shape, step.results[0].dtype)
+        if release and self._needs_small_pages([(x, x.target.of(out)) for x in self._incoming]):
+            memory.use_small_pages(out)
+        with memory.recycling():
+            for index in rounds:
+                spill.trim()
+                chunks = zip(self._arrivals(index, sent), due(index, beside), strict=True)
+                for into, (moved, own) in zip(due(index, out), chunks, strict=True):
+                    _combine(step, [own, moved] if step.place else [moved, own], scalars, into)
+                    self._finish(into)
+                    memory.usage.adjust(out, into.nbytes if release else 0)
+                if release:
+                    release.after_round(index)
+        return [out]
+
+    def _arrivals(self, index: int, shard: np.ndarray) -> Iterator[np.ndarray]:
+        """Trade one round's chunks, and give each that is for this rank where it lies."""
+        chunks, receives = list[np.ndarray](), list[tuple[int, np.ndarray]]()
+        for piece in (x for x in self._incoming if self._is_due(x.peer, index)):
+            if piece.peer == self._rank:
+                chunks += self._to_send(piece.source, shard, index)
+            else:
+                like = self._chunk(
+                    np.broadcast_to(np.empty((), self._dtype), piece.target.shape), index
+                )
+                chunks += (buffers := list(map(self._buffer, like)))
+                receives += [(piece.peer, buffer) for buffer in buffers]
+        self._worker.transfer(self._sends(index, [shard]), receives)
+        while chunks:
+            yield chunks.pop(0)
+
     def _finish(self, written: np.ndarray) -> None:
         if self._is_tiled:
             spill.finish(written)
@@ -247,6 +295,15 @@ class Exchanger:
         for place, peer, window in sent + kept:
             if place == operand and self._is_due(peer, index):
                 yield from self._chunk(window.of(shards[operand]), index)
+
+
+def _combine(
+    step: CombiningExchange, operands: list[np.ndarray], scalars: tuple[Any, ...], into: np.ndarray
+) -> None:
+    for box in tiles(into.shape):
+        blocks, cell = [contiguous(inside(x, box)) for x in operands], inside(into, box)
+        wanted = [ShapeDtype(cell.shape, cell.dtype)]
+        (cell[...],) = step.compute.kernel([*blocks, *scalars], wanted)
 
 
 def _fold(monoid: str, into: np.ndarray, term: np.ndarray) -> None:

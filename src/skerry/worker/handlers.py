@@ -14,7 +14,7 @@ from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
 from skerry.plan.kernel import ShapeDtype
-from skerry.plan.stages import Halo, SlabExchange
+from skerry.plan.stages import CombiningExchange, Halo, SlabExchange
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
@@ -139,6 +139,11 @@ def _halo(step: Halo, worker: Worker) -> Handler:
 @prepare.register
 def _slab_exchange(step: SlabExchange, worker: Worker) -> Handler:
     return partial(Exchanger(step.exchange, worker).in_slabs, step)
+
+
+@prepare.register
+def _combining_exchange(step: CombiningExchange, worker: Worker) -> Handler:
+    return partial(Exchanger(step.exchange, worker).combining, step)
 
 
 @prepare.register

@@ -303,7 +303,7 @@ def _aligned(values: Sequence[Value], slab: Slab | None) -> tuple[Save, list[Val
     """Reduce each value as a read would, and move what crosses its grid's lines."""
     grids = [grid_for(_reduced(value)) for value in values]
     blocks = [
-        operations.apply(placing.slab_alignment, [x], grid.layout, *slab)[0]
+        _slab_of(x, grid.layout, *slab)
         if slab
         else operations.align(operations.resolve(x), grid.layout)
         for x, grid in zip(values, grids)
@@ -311,6 +311,11 @@ def _aligned(values: Sequence[Value], slab: Slab | None) -> tuple[Save, list[Val
     chunk = max(math.prod(grid.chunk) * x.dtype.itemsize for x, grid in zip(values, grids))
     scratch = chunks.BUFFERS * chunk
     return Save(chunks.write, scratch=scratch, replies=True, may_fault=True, alone=True), blocks
+
+
+def _slab_of(x: Value, layout: Layout, axis: int, start: int, stop: int) -> Value:
+    runs = tuple(range(*span)[start:stop] for (span,) in layout.dims[axis].spans)
+    return operations.apply(placing.slab_alignment, [x], layout, axis, runs)[0]
 
 
 def _machines(program: Program) -> Machines:

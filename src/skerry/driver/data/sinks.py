@@ -1,8 +1,9 @@
 """Writing values into files, with exactly one writer for each chunk."""
 
 import contextlib
+import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -14,14 +15,18 @@ from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import Cancelled, MeshError, PlanError, StoreError
 from skerry.io.formats import writers
 from skerry.io.formats.targets import Target
+from skerry.io.store.format.grids import MOST_FACTORED_PARTS
 from skerry.layout import Dim, Layout, Spec, chunks
-from skerry.plan.exchange import Exchange
-from skerry.plan.steps import Reading
+from skerry.ops import placing
+from skerry.plan.exchange import Exchange, Maps
+from skerry.plan.movement import route
+from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
 
 _CHUNK, _SLAB = 8 * MiB, 64 * MiB
 _CHUNKS_PER_SHARD = 8
+_SLABS = 8  # in which a value is moved to its writers, at most
 
 
 class Job(NamedTuple):
@@ -107,27 +112,88 @@ def _sharing_files(jobs: Sequence[Job]) -> list[list[Job]]:
 
 
 def _write(jobs: Sequence[Job]) -> list[Any]:
+    receipts, parts = [], [_parts(job) for job in jobs]
+    # Each slab is dropped before the next is asked for, or a batch would keep both.
+    while turn := [part for own in parts for part in itertools.islice(own, 1)]:
+        receipts += _write_parts(turn)
+        del turn
+    return receipts
+
+
+def _parts(job: Job) -> Iterator[tuple[Job, Maps]]:
+    """The value where its writers need it: all at once, or a slab of every writer's at a time."""
+    value, region, grain = operations.resolve(job.value), job.region, job.target.grain
+    layout = value.layout
+    if not layout.plain or chunks.visits(layout, region, grain) > 1:
+        layout = chunks.owned(_like(layout.rebalanced(), region, grain), region, grain)
+    axis, slabs = _slabs(value, layout, region, grain)
+    if slabs and any(step.foreign for step in _pending_steps(value)):
+        value.program.compute([value])  # or a user's function might run once for each slab
+    for runs in slabs:
+        (slab,) = operations.apply(placing.slab_alignment, [value], layout, axis, runs)
+        yield job._replace(value=slab), placing.slab_of(layout, axis, runs).maps[0]
+        del slab
+    if not slabs:
+        value = operations.align(value, layout)
+        yield job._replace(value=value), ()
+
+
+def _slabs(
+    value: Value, layout: Layout, region: Sequence[range], grain: Sequence[int]
+) -> tuple[int, list[tuple[range, ...]]]:
+    """An axis, and each slab's whole chunks along it in every part of `layout`. There are no slabs
+    if moving all of the value makes no second copy, or if it has too few chunks to be cut."""
+    if not _would_be_copied(value, layout):
+        return 0, []
+    choices = []
+    for d, (old, new) in enumerate(zip(value.layout.dims, layout.dims, strict=True)):
+        if old.plain or old.parts <= MOST_FACTORED_PARTS:
+            edges = chunks.edges(region[d], grain[d])
+            parts = list(itertools.pairwise(edges.searchsorted(new.cuts).tolist()))
+            choices.append((min(_SLABS, max(b - a for a, b in parts)), d, edges.tolist(), parts))
+    if not choices or (best := max(choices, key=lambda choice: choice[0]))[0] < 2:
+        return 0, []
+    count, axis, starts, parts = best
+    ends = [[starts[a + (b - a) * k // count] for a, b in parts] for k in range(count + 1)]
+    return axis, [tuple(map(range, *pair)) for pair in itertools.pairwise(ends)]
+
+
+def _would_be_copied(value: Value, layout: Layout) -> bool:
+    """Whether the workers would hold both the value and much of it in another layout. What is read
+    from files as it goes is not held, and each slab might read all of them."""
+    program, shard = value.program, value.spec.shard_bytes
+    if layout is value.layout or not program.policy.is_worth_releasing(shard):
+        return False
+    pending = _pending_steps(value)
+    is_held = all(x.view for x in pending) or 2 * shard <= (program.ledger.limit or math.inf)
+    is_read = _SLABS * sum(x.decoded for x in pending) > value.spec.nbytes
+    copied = max(step.holds[0] for step in route(value.spec, layout, program.policy))
+    return is_held and not is_read and _SLABS * copied > shard
+
+
+def _pending_steps(value: Value) -> list[Step]:
+    return [x.step for x in ancestors([value.node], lambda x: x.name is not None) if x.name is None]
+
+
+def _write_parts(parts: Sequence[tuple[Job, Maps]]) -> list[Any]:
+    jobs = [job for job, _ in parts]
     program, values, orders = jobs[0].value.program, [], []
     scratch, ways = 0, []
-    for given, target, region in jobs:
-        value, grain = operations.resolve(given), target.grain
-        layout = value.layout
-        if not layout.plain or chunks.visits(layout, region, grain) > 1:
-            layout = chunks.owned(_like(layout.rebalanced(), region, grain), region, grain)
-            value = operations.align(value, layout)
+    for (value, target, region), maps in parts:
+        grain = target.grain
         block = max(math.prod(grain) * value.dtype.itemsize, min(BLOCK, value.spec.shard_bytes))
         how = _reading(value, grain, len(jobs) > 1)
         scratch = max(scratch, 2 * block) + block + (how.nbytes if how else 0)
         ways.append(how)
         values.append(value)
         pickled = cloudpickle.dumps(target)
-        orders.append(writers.Order(value.spec, pickled, region, *(how or (0, 0))[:2]))
+        orders.append(writers.Order(value.spec, pickled, region, *(how or (0, 0))[:2], maps=maps))
     replies = bool(program.session)
     reading = Reading.IN_ORDER if all(ways) else Reading.BOXES
     step = writers.Write(writers.write_shards, (), 0, scratch, True, replies, reading=reading)
     step.blocks = tuple(how.block for how in ways if how) if all(ways) else ()
     step.slabs = sum(how.nbytes for how in ways if how)
-    if all(job.target.can_be_reopened for job in jobs):
+    if all(job.target.can_be_reopened and not maps for job, maps in parts):
         step.grids = tuple((job.region, job.target.grain) for job in jobs)
     if not program.session:
         program.tell(step, values, tuple(orders))
@@ -168,9 +234,7 @@ class _Reading(NamedTuple):
 def _reading(value: Value, grain: Sequence[int], is_shared: bool) -> _Reading | None:
     """None if the chunks cut across the files, as those of time series do."""
     lengths = [dim.longest for dim in value.layout.dims]
-    pending = [
-        x.step for x in ancestors([value.node], lambda x: x.name is not None) if x.name is None
-    ]
+    pending = _pending_steps(value)
     files = [x.grain for x in pending if x.is_file and x.grain]
     turn = min(x[0] for x in files) if files and is_shared and grain else 0
     block = tuple(map(min, grain, lengths))

@@ -145,10 +145,11 @@ def download(value: Value) -> np.ndarray:
             f"({value.spec.nbytes} bytes) on the driver, whose limit is {format_bytes(room)}, most "
             f"of its free memory. A slice or a reduction of up to that size would fit; or save it"
         )
+    whole = np.empty(value.shape, value.dtype)
     if value.layout.partial or not value.layout.plain:
         (value,) = operations.apply(placing.readable, [value])
     step, layout = _download(value.spec), value.layout
-    out = np.empty(value.shape, value.dtype)
+    out = whole.reshape(value.shape)
     program, index, missing = value.program, 0, out.size
     # The workers fill one mailbox while the other is being emptied.
     mailboxes = _mailboxes(value.spec)
@@ -181,7 +182,7 @@ def download(value: Value) -> np.ndarray:
                 missing -= (count := read_next())
                 job.stage(count * out.itemsize)
     copying.wait()
-    return out
+    return whole
 
 
 def _filled(spec: Spec, data: np.ndarray, program: Program) -> Value:

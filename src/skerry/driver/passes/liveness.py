@@ -13,9 +13,10 @@ from typing import NamedTuple
 from skerry.driver.passes.batch import UNLIMITED, Batch, Pick
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.roots import Group
-from skerry.driver.passes.terms import Kind, Term
+from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.driver.passes.tiling import Tiling
 from skerry.plan.exchange import Exchange
+from skerry.plan.policy import Policy
 from skerry.plan.stages import Member, Patches, Sink, SlabExchange, Stage
 from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
@@ -213,13 +214,14 @@ class Account:
         aliases = _aliases(unit, free, self._batch.limit // 4 if is_spilled else UNLIMITED)
         over = tuple(unit.inputs.index(aliases[x]) if x in aliases else None for x in unit.results)
         rings = sum(unit.tiling.aliases[x][given] for x, given in aliases.items())
-        stage = _staged(unit.members, unit.inputs, unit.sinks, unit.tiling, over, rings)
+        released = () if is_spilled else _released(unit, free, aliases, self._batch.policy)
+        stage = _staged(unit.members, unit.inputs, unit.sinks, unit.tiling, over, rings, released)
         instruction = Scheduled(
             stage,
             tuple(x.call for x in unit.members),
             tuple(map(self._slot, unit.inputs)),
             tuple(map(self._slot, unit.results)),
-            tuple(k for k in over if k is not None),
+            (*(k for k in over if k is not None), *released),
             (),
             0,
         )
@@ -341,6 +343,31 @@ def _aliases(unit: Unit, dying: list[Term], most: int) -> dict[Term, Term]:
     return chosen
 
 
+def _released(
+    unit: Unit, dying: list[Term], aliases: dict[Term, Term], policy: Policy
+) -> tuple[int, ...]:
+    """The places of the inputs that a stage frees as it goes: those that it rearranges, or that
+    have just been moved. Other stages are quicker with the pool's pages than with fresh ones.
+
+    How soon pages go depends on their strides, so the account takes no credit for them.
+    """
+    made = sum(x.nbytes for x in unit.results if x not in aliases)
+    only_views = all(x.kind is Kind.VIEW for x in unit.members)
+
+    def is_rearranged(given: Term) -> bool:
+        readers = [x.kind for x in unit.members if given in x.operands]
+        return only_views or bool(given.step.moved) or readers == [Kind.VIEW]
+
+    return tuple(
+        unit.inputs.index(x)
+        for x in dying
+        if policy.is_worth_releasing(min(x.nbytes, made))
+        and x.nbytes <= NARROW * made
+        and x not in aliases.values()
+        and is_rearranged(x)
+    )
+
+
 def _staged(
     members: list[Term],
     inputs: list[Term],
@@ -348,6 +375,7 @@ def _staged(
     tiles: Tiling,
     over: tuple[int | None, ...],
     rings: int = 0,
+    released: tuple[int, ...] = (),
     lazy: bool = False,
 ) -> Stage:
     slots = {term: k for k, term in enumerate((*inputs, *members))}
@@ -360,4 +388,5 @@ def _staged(
         tiles.scratch + rings,
         lazy,
         lazy and tiles.is_free,
+        released,
     )

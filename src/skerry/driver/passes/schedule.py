@@ -17,6 +17,7 @@ from skerry.driver.passes import (
     roots,
     selections,
     spilling,
+    thick_moves,
 )
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fusion import Unit
@@ -105,13 +106,18 @@ def _fused(batch: Batch) -> _Fused:
     if batch.fuse:
         halos.deepen(terms, policy)
         terms = after("halos", wanted)
+    cheap = set[Term]()
+    if batch.fuse and not batch.lean and (moves := thick_moves.find(terms, policy)):
+        cheap = rematerialisation.recomputable(terms, batch)  # as views, should memory be short
+        thick_moves.run_alone(moves, policy)
+        terms = after("thick moves", wanted)
     halos.split_off(terms, policy)
     rematerialisation.finish_reductions(terms, policy.small)
     terms = after("views", wanted)
     units = ordering.order(fusion.fuse(terms, roots.group(terms, batch), batch))
     rematerialisation.recheck_repeats(x for unit in units for x in unit.computed)
     _show("fusion", batch, units)
-    return _Fused(calls, units, rematerialisation.recomputable(terms, batch))
+    return _Fused(calls, units, cheap | rematerialisation.recomputable(terms, batch))
 
 
 def _show(name: str, batch: Batch, made: Sequence[Term] | Sequence[Unit] | Schedule) -> None:

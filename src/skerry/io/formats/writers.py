@@ -70,6 +70,7 @@ class Order(NamedTuple):
     region: tuple[range, ...]
     slab: int = 0  # rows that are computed before any of their chunks is written
     rows: int = 0  # of those, how many at a time
+    maps: Maps = ()  # which part of the region it is, if it is only a slab of every shard
 
 
 def write_shards(worker: Worker, shards: list[Local], *orders: Order) -> None:
@@ -132,7 +133,8 @@ def _writing(
     shard: Local, place: Box, target: Target, order: Order, behind: "_WriteBehind", in_step: bool
 ) -> Iterator[float]:
     """Before each read, it yields how far along the first dimension it has come."""
-    window = tuple(p[side] for p, side in zip(order.region, place, strict=True))
+    region = _shifted(order.region, place, order.maps) if order.maps else order.region
+    window = tuple(p[side] for p, side in zip(region, place, strict=True))
     held: tuple[Box, np.ndarray] | None = None
     boxes = list(blocks(window, target.grain, shard.dtype.itemsize))
     # A slab ends where a block does, or the next would go back and decode some rows again.

@@ -23,7 +23,7 @@ from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, Patchwork
 from skerry.worker.rechecking import checked
 from skerry.worker.spill import pages_of, spill
-from skerry.worker.stages import forms
+from skerry.worker.stages import forms, releasing
 from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.calls import KernelCall
 from skerry.worker.stages.forms import Form
@@ -69,8 +69,11 @@ class StageRunner:
         self, shards: list[np.ndarray], arguments: Sequence[Any]
     ) -> tuple[list[np.ndarray], dict[int, Exception]]:
         """The results, and the error of each member that raised. Its elements are then zeros."""
+        # A cancellation may have left an input on disk, unknown to the driver.
+        released = [k for k in self.stage.released if shards[k].size and not pages_of(shards[k])]
+        allocate = memory.untouched if released and not self._untiled else memory.empty
         outs = [
-            memory.empty(*wanted) if given is None else np.ndarray(*wanted, shards[given])
+            allocate(*wanted) if given is None else np.ndarray(*wanted, shards[given])
             for wanted, given in zip(self.wanted, self.stage.over, strict=True)
         ]
         if results := self._run_untiled(shards, arguments):
@@ -87,7 +90,11 @@ class StageRunner:
         for k, cells in lowered.written_once().items() if spill.mapped else ():
             for run in runs if pages_of(outs[k]) else ():
                 run.spilled.append((outs[k], cells, None if self.stage.over[k] is None else set()))
-        if lowered.calls:
+        if lowered.calls and allocate is memory.untouched:
+            growing = {k: x for k, x in enumerate(outs) if self.stage.over[k] is None}
+            for tiles in releasing.in_rounds(form, parts, blocks, released, growing):
+                self._share(runs, tiles)
+        elif lowered.calls:
             self._share(runs, parts)
         for held, place, dtype in lowered.last_copies:
             place.array(blocks, dtype)[...] = held.array(blocks, dtype)

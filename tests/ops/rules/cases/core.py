@@ -37,14 +37,15 @@ def everywhere(xp, x):
 
 
 def slab(xp, x):
-    """Only a save of a large array uses this rule, so it is applied directly."""
+    """Only a save or a write of a large array uses this rule, so it is applied directly."""
 
     @operation
     def columns(x):
         mesh = (value := value_of(x)).layout.mesh
         rows = Layout.of(mesh, x.shape, [xp.Shard(0)] * len(mesh))
+        runs = (range(x.shape[1])[1:4],)
         (part,) = operations.apply(
-            placing.slab_alignment, [operations.resolve(value)], rows, 1, 1, 4
+            placing.slab_alignment, [operations.resolve(value)], rows, 1, runs
         )
         return xp.Array(part)
 
