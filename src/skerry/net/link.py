@@ -22,6 +22,7 @@ _HEADER = struct.Struct("<QQQQ")  # sequence, fingerprint, size, address for a d
 _RECORD_HEADER = struct.Struct("<QQQ")  # sequence, fingerprint, bytes left of the message
 _DIRECT_ABOVE = 2**16
 _MOST_BUFFERS = 64  # in one system call
+_MOST_BACKLOG = 4 * RECORD
 _NOTHING = np.empty(0, np.uint8)
 
 
@@ -85,12 +86,24 @@ def _consume(buffers: deque[Any], count: int) -> bool:
     return bool(count)
 
 
-class RemoteLink(Link):
-    """To another machine. Records are sealed only as the socket takes them, to bound memory."""
+class Backlog:
+    """The sealed bytes that all of a worker's links keep while their sockets are full."""
 
-    def __init__(self, rank: int, peer: int, encrypt: bool) -> None:
+    nbytes = 0
+
+
+class RemoteLink(Link):
+    """To another machine. Records are sealed only as the socket takes them, to bound memory.
+
+    A link that finds the `backlog` full keeps none, and seals them again when its socket has room.
+    So no link ever waits for another, whose peer might in turn be waiting for this one's.
+    """
+
+    def __init__(self, rank: int, peer: int, encrypt: bool, backlog: Backlog | None = None) -> None:
         super().__init__(peer)
-        self._rank, self._encrypt = rank, encrypt
+        self._rank, self._encrypt, self._backlog = rank, encrypt, backlog or Backlog()
+        self._kept = 0  # its share of the backlog
+        self._gone = 0  # bytes that the socket has taken of records that are to be sealed again
         self._unsealed: deque[tuple[bytes, np.ndarray]] = deque()  # each with its header
         self._incoming: deque[tuple[int, np.ndarray]] = deque()  # and its message's bytes left
         self._header = memoryview(bytearray(_RECORD_HEADER.size))
@@ -124,7 +137,7 @@ class RemoteLink(Link):
         self.will_send(tag, np.ascontiguousarray(data).reshape(-1).view(np.uint8))
         count = len(self._unsealed)
         with contextlib.suppress(OSError):  # if the link is broken, the transfer will say so
-            self.send()
+            self._send_until_full()
         if self._outgoing or self._unsealed:
             self._offered = count - len(self._unsealed), b"".join(self._outgoing)
             self._outgoing.clear()
@@ -137,14 +150,34 @@ class RemoteLink(Link):
         return reading | (select.POLLOUT if self._outgoing or self._unsealed else 0)
 
     def send(self) -> None:
+        lot, size = self._send_until_full()
+        if lot or not self._outgoing:
+            self._backlog.nbytes, self._kept = self._backlog.nbytes - self._kept, 0
+        if not (lot and self._outgoing):
+            return
+        if self._backlog.nbytes + size <= _MOST_BACKLOG:
+            self._backlog.nbytes, self._kept = self._backlog.nbytes + size, size
+            return
+        self._gone = size - sum(map(len, self._outgoing))
+        self._outgoing.clear()
+        self._unsealed.extendleft(reversed(lot))
+        self._out.rewind(len(lot))
+
+    def _send_until_full(self) -> tuple[list[tuple[bytes, np.ndarray]], int]:
+        """Gives the last lot of records that it sealed, if any, and how many bytes they made."""
+        lot, size = list[tuple[bytes, np.ndarray]](), 0
         super().send()
         while self._unsealed and not self._outgoing:
-            size = 0
+            lot, size = [], 0
             while self._unsealed and size < RECORD and len(self._outgoing) < _MOST_BUFFERS:
                 header, record = self._unsealed.popleft()
-                self._outgoing += header, *self._out.wrap(record)
-                size += len(record)
+                self._outgoing += (buffers := [header, *self._out.wrap(record)])
+                lot.append((header, record))
+                size += sum(map(len, buffers))
+            _consume(self._outgoing, self._gone)
+            self._gone = 0
             super().send()
+        return lot, size
 
     def receive(self, tag: Tag) -> None:
         assert self.sock

@@ -9,7 +9,6 @@ is theirs: see journal/links.md.
 """
 
 import hmac
-import itertools
 import os
 import socket
 import struct
@@ -48,16 +47,22 @@ class Seal:
 
     def __init__(self, key: bytes, sender: int, receiver: int, encrypt: bool) -> None:
         derived = hmac.digest(key, struct.pack("<qq", sender, receiver), "sha256")[:16]
-        self._cipher, self._encrypt, self._numbers = AESGCM(derived), encrypt, itertools.count()
+        self._cipher, self._encrypt, self._number = AESGCM(derived), encrypt, 0
 
     def wrap(self, record: np.ndarray) -> list[Any]:
         """The buffers to send for it."""
-        nonce = next(self._numbers).to_bytes(12)
+        nonce = self._next_nonce()
         if self._encrypt or len(record) <= _SHORT:
             sealed = np.empty(len(record) + _TAG, np.uint8)
             self._cipher.encrypt_into(nonce, record.data, None, sealed.data)
             return [sealed]
         return [record, self._cipher.encrypt(nonce, b"", record.data)]
+
+    def rewind(self, count: int) -> None:
+        """The last `count` records will be wrapped again, which gives the same bytes. The two
+        wrappings share their nonces, so what was sent of the first must be left out of the second.
+        """
+        self._number -= count
 
     def rooms(self, record: np.ndarray) -> list[np.ndarray]:
         """Where to receive those buffers."""
@@ -67,7 +72,7 @@ class Seal:
 
     def unwrap(self, rooms: Sequence[np.ndarray], record: np.ndarray) -> None:
         """Leave in `record` what was sent, or raise `Garbled`."""
-        nonce = next(self._numbers).to_bytes(12)
+        nonce = self._next_nonce()
         try:
             if len(rooms) == 1:
                 self._cipher.decrypt_into(nonce, rooms[0].data, None, record.data)
@@ -75,6 +80,10 @@ class Seal:
                 self._cipher.decrypt(nonce, rooms[1].data, record.data)
         except InvalidTag:
             raise Garbled("array bytes were damaged on their way") from None
+
+    def _next_nonce(self) -> bytes:
+        self._number += 1
+        return (self._number - 1).to_bytes(12)
 
 
 class Opened(NamedTuple):

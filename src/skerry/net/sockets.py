@@ -13,7 +13,7 @@ import numpy as np
 
 from skerry.net import seal
 from skerry.net.connections import DROPPED, Acceptor, Connector
-from skerry.net.link import Link, LocalLink, RemoteLink
+from skerry.net.link import Backlog, Link, LocalLink, RemoteLink
 from skerry.net.transport import LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
 from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered, keep_alive
 
@@ -41,6 +41,7 @@ class SocketTransport:
     ) -> None:
         self._peers, self._on_wait, self._on_cut = peers, on_wait, on_cut
         self._links: dict[int, Link] = {}
+        self._backlog = Backlog()
         self._arrivals, self._bell = deque[seal.Opened](), os.eventfd(0)
         Acceptor(listeners, partial(seal.accept, peers.secret, peers.rank)).attend(self._ring)
 
@@ -159,7 +160,7 @@ class SocketTransport:
             if peers.is_near(peer):
                 self._links[peer] = LocalLink(peer, theirs.pid if theirs.direct else None)
             else:
-                self._links[peer] = RemoteLink(peers.rank, peer, peers.encrypt)
+                self._links[peer] = RemoteLink(peers.rank, peer, peers.encrypt, self._backlog)
         return self._links[peer]
 
 

@@ -23,6 +23,7 @@ from skerry.units import GiB, KiB
 _LONGEST = GiB  # MPI counts in 32 bits
 _SHORT, _UNCONFIRMED = 2 * KiB, 16  # so many short messages to a peer may be sent on trust
 _WINDOW = 2 * RECORD  # sealed bytes in flight each way between two ranks, to bound memory
+_MOST_COPIES = 4  # peers on other machines to which one buffer is on its way at a time
 _EAGER_FOR = 200e-6  # seconds without news, before a waiting worker starts to sleep
 _LONGEST_SLEEP = 0.01
 _LINGER = 2.0  # seconds after a transfer for which MPI may still have receipts to send
@@ -41,9 +42,12 @@ class _Flow:
     def __init__(self, peer: int, lots: Iterator[list[_Posted]]) -> None:
         self.peer, self._lots = peer, lots
         self.unfinished = 0
+        self.follower: _Flow | None = None  # it starts when this one ends
 
     def post(self) -> list[tuple["_Flow", _Posted]]:
         lot = next(self._lots, [])
+        if not lot and self.follower:
+            return self.follower.post()
         self.unfinished = len(lot)
         return [(self, posted) for posted in lot]
 
@@ -69,7 +73,15 @@ class MpiTransport:
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         flows = [_Flow(p, self._receiving(tag, p, x)) for p, x in _by_peer(receives).items()]
-        flows += [_Flow(p, self._sending(tag, p, x)) for p, x in _by_peer(sends).items()]
+        alike: dict[int, list[_Flow]] = {}  # the flows that would each seal a copy of one buffer
+        for peer, messages in _by_peer(sends).items():
+            flow = _Flow(peer, self._sending(tag, peer, messages))
+            is_copied = messages[0].nbytes > _SHORT and self._seal(self._peers.rank, peer)
+            (earlier := alike.setdefault(id(messages[0]), []) if is_copied else []).append(flow)
+            if len(earlier) > _MOST_COPIES:
+                earlier[-1 - _MOST_COPIES].follower = flow
+            else:
+                flows.append(flow)
         with self._lock:
             try:
                 self._wait(tag, flows)
