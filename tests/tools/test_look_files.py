@@ -12,6 +12,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from os import remove
 from pathlib import Path
+from subprocess import PIPE
 
 import fsspec
 import numpy as np
@@ -324,3 +325,47 @@ def test_a_store_that_has_no_read_only_copy_is_spared(mesh, look):
 
     look(job)
     assert keys == before
+
+
+MOVES = {
+    "into a folder": "mv old.txt new/",
+    "over a file": "mv old.txt new/own.txt",
+    "into a file": "cat old.txt > new/own.txt && rm old.txt",
+}
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+@pytest.mark.parametrize("move", MOVES)
+def test_what_another_program_has_moved_among_its_files_is_not_removed(mesh, folder, move, is_open):
+    def job():
+        os.mkdir("new")
+        with open("new/own.txt", "w") as own:
+            if not is_open:
+                own.close()
+            subprocess.run(MOVES[move], shell=True, check=True)
+        for path in Path("new").iterdir():
+            os.utime(path)
+            with open(path, "a") as file:
+                file.write("er")
+        os.rename("new", "newer")
+
+    explained(job)
+    assert "older" in [path.read_text() for path in Path("newer").iterdir()]
+
+
+def test_nor_is_what_a_module_has_made_as_it_was_imported(mesh, folder, monkeypatch):
+    Path("downloads.py").write_text("with open('mask.txt', 'w') as file: file.write('land')")
+    monkeypatch.syspath_prepend(".")
+    explained(lambda: __import__("downloads"))
+    assert sys.modules.pop("downloads") and Path("mask.txt").read_text() == "land"
+
+
+@pytest.mark.parametrize("launcher", ["", "env -i"])
+def test_a_daemon_that_outlives_the_command_never_pretends(folder, launcher):
+    Path("job.py").write_text(f"import subprocess; subprocess.Popen('{launcher} sh'.split())")
+    Path("real.py").write_text("import skerry as sk; sk.to_zarr(sk.ones(4), 'real.zarr')")
+    command = [sys.executable, "-m", "skerry", "explain", "--mesh", "2", "job.py"]
+    with subprocess.Popen(command, stdin=PIPE, stderr=PIPE, text=True) as explaining:
+        explaining.wait()
+        _, said = explaining.communicate(f"{sys.executable} real.py")
+    assert "nothing was written" in said

@@ -20,6 +20,7 @@ import shutil
 import stat
 import sys
 import tempfile
+import traceback
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
@@ -40,6 +41,7 @@ _ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
 _CALLERS: dict[str, _Caller] = {"logging": "log", "tempfile": "exempt"}
 # These call the job's own functions, which may be the standard library's.
 _RUN_JOBS = "skerry.driver.looks", "skerry.tools.", "skerry.api.adapters."
+_EXPLAINER = "skerry.tools.explaining.running"
 # Each audit event that changes a file, with where its arguments have that file and its folder.
 _EVENTS: dict[str, list[tuple[int, int | None]]] = {
     "open": [(0, None)],
@@ -61,9 +63,9 @@ _is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own wor
 class Files:
     """One look's record. A path here is absolute, and has no link among its folders."""
 
-    def __init__(self, explains: bool, pretends: bool = True) -> None:
-        self.explains, self.pretends = explains, pretends  # If it may not pretend, it refuses.
-        self.made: dict[str, object] = {}  # each with its stamp, as the look last left it
+    def __init__(self, explains: bool) -> None:
+        self.explains, self.pretends = explains, True  # If it may not pretend, it refuses.
+        self.made: dict[str, object] = {}  # each with its stamp, as the look left it; None to keep
         self.unwanted: set[str] = set()  # of those, what even a block removes as it ends
         self.removed: set[str] = set()  # in pretence
         self._emptied: set[str] = set()  # files that were there already, but had nothing to lose
@@ -101,8 +103,19 @@ class Files:
             for name in _ZARR_METADATA
         )
 
-    def note_made(self, path: str) -> None:
-        self.made[path] = _stamp(path)
+    def begin_change(self, path: str) -> Callable[[], None]:
+        """Returns what is to be called once the look has changed this file. It stays the look's to
+        remove only if it is new, or if nobody else has changed or replaced it."""
+        if not os.path.lexists(path):
+            self.made[path] = None if _is_importing() else _EMPTY
+        elif path in self.made and not self._is_as_left(path):
+            self.made[path] = None
+
+        def end_change() -> None:
+            if self.made.get(path) is not None:
+                self.made[path] = _stamp(path)
+
+        return end_change
 
     def warn(self, place: object) -> None:
         if str(place) not in self._warned and len(self._warned) < _MOST_WARNINGS:
@@ -132,6 +145,7 @@ class Files:
                 with contextlib.suppress(OSError):
                     if all(map(self._is_as_left, _downwards(root))):
                         shutil.rmtree(root) if _is_folder(root) else os.remove(root)
+                        _log.info("skerry: %s was removed, since a look had made it", root)
             if self._folder:
                 shutil.rmtree(self._folder, ignore_errors=True)
 
@@ -179,7 +193,8 @@ class Files:
             with _unguarded():  # A block makes up no values, and this may be its table of sizes.
                 return call()
         if not is_read and self._may_write(path):
-            return self._watched(call(), path)
+            end_change = self.begin_change(path)
+            return self._watched(call(), path, end_change)
         if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
             raise refusal(path)
         with _unguarded():
@@ -202,17 +217,22 @@ class Files:
         copy = self._new_copy(path)
         return shutil.copyfile(path, copy) if is_kept else copy
 
-    def _watched(self, handle: Any, path: str) -> Any:
+    def _watched(self, handle: Any, path: str, end_change: Callable[[], None]) -> Any:
         """It is stamped as it is closed. It must not refer to itself, or dropping it would not."""
-        if path not in self.made:
+        if self.made.get(path) is None:
             return handle
         reference = weakref.ref(handle)
 
         def close() -> None:
             if (own := reference()) is not None and not own.closed:
-                type(own).close(own)
-                if path in self.made:
-                    self.note_made(path)
+                try:
+                    own.flush()
+                    status, written = os.fstat(own.fileno()), os.lseek(own.fileno(), 0, os.SEEK_CUR)
+                finally:
+                    type(own).close(own)
+                # Otherwise another may have written to it, or replaced it, while it was open.
+                if _stamp(path) == (status.st_ino, written, status.st_mtime_ns):
+                    end_change()
 
         handle.close, self._handles[handle] = close, path
         return handle
@@ -245,8 +265,11 @@ class Files:
         place = self._spared(path, kwargs.get("dir_fd"), kwargs.get("follow_symlinks", True))
         if place and (place in self._copies or os.path.lexists(place)):
             return None
+        own = _resolved(path, kwargs.get("dir_fd"))
+        end_change = self.begin_change(own) if own and os.path.lexists(own) else bool
         original(path, *args, **kwargs)
-        return self._restamp(_resolved(path, kwargs.get("dir_fd")))
+        end_change()
+        return None
 
     def mkdir(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
         if not (place := self._spared(path, kwargs.get("dir_fd"))) or self._exists(place):
@@ -286,10 +309,6 @@ class Files:
         place = _resolved(path, folder, follow)
         return place if place and self.is_spared(place) and _caller() == "job" else None
 
-    def _restamp(self, path: str | None) -> None:
-        if path and path in self.made:
-            self.note_made(path)
-
     def audit(self, event: str, arguments: Sequence[Any]) -> None:
         for name, folder in _EVENTS[event]:
             descriptor = None if folder is None else arguments[folder]
@@ -305,7 +324,7 @@ class Files:
             elif not (self._may_write(path) if event == "open" else not self.is_spared(path)):
                 raise refusal(path)
             elif not exists and event not in ("os.remove", "os.rmdir"):
-                self.made[path] = _EMPTY
+                self.begin_change(path)
 
 
 _EMPTY = "empty"  # the stamp of any folder, and of a file that has no bytes
@@ -383,6 +402,13 @@ def _caller() -> _Caller:
                 return "memmap"
             return "exempt" if package == "skerry" and not module.startswith(_RUN_JOBS) else "job"
     return "job"
+
+
+def _is_importing() -> bool:
+    """A module is run only once, and so may go on needing what it has made."""
+    frames = traceback.walk_stack(sys._getframe())
+    own = itertools.takewhile(lambda x: x[0].f_globals.get("__name__") != _EXPLAINER, frames)
+    return any(frame.f_code.co_name == "_find_and_load" for frame, _ in own)
 
 
 def _resolved(path: Any, folder: int | None = None, follow: bool = False) -> str | None:

@@ -8,6 +8,7 @@ returns outside a look has really happened. Other packages' writers are left to 
 
 import contextlib
 import functools
+import io
 import mmap
 import os
 import subprocess
@@ -33,7 +34,8 @@ Kind = Literal["block", "function", "script"]
 _KINDS: tuple[Kind, ...] = "block", "function", "script"
 _Guards = list[Callable[[], None]]
 _VARIABLE = "SKERRY_LOOKING"  # tells a child process which kind of look started it
-# A launcher may drop that, so a program also inherits the kind in its starter's timer slack. That
+_EXPLAINER = "SKERRY_EXPLAINER"  # and which process is `skerry explain`
+# A launcher may drop those, so a program also inherits the kind in its starter's timer slack. That
 # is a thread's own, outlasts `exec`, and does no harm. `skerry/__init__.py` looks for it too.
 _USUAL_SLACK, _SLACKS = 50_000, dict(zip(_KINDS, (50_731, 50_732, 50_733), strict=True))
 # Each pool's module and class, and its methods that are given a task.
@@ -72,10 +74,22 @@ class Look:
 
     @property
     def is_open(self) -> bool:
+        """A daemon that an explained script has started may later run real jobs."""
+        if self.is_inherited:
+            explainer = os.environ.get(_EXPLAINER, "")
+            return self.kind == "script" and explainer == _identity(explainer.partition(" ")[0])
         return self.kind == "script" or not self._ended[0]
 
     def end(self) -> None:
         self._ended[0] = 1
+
+
+def _identity(pid: object) -> str | None:
+    """A running process's number and the time at which it began, which no other will share."""
+    with contextlib.suppress(OSError), io.FileIO(f"/proc/{pid}/stat") as status:
+        fields = status.read().decode(errors="replace").rpartition(")")[2].split()
+        return f"{pid} {fields[19]}" if pid and fields[0] != "Z" else None
+    return None
 
 
 def _from_parent() -> Look | None:
@@ -88,7 +102,7 @@ def _from_parent() -> Look | None:
         return None
     look = Look(kind)
     look.end()
-    look.is_inherited, look.files.pretends = True, look.is_open
+    look.is_inherited = True
     return look
 
 
@@ -111,7 +125,10 @@ def here() -> Look | None:
 
 
 def _files_here() -> look_files.Files | None:
-    return look.files if (look := here()) and (look.is_open or look.is_inherited) else None
+    if not ((look := here()) and (look.is_inherited or look.is_open)):
+        return None
+    look.files.pretends = look.is_open
+    return look.files
 
 
 def explanation() -> Look | None:
@@ -141,6 +158,8 @@ def leave(mesh: "Mesh") -> None:
 @contextlib.contextmanager
 def explaining(kind: Kind, keeps_files: bool = False) -> Iterator[Look]:
     look = Look(kind, None, here())
+    if kind == "script" and not keeps_files:
+        os.environ[_EXPLAINER] = _identity(os.getpid()) or ""
     try:
         _begin(look)
         with _within(look):

@@ -135,13 +135,12 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
     if path is None or not (arrays or look.made_up or is_named or look.explains):
         return original(**call)
     real = os.path.realpath(os.path.expanduser(path)) if is_named else ""
-    is_own = not os.path.lexists(real) or real in look.files.made
     if is_named and not (arrays or look.made_up) and _may_write_file(look, path, call["mode"]):
+        end_change = look.files.begin_change(real)  # A C library writes it, unseen.
         try:
             return original(**call)
         finally:
-            if is_own:  # A C library has written it, unseen.
-                look.files.note_made(real)
+            end_change()
     _begin_pretending(look, arrays, path)
     look.files.restore(real)
     if arrays and real in look.files.made and not are_read_from(arrays, f"{real}/"):
