@@ -409,14 +409,9 @@ def spill_that_is_damaged_while_it_is_written_over_is_noticed():
             assert least == 1, f"the least of numbers from 1 up is {least}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def spill_that_is_damaged_during_the_scan_of_one_long_line_is_noticed():
-    """The start of a result is damaged on disk while its end is being computed.
-
-    Cause: a kernel that takes a whole line is one tile, whose checksums are taken as it ends. Fix:
-    have scans, sorts and sums of terms check each run before a pass, and seal it after.
-    """
+    """The start of a result is damaged on disk while its end is being computed."""
     with sk.Mesh(1, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:
         pid = mesh.workers[0].pid
 

@@ -14,7 +14,7 @@ import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 import google_crc32c
@@ -42,6 +42,7 @@ class _File(mmap.mmap):
     address: int
     checksums: np.ndarray
     finished: np.ndarray | None = None  # how many bytes of each run the running step is done with
+    early: np.ndarray | None = None  # which runs a kernel has sealed as it went; see `in_order`
     faults = math.inf  # that had gone to the disk by the time that it was written
 
 
@@ -156,7 +157,32 @@ class Spill:
         runs, shares = runs[shares > 0], shares[shares > 0]
         np.add.at(file.finished, runs, shares.astype(np.int32))
         whole = np.unique(runs[file.finished[runs] == _RUN])
+        whole = whole if file.early is None else whole[~file.early[whole]]
         file.checksums[whole] = self._checksums(file, whole)
+
+    def in_order(self, out: np.ndarray, boxes: Iterable[Any], operand: object) -> Iterator[Any]:
+        """The boxes, for a kernel that fills a long result from front to back, once. Each run gets
+        its checksum as it is left, and is checked as it is reached if it still holds `operand`."""
+        file = pages_of(out) if self.mapped and out.nbytes > _FEW else None
+        if not (isinstance(file, _File) and out.flags.c_contiguous):
+            yield from boxes
+            return
+        if file.early is None:
+            file.early = np.zeros(len(file.checksums), bool)
+        start, stop = (end - file.address for end in byte_bounds(out))
+        sealed = checked = -(-start // _RUN)  # The runs at its ends may hold other tiles too.
+        error: StoreError | None = None
+        for box in boxes:
+            end = byte_bounds(out[box])[1] - file.address
+            if pages_of(operand) is file:
+                ahead = np.arange(checked, checked := min(-(-end // _RUN), stop // _RUN))
+                error = error or self._damage(file, ahead)
+            yield box
+            behind = np.arange(sealed, sealed := max(sealed, end // _RUN))
+            file.checksums[behind], file.early[behind] = self._checksums(file, behind), True
+        if error:  # The kernel cannot raise, so whatever reads any of its result will.
+            file.checksums[file.early] ^= 1
+            self.error = self.error or (error if self._sizes else None)
 
     def seal(self, written: np.ndarray) -> None:
         """Take the checksums of the runs that hold these elements, if they are on disk, but for
@@ -165,6 +191,8 @@ class Spill:
             runs = _runs_of(file, [written])
             if file.finished is not None:
                 runs, file.finished = runs[file.finished[runs] != _RUN], None
+            if file.early is not None:
+                runs, file.early = runs[~file.early[runs]], None
             file.madvise(mmap.MADV_NORMAL)  # or what has left the cache comes back page by page
             file.checksums[runs] = self._checksums(file, runs)
             file.faults = _major_faults()

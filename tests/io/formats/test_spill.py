@@ -13,6 +13,7 @@ import zarr
 
 import skerry as sk
 from skerry import linux
+from skerry.layout.tiles import tiles
 from skerry.plan.steps import Task
 from skerry.units import GiB, MiB
 from skerry.worker.spill import Spill
@@ -314,3 +315,25 @@ def test_damage_to_an_operand_that_a_stage_writes_over_never_becomes_a_value(tmp
             finally:
                 done.set()
                 thread.join()
+
+
+@pytest.mark.parametrize("fuse", [True, False])
+def test_long_scans_on_disk_raise_no_false_alarm(tmp_path, fuse):
+    data = np.random.default_rng(0).integers(-9, 9, 3 * 2**21 + 6)
+    with sk.Mesh(2, memory_limit="8 MiB", spill=tmp_path, fuse=fuse):
+        for shape in (-1,), (2, -1), (-1, 3):
+            ours, theirs = sk.asarray(data.reshape(shape)), data.reshape(shape)
+            for axis in 0, -1:
+                ours, theirs = (np.cumsum(np.cumsum(x + 1, axis), axis) % 7 for x in (ours, theirs))
+                ours, theirs = ours.persist().cumsum(axis).persist(), theirs.cumsum(axis)
+            assert np.array_equal(ours.to_numpy(), theirs)
+
+
+def test_damage_ahead_of_a_scan_in_place_is_noticed(tmp_path):
+    (disk := Spill()).open(str(tmp_path))
+    line = np.ndarray(2**21, float, disk.allocate(2**24))
+    disk.seal(line)
+    for box in disk.in_order(line, tiles(line.shape), line):
+        line[box], line[2**20] = 1, 5
+    disk.seal(line)
+    assert disk.damage([line[3 * 2**19 :]])
