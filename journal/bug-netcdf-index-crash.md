@@ -15,17 +15,22 @@ The worker itself called HDF5.
 A worker reads chunked NetCDF 4 variables through its sandbox process, whose crash or endless loop
 is a `StoreError` of that array.
 
-Still read in the worker: single reads of over 240 MiB, and whatever goes through xarray's own
-layers, as large arrays of dates and the `h5netcdf` engine do.
+So does whatever goes through xarray's own layers, as large arrays of dates and the `h5netcdf` engine do.
+Names and dates that stay on the driver are first read once in its sandbox.
+
+Still open: chunks of over about 120 MiB are read in the worker, as the sandbox has 2 GiB. And xarray reads a file's
+coordinates in the driver, as it would without us, before it has called any of our code. A wrapper could not be in
+place for a script's first file unless `import skerry` loaded and patched xarray. `sk.open_netcdf` is safe.
 
 ## Cost
 
 One worker on a busy machine read 200 MB in 1.1 s where it took 0.45 s, uncompressed, and in 2.2 s
 where it took 1.4 s with zlib. Each worker that reads such a file has one more process, and the two
-hold 99 MiB where it held 69.
+hold 99 MiB where it held 69. With `h5netcdf`, or for dates, that process imports xarray too.
 
 ## Tests
 
 `a_damaged_netcdf_index_does_not_end_the_mesh` in `tests/io/formats/cases_files.py`;
 `test_a_file_that_was_read_in_chunks_is_not_left_locked` in `tests/io/formats/test_stale.py`.
-Expected to fail: `a_damaged_index_does_not_end_the_mesh_with_another_engine`, in the first file.
+Also `a_damaged_index_does_not_end_the_mesh_with_another_engine` and `test_a_damaged_index_costs_only_its_variable_whatever_that_holds`.
+Expected to fail: `a_damaged_coordinate_does_not_end_the_script_that_opens_it`, in the first file.

@@ -1,6 +1,6 @@
 # A file that was replaced after opening is decoded with the old scale
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -16,21 +16,24 @@ chunked.
 An array that joins the mesh later than it was opened is checked. For NetCDF, the file at the path
 must be one that this process has open. If an old one is open as well, the handle's description must
 be the new file's. Descriptors miss a file that was written over, closed first or moved aside, so the
-dtype, scale and offset that xarray's layers decode with must also be those now stored. For Zarr, the stored metadata and packing must be those in hand, though the array
+dtype, scale, offset, fill values, units and calendar that xarray's layers decode with must also be those now stored. If
+no layer masks or scales, the variable must have known of any fill or scale that a lately changed file has. For Zarr, the stored metadata and packing must be those in hand, though the array
 may have grown.
 
 A replacement with the same description goes unseen where xarray itself would read the new values
-(Zarr, or a handle that it has closed), or where both files are open. Where descriptors tell nothing, a
-NetCDF file that differs only in its fill value or units, or that has gained a scale, goes unseen too,
-and is decoded as the old one was, as xarray alone would after closing it.
+(Zarr, or a handle that it has closed), or where both files are open.
+
+A file's stamp could miss a change within one tick of the file system's clock, which on Lustre is a second.
+It is now taken only once that tick has passed, and includes the inode, where all machines agree on it.
 
 ## Cost
 
 A later `chunk()` reads each Zarr variable's metadata once more, and each NetCDF variable's (4 ms), and raises `StoreError` for a
-replaced file.
+replaced file. It also does so if the file has changed since the script began, was opened with `mask_and_scale=False`, and has
+had its packing attributes deleted by hand. Opening a file that has only just been written waits for up to one tick.
 
 ## Tests
 
 `a_file_replaced_after_opening_is_not_decoded_with_the_old_scale` in
 `tests/io/formats/cases_files.py`; `tests/io/formats/test_stale.py`.
-Expected to fail: `a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill`, in the first file.
+Also `a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill`, in the first file.

@@ -105,6 +105,14 @@ def is_in_memory(folder: str) -> bool:
     return not _libc.statfs(os.fsencode(folder), status) and status[0] in (0x01021994, 0x858458F6)
 
 
+def has_lasting_inodes(path: str) -> bool:
+    """Whether a file has one number on every machine, and keeps it. FUSE, SMB, 9P and overlays may
+    make their own up."""
+    status, makers = (ctypes.c_long * 32)(), (0x65735546, 0xFF534D42, 0xFE534D42, 0x01021997)
+    _libc.statfs(os.fsencode(path), status)
+    return status[0] not in (*makers, 0x794C7630)
+
+
 def sleep_until_used(clock: int) -> None:
     """Wait until the thread that has this processor clock runs again."""
     _libc.clock_nanosleep(clock, 0, _Vector(0, 1), None)

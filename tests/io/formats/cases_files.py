@@ -721,12 +721,23 @@ def a_write_to_a_silent_object_store_raises_within_30_s():
 
 @known_bug
 @case("crash", seconds=60)
-def a_damaged_index_does_not_end_the_mesh_with_another_engine():
-    """A damaged index of chunks costs only its array, also with `engine="h5netcdf"`.
+def a_damaged_coordinate_does_not_end_the_script_that_opens_it():
+    """Cause: xarray reads a file's coordinates in the driver before it calls any of our code, and
+    before we can have wrapped it. Fix: a hook in xarray, through which to try the file first."""
+    encoding = {"x": {"chunksizes": (200,), "fletcher32": True}}
+    xr.Dataset(coords={"x": noise(600)}).to_netcdf("ocean.nc", encoding=encoding)
+    content = bytearray(Path("ocean.nc").read_bytes())
+    first_size = content.index(b"TREE\1") + 24
+    content[first_size : first_size + 4] = bytes(4)
+    Path("ocean.nc").write_bytes(content)
+    script = f"import skerry, xarray; xarray.open_dataset('ocean.nc', chunks={{}}, **{SKERRY})"
+    status = subprocess.run([sys.executable, "-c", script], capture_output=True).returncode
+    assert status >= 0, f"the script was ended by signal {-status}"
 
-    Cause: api/adapters/xarray_files.py `Wrapped` calls xarray's backend in the worker itself, where
-    `NetcdfFile` uses the sandbox. Fix: read it in a child process too, which must import xarray.
-    """
+
+@case("crash", seconds=60)
+def a_damaged_index_does_not_end_the_mesh_with_another_engine():
+    """A damaged index of chunks costs only its array, also with `engine="h5netcdf"`."""
     encoding = {"sst": {"chunksizes": (4, 200), "fletcher32": True}}
     dataset(sst=noise(12, 600)).to_netcdf("ocean.nc", encoding=encoding)
     content = bytearray(Path("ocean.nc").read_bytes())
@@ -875,11 +886,9 @@ def names_are_persisted_without_any_numbers_beside_them():
     assert (kept["name"].values == names).all()
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill():
-    """Cause: api/adapters/xarray_files.py `_is_packed_otherwise` compares only the dtype, scale and
-    offset. Fix: stamp the file as xarray opens it, which needs a hook there."""
+    """A file that is replaced between opening and chunking, and differs only in its fill value."""
     values = np.array([[1.0, np.nan]])
     dataset(sst=values).to_netcdf("ocean.nc", encoding={"sst": {"_FillValue": -1.0}})
     (old := xr.open_dataset("ocean.nc")).close()

@@ -214,3 +214,14 @@ def test_what_has_nothing_on_the_mesh_is_persisted_too(mesh, tmp_path, kind):
     kept = tree.persist()[name] if kind == "tree" else tree[name].persist()
     shutil.rmtree(tmp_path / "x")
     assert_array_equal(kept, whole[name])
+
+
+@pytest.mark.parametrize("engine", ["h5netcdf", "scipy"])
+def test_and_so_are_dates_and_names_that_another_engine_reads(mesh, tmp_path, engine):
+    days = xr.date_range("2020", periods=70_000, freq="h").values
+    whole = xr.Dataset({"day": ("x", days), "name": ("x", np.arange(70_000).astype("S5"))})
+    whole.to_netcdf(path := tmp_path / "x.nc", engine=engine)
+    with xr.open_dataset(path, engine=engine, chunks={}, chunked_array_type="skerry") as ds:
+        kept = ds.persist()
+    path.unlink()
+    assert kept.compute().equals(whole)

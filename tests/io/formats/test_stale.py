@@ -2,7 +2,11 @@
 
 import contextlib
 import os
+import subprocess
+import sys
+from types import SimpleNamespace
 
+import netCDF4
 import numpy as np
 import psutil
 import pytest
@@ -11,6 +15,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
+from skerry.io.formats import base
 
 SKERRY = {"chunked_array_type": "skerry"}
 
@@ -115,3 +120,90 @@ def test_a_scale_that_the_user_has_corrected_is_no_sign_of_that(mesh, tmp_path):
         assert raw.chunk(**SKERRY).sst.mean() == 20
         raw.sst.attrs["scale_factor"] = 2.0
         assert xr.decode_cf(raw).chunk(**SKERRY).sst.mean() == 40
+
+
+ENCODINGS = {
+    "fill": ({"_FillValue": -1.0}, {"_FillValue": -99.0}),
+    "gains a fill": ({}, {"_FillValue": -99.0}),
+    "loses a fill": ({"_FillValue": -99.0}, {}),
+    "gains a scale": ({}, {"scale_factor": 0.5}),
+    "and an offset": ({"_FillValue": -1.0}, {"_FillValue": -1.0, "add_offset": 5.0}),
+    "units": ({"units": "days since 2000-01-01"}, {"units": "hours since 2000-01-01"}),
+}
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+@pytest.mark.parametrize("change", ENCODINGS)
+def test_nor_any_other_part_of_the_old_decoding(mesh, tmp_path, engine, change):
+    days = np.datetime64("2001", "ns") + np.arange(4).astype("m8[D]")
+    ds = xr.Dataset({"v": ("t", days if change == "units" else [1.0, np.nan, 3, 4])})
+    path, (before, after) = tmp_path / "ocean.nc", ENCODINGS[change]
+    ds.to_netcdf(path, engine=engine, encoding={"v": before})
+    for options in {}, {"decode_cf": False}, {"mask_and_scale": False}:
+        with xr.open_dataset(path, engine=engine, **options) as sound:
+            assert sound.chunk(**SKERRY).compute().equals(sound.compute())
+    (old := xr.open_dataset(path, engine=engine)).close()
+    ds.to_netcdf(path, engine=engine, encoding={"v": after})
+    with pytest.raises(sk.StoreError, match="replaced since it was opened"):
+        old.chunk(**SKERRY)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+@pytest.mark.filterwarnings("ignore:.*multiple fill values")
+def test_no_sound_file_is_taken_for_a_replaced_one(mesh, tmp_path, engine):
+    attributes = [
+        {"_FillValue": np.int8(-1), "_Unsigned": "true"},
+        {"_FillValue": np.int8(-1), "missing_value": np.array([2, 3], "i1"), "scale_factor": 0.1},
+        {"missing_value": np.float32(1e20)},
+        {"_FillValue": np.int8(3), "units": "days since 2000-01-01", "calendar": "standard"},
+    ]
+    with netCDF4.Dataset(path := tmp_path / "ocean.nc", "w") as file:
+        for group, length in (file, 6), (file.createGroup("inner"), 8):
+            group.createDimension(dim := f"x{length}", None)
+            for k, own in enumerate(map(dict, attributes)):
+                x = group.createVariable(f"v{k}", "i1", dim, fill_value=own.pop("_FillValue", None))
+                x[:] = np.arange(length) - 1
+                x.setncatts(own)
+    with xr.open_datatree(path, engine=engine) as tree:
+        assert tree.chunk(**SKERRY).compute().equals(tree.compute())
+
+
+@pytest.mark.parametrize("kind", ["dates", "names"])
+def test_a_damaged_index_costs_only_its_variable_whatever_that_holds(tmp_path, kind):
+    """The middle of it is damaged, since xarray itself reads the first and last dates."""
+    size = 2**20 if kind == "dates" else 4096
+    values = np.arange(size).astype("M8[s]" if kind == "dates" else "S4")
+    chunks = (size // 4,) if kind == "dates" else (size // 4, 4)
+    encoding = {"v": {"chunksizes": chunks, "fletcher32": True}}
+    xr.Dataset({"v": ("t", values)}).to_netcdf(path := tmp_path / "ocean.nc", encoding=encoding)
+    content = bytearray(path.read_bytes())
+    second_size = content.index(b"TREE\1") + 24 + 8 * (len(chunks) + 3)
+    content[second_size : second_size + 4] = bytes(4)
+    path.write_bytes(content)
+    script = """if True:
+        import pytest, skerry as sk, xarray as xr
+        with sk.Mesh(1):
+            ds = xr.open_dataset("ocean.nc", chunks={}, chunked_array_type="skerry")
+            with pytest.raises(sk.StoreError, match="crashed"):
+                ds.v.values
+            assert sk.arange(10).sum() == 45
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+
+
+def test_a_change_within_one_tick_of_a_coarse_clock_is_noticed(tmp_path, monkeypatch):
+    """Such a file system is stood in for by cutting each time down to whole seconds."""
+
+    def coarse(path):
+        status = os.stat(path)
+        fields = {name: getattr(status, name) for name in ("st_dev", "st_ino", "st_size")}
+        changed = status.st_ctime_ns // 10**9 * 10**9
+        return SimpleNamespace(**fields, st_ctime_ns=changed, st_mtime_ns=changed)
+
+    monkeypatch.setattr(base, "os", SimpleNamespace(stat=coarse))
+    stamps = []
+    for names in "ab", "a":
+        for name in names:
+            (tmp_path / name).write_bytes(os.urandom(8))
+        stamps += [base.stamp_of_path(str(tmp_path / name)) for name in names]
+    assert len(set(stamps)) == 3

@@ -66,7 +66,6 @@ def swapped_file(folder: str, x: sk.Array, seed: int) -> None:
             for inner, _, names in os.walk(f"{path}/{k}"):
                 for name in names:
                     os.utime(os.path.join(inner, name), (seed, seed))
-            time.sleep(0.02)  # files that change within one tick of the kernel cannot be told apart
         opened = sk.open_zarr(f"{path}/0")
         os.rename(f"{path}/0", f"{path}/gone")
         os.rename(f"{path}/1", f"{path}/0")

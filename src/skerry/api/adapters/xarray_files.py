@@ -8,19 +8,23 @@ import contextlib
 import itertools
 import math
 import os
+import pickle
 import sys
+import time
 import traceback
 from functools import partial
+from pathlib import Path
 from typing import Any
 
+import cloudpickle
 import numpy as np
-from xarray import DataTree
+from xarray import DataTree, Variable
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from skerry.api.adapters.wrapping import array_in
 from skerry.errors import StoreError
-from skerry.io.formats import netcdf, packing, plain, zarrs
+from skerry.io.formats import netcdf, packing, plain, sandbox, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import (
     ANYWHERE,
@@ -29,19 +33,30 @@ from skerry.io.formats.base import (
     Key,
     contiguous_grain,
     location_of_file,
+    span,
     stamp_of_path,
 )
 from skerry.io.formats.netcdf import NetcdfFile
 from skerry.io.formats.zarrs import ZarrFile
+from skerry.layout.tiles import tiles
+from skerry.units import MiB
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
-_HOLD_DESCRIPTORS = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper")
+_USE_HDF5 = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper")
+_HOLD_DESCRIPTORS = (*_USE_HDF5, "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
+_MOST_AT_ONCE = 128 * MiB  # from the sandbox
+_FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"}
+_numbers = itertools.count(1)
+_in_sandbox: dict[int, Any] = {}
 
 
 class Wrapped(File):
     """Any array that can be sliced. If it comes from a known `source`, each read works out which of
     that file's parts it used, and checks those. Otherwise it is watched if `path` is known."""
+
+    has_index = False  # of chunks, in a local file of HDF5's
+    _number = 0  # of its copy in the sandbox
 
     def __init__(self, array: Any, grain: tuple[int, ...], source: File | None, path: Any) -> None:
         self.array, self.grain, self.shape, self._path = array, grain, tuple(array.shape), path
@@ -57,9 +72,27 @@ class Wrapped(File):
         if self._source and isinstance(source := self._source.file, ZarrFile):
             innermost(self.array)._array = source.guarded  # in this worker's own copy
         try:
-            return np.array(self.array[key], self.array.dtype).view(self.dtype)
+            return self._read_in_sandbox(key) if self.has_index else _sliced(self.array, key)
         finally:
             self.verify([np.arange(side.start, side.stop, side.step) for side in key])
+
+    def _read_in_sandbox(self, key: Key) -> np.ndarray:
+        """A damaged index of chunks can crash HDF5. An answer must fit in one message."""
+        self._number = self._number or next(_numbers)
+        pickled, sides = (
+            cloudpickle.dumps(self.array),
+            [range(x.start, x.stop, x.step) for x in key],
+        )
+        out = np.empty(tuple(map(len, sides)), self.dtype)
+        for box in tiles(out.shape, _MOST_AT_ONCE // out.itemsize):
+            part = tuple(span(positions[side]) for positions, side in zip(sides, box, strict=True))
+            out[box] = sandbox.call(_read_there, self._number, pickled, part)
+        return out
+
+    def close(self) -> None:
+        if self._number:
+            sandbox.tell(_close_there, self._number)
+            self._number = 0
 
     def verify(self, positions: list[np.ndarray]) -> None:
         if self._source:
@@ -71,11 +104,43 @@ class Wrapped(File):
         return stamp_of_path(self._path) if self._path else 0
 
 
+def _sliced(array: Any, key: Key) -> np.ndarray:
+    block = np.array(array[key], array.dtype)
+    return block.view(np.int64) if block.dtype.kind in "mM" else block
+
+
+def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:
+    if number not in _in_sandbox:
+        _in_sandbox[number] = pickle.loads(pickled)
+    return _sliced(_in_sandbox[number], key)
+
+
+def _close_there(number: int) -> None:
+    if (array := _in_sandbox.pop(number, None)) is not None:
+        innermost(array).datastore.close()
+
+
+def _has_index(backend: Any) -> bool:
+    """If a chunk would take most of the sandbox's memory, the worker must take its chance."""
+    if (kind := type(backend).__name__) not in _USE_HDF5 or not path_behind(backend):
+        return False
+    with backend.datastore.lock:
+        stored = backend.get_array(needs_lock=False)
+        chunk = stored.chunking() if kind == "NetCDF4ArrayWrapper" else stored.chunks
+    is_chunked = isinstance(chunk, (list, tuple))
+    return is_chunked and math.prod(chunk) * backend.dtype.itemsize <= _MOST_AT_ONCE
+
+
 class OnDriver(BackendArray):
     """A file's names or dates, which stay on the driver, and are checked as any read is."""
 
     def __init__(self, data: Any) -> None:
-        self._file = Wrapped(data, data.shape, _backend_file(data), None)
+        source, backend = _backend_file(data), innermost(data)
+        if not source and (path := path_behind(backend)):  # Another engine reads it.
+            chunks = backend.shape if _has_index(backend) else None
+            source = NetcdfFile(path, _place_of(backend), backend.shape, backend.dtype, chunks)
+        self._file = Wrapped(data, data.shape, source, None)
+        self._untried = source if isinstance(source, NetcdfFile) else None
         self.shape, self.dtype = data.shape, data.dtype
         self._elements: np.ndarray | None = None
         if math.prod(self.shape) <= _READ_AT_ONCE:
@@ -92,6 +157,9 @@ class OnDriver(BackendArray):
             return np.array(adapter.oindex[indexing.OuterIndexer(key)], self._elements.dtype)
         positions = [np.atleast_1d(np.arange(n)[k]) for n, k in zip(self.shape, key, strict=True)]
         try:
+            if self._untried:
+                self._untried.rehearse()
+                self._untried = None
             return np.asarray(self._file.array[key])
         finally:
             self._file.verify(positions)
@@ -99,7 +167,7 @@ class OnDriver(BackendArray):
 
 def left_on_driver(data: Any) -> Any:
     """What xarray is to keep in place of a lazy array that does not go to the mesh."""
-    if type(innermost(data)).__name__ not in ("ZarrArrayWrapper", "NetCDF4ArrayWrapper"):
+    if type(innermost(data)).__name__ not in ("ZarrArrayWrapper", *_HOLD_DESCRIPTORS):
         return data.array
     lazy: Any = indexing.LazilyIndexedArray(OnDriver(data))
     return indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
@@ -162,7 +230,9 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
         isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
     )
     grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
-    return Wrapped(data, grain, file, path_behind(backend)), ...
+    wrapped = Wrapped(data, grain, file, path_behind(backend))
+    wrapped.has_index = bool(data.shape) and _has_index(backend)
+    return wrapped, ...
 
 
 def _layers(data: Any) -> list[Any]:
@@ -212,19 +282,64 @@ def _check_is_current(data: Any) -> None:
 
 def _is_packed_otherwise(data: Any, path: str) -> bool:
     """Descriptors tell nothing of a file that was closed, or written over. But the layers that
-    `open_dataset` made, which end with one that copies on writing, still have the old scale."""
+    `open_dataset` made, which end with one that copies on writing, still decode as for the old."""
     backend, *above = reversed(_layers(data))
-    place = f"{getattr(backend.datastore, '_group', None) or ''}/{backend.variable_name}"
-    if backend.dtype.kind not in "iuf" or not (now := netcdf.described_now(path, place.strip("/"))):
+    if backend.dtype.kind not in "iuf" or not (
+        now := netcdf.described_now(path, _place_of(backend))
+    ):
         return False
-    *_, dtype, _, attributes = now
-    opening = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
-    used = (getattr(getattr(x, "func", None), "keywords", {}) for x in opening)
-    return dtype.name != backend.dtype.name or any(
-        repr(np.ravel(given[name]).tolist()) != repr(np.ravel(attributes.get(name)).tolist())
-        for given in used
-        for name in given.keys() & {"scale_factor", "add_offset"}
-    )
+    _, shape, dtype, _, attributes = now
+    has_shrunk = len(shape) != len(backend.shape) or any(np.less(shape, backend.shape))
+    if has_shrunk or dtype.name != backend.dtype.name:
+        return True
+    used: dict[str, Any] = {}
+    for layer in itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above):
+        used |= getattr(getattr(layer, "func", None), "keywords", {})
+    times = (name for name in ("units", "calendar") if used.get(name) and name in attributes)
+    if any(_listed(used[name]) != _listed(attributes[name]) for name in times):
+        return True
+    fills = _bits([x for name in _FILLS for x in np.ravel(attributes.get(name, []))], dtype)
+    if used.keys() & {"encoded_fill_values", *_SCALES}:
+        return fills != _bits(used.get("encoded_fill_values", ()), dtype) or any(
+            _listed(used.get(name)) != _listed(attributes.get(name)) for name in _SCALES
+        )
+    # Either the old file had none, or it was opened with `mask_and_scale=False`.
+    gained = attributes.keys() & (_SCALES | _FILLS if fills else _SCALES)
+    return bool(gained - _described_names(gained)) and os.stat(path).st_ctime > _process_began()
+
+
+def _place_of(backend: Any) -> str:
+    return f"{getattr(backend.datastore, '_group', None) or ''}/{backend.variable_name}".strip("/")
+
+
+def _listed(value: Any) -> str:
+    return repr(np.ravel(value).tolist())
+
+
+def _bits(fills: Any, dtype: np.dtype) -> set[Any]:
+    """Fill values, in a form that is the same whether or not they were taken to be unsigned."""
+    numbers = (x for x in np.ravel(list(fills)).tolist() if isinstance(x, (int, float)) and x == x)
+    return {x % 256**dtype.itemsize if dtype.kind in "iu" else x for x in numbers}
+
+
+def _described_names(names: set[str]) -> set[str]:
+    """Those that the variable which xarray is chunking has a value for, decoded or not."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_name in ("_maybe_chunk", "chunk"):
+            variable = frame.f_locals.get("var", frame.f_locals.get("self"))
+            if isinstance(variable, Variable):
+                return {
+                    *variable.attrs,
+                    *(k for k in names if _listed(variable.encoding.get(k, np.nan)) != "[nan]"),
+                }
+    return names
+
+
+def _process_began() -> float:
+    """No file that has not changed since can have been replaced since it was opened."""
+    ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+    age = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
+    return time.time() - age
 
 
 def _is_replaced(backend: Any, path: str) -> bool:

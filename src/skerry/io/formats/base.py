@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import time
 import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
@@ -11,6 +12,7 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.layout.chunks import Positions
+from skerry.linux import has_lasting_inodes
 
 Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
@@ -20,6 +22,9 @@ ANYWHERE = "?"  # the location of data that another library reads, from files un
 _MOST_PARTS = 2**26  # the driver keeps a stamp for each
 _LONGEST_ADVISED = 2**26  # bytes
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
+_COARSE_CLOCK = 5  # Linux's CLOCK_REALTIME_COARSE, from which files get their times
+_SECOND, _JIFFIES = 10**9, 2 * 10**7  # The second is the most by which that clock lags.
+_has_inodes: dict[int, bool] = {}  # by device
 
 
 class File(ABC):
@@ -115,8 +120,23 @@ def stamp_of_path(path: str) -> int:
         status = os.stat(path)
     except FileNotFoundError:
         return 0
-    # Programs that unpack archives set the time of modification, but cannot set that of change.
-    return stamp_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns))
+    _let_tick_pass(status.st_ctime_ns)
+    if status.st_dev not in _has_inodes:
+        _has_inodes[status.st_dev] = has_lasting_inodes(path)
+    # Programs that unpack archives set the time of modification, but cannot set that of change. Two
+    # files that were made within one tick have the same times, and may take each other's place.
+    inode = status.st_ino * _has_inodes[status.st_dev]
+    return stamp_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
+
+
+def _let_tick_pass(changed: int) -> None:
+    """Until the file system's clock has moved on, a further change would leave the same times.
+
+    Some, such as Lustre, count in whole seconds. A time far ahead is from a clock that is wrong.
+    """
+    tick = 1 if changed % _SECOND else _SECOND
+    while 0 < (left := changed + tick - time.clock_gettime_ns(_COARSE_CLOCK)) <= tick + _JIFFIES:
+        time.sleep(max(left / _SECOND, 0.001))
 
 
 def location_of_file(path: str) -> str:

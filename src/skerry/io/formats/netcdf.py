@@ -25,6 +25,8 @@ from skerry.layout.tiles import extent as extent_of
 from skerry.units import MiB
 
 _MOST_IN_SANDBOX = 240 * MiB  # of one read, whose answer must fit in one message
+_MOST_REHEARSED = 2**22  # elements
+_TIMES = "units", "calendar"
 _numbers = itertools.count(1)
 _handles: dict[int, Any] = {}  # in the sandbox
 
@@ -61,6 +63,12 @@ class NetcdfFile(File):
             self._dataset = _open(self.path, cache=self._chunk_bytes)
         return np.asarray(self._dataset[self.variable][key or ...])
 
+    def rehearse(self) -> None:
+        """Raise if reading it could crash this process, by letting the sandbox go first."""
+        if self._has_index and math.prod(self.shape) <= _MOST_REHEARSED:
+            with opening(self.name):
+                sandbox.call(_read_all, self.path, self.variable, self._chunk_bytes)
+
     def read_ahead(self, key: Key) -> None:
         """Only the library knows where a chunk lies, so it helps only if all is wanted at once."""
         if extent_of(key) == self.shape:
@@ -86,6 +94,12 @@ def _read(number: int, path: str, variable: str, cache: int, key: Key) -> np.nda
     if number not in _handles:
         _handles[number] = _open(path, cache)
     return np.asarray(_handles[number][variable][key])
+
+
+def _read_all(path: str, variable: str, cache: int) -> None:
+    """Any error but a crash is left for its real reader to meet."""
+    with contextlib.suppress(Exception), _open(path, cache) as dataset:
+        dataset[variable][...]
 
 
 def _close(number: int) -> None:
@@ -140,7 +154,7 @@ def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[st
 
 def describe(stored: Any) -> tuple[Any, ...]:
     place = f"{stored.group().path}/{stored.name}".lstrip("/")
-    packing = {name: x for name, x in stored.__dict__.items() if name in (*ATTRIBUTES, "units")}
+    packing = {name: x for name, x in stored.__dict__.items() if name in (*ATTRIBUTES, *_TIMES)}
     return place, stored.shape, np.dtype(stored.dtype), stored.chunking(), packing
 
 
