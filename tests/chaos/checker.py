@@ -313,9 +313,6 @@ def excuse(history: History, call: Call) -> str | None:
         return "a full or damaged spill disk"
     if raised == "MeshError" and "time_out" in harms and "would get no further" in message:
         return "a job that ran out of time with nothing checkpointed"
-    is_own_source = f"target-{call.begin.get('seed')}.changing/" in message
-    if raised == "MeshError" and "source has gone" in message and is_own_source:
-        return "a recovery in the middle of a write whose source had changed"
     return None
 
 

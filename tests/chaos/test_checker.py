@@ -191,7 +191,7 @@ def test_a_spill_disk_excuses_only_its_own_drivers_errors():
     assert broken(parts) == {"no_false_alarm"}, "it costs a result, and not the mesh"
 
 
-def test_a_source_that_changed_excuses_only_the_recovery_of_its_own_write():
+def test_a_source_that_changed_excuses_no_recovery():
     parts, message = sound(), "a source has gone: files/target-7.changing/sst"
     parts["recover"][1] |= {"raised": "MeshError", "message": message}
     assert broken(parts) == {"recovers"}
@@ -201,7 +201,7 @@ def test_a_source_that_changed_excuses_only_the_recovery_of_its_own_write():
     parts["unharmed"][1] |= {"raised": "MeshError", "message": message}
     assert broken(parts) == {"recovers"}
     parts["unharmed"][0] |= {"seed": 7}
-    assert not broken(parts)
+    assert broken(parts) == {"recovers"}
 
 
 def test_a_write_from_a_damaged_source_may_not_return():

@@ -46,6 +46,7 @@ class Node:
     refused = False  # the program has been told that it does not fit
     is_array = True  # if not, it cannot be copied out of the workers
     is_cut = False  # its lineage has been forgotten
+    lacks_source = False  # a recovery has left it out, since a file has changed or gone
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
     sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
     pin: Any = None  # keeps what it reads in the store

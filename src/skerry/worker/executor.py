@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.errors import Cancelled, DiskAwayError, MeshError, misuse
+from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError, misuse
 from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import CombiningExchange, Stage
@@ -267,7 +267,7 @@ class Executor:
             DIGEST.pack(zlib.crc32(self._values[name].reshape(-1).view(np.uint8))),
             self._worker,
         )
-        is_spoilt = name in self._faults and isinstance(self._faults[name].error, DiskAwayError)
+        is_spoilt = name in self._faults and isinstance(self._faults[name].error, StoreError)
         if digests is None:  # Nobody can read a value that has a fault, so it may yet change.
             worker.digests[name] = b"" if name in self._faults else digest
         elif not is_spoilt and not digests.startswith(digest, worker.rank * DIGEST.size):

@@ -225,3 +225,30 @@ def test_and_so_are_dates_and_names_that_another_engine_reads(mesh, tmp_path, en
         kept = ds.persist()
     path.unlink()
     assert kept.compute().equals(whole)
+
+
+@pytest.mark.parametrize("then", ["nothing", "cancel", "kill", "release"])
+def test_a_file_that_has_gone_costs_a_recovery_only_its_own_arrays(tmp_path, then):
+    data = np.random.default_rng(0).random((1000, 1000))
+    with sk.Mesh(2, store=(tmp_path / "store").as_uri(), on_failure="recover") as mesh:
+        sound = sk.asarray(data).cumsum(0)
+        saved = opened(tmp_path / "kept", data, (100, 1000)).persist()
+        first = (opened(tmp_path / "x", data, (100, 1000)) + saved).cumsum(1)
+        second = sk.map_blocks(lambda block: -block, first)
+        del saved
+        mesh.wait()
+        (tmp_path / "x").rename(tmp_path / "away")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        for _ in range(2):
+            np.testing.assert_allclose(sound, data.cumsum(0))
+            later = second + 1
+            mesh.wait()
+            for x in later, first, second:
+                with pytest.raises(sk.StoreError, match="is gone"):
+                    x.to_numpy()
+            if then == "kill":
+                os.kill(mesh.workers[1].pid, signal.SIGKILL)
+            elif then != "nothing":
+                getattr(mesh, then)()
+        (tmp_path / "away").rename(tmp_path / "x")
+        np.testing.assert_allclose(later, 1 - (2 * data).cumsum(1))

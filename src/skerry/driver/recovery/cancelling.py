@@ -3,20 +3,24 @@
 The driver counts a value as stored when its batch leaves. So this is where it takes that back.
 """
 
+import logging
+from collections.abc import Sequence
 from functools import partial
 
 from skerry.driver import interrupts, sites
-from skerry.driver.graph import Node, ancestors, next_serial
+from skerry.driver.graph import Node, Value, ancestors, next_serial
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import is_safe
 from skerry.driver.recovery.replay import SourceGone, fetched
 from skerry.errors import PlanError
 from skerry.plan.instructions import Inventory
+from skerry.worker.shards import CHECK
 
 _FORGOTTEN = (
     "was saved over since, or outgrew the lineage that is kept (with store=, such arrays are "
     "checkpointed instead)"
 )
+_log = logging.getLogger("skerry")
 
 
 def roll_back(program: Program, by_rank: list[Inventory]) -> None:
@@ -38,8 +42,56 @@ def roll_back(program: Program, by_rank: list[Inventory]) -> None:
         graph.drops = list(set[int]().union(*names) - {node.name for node in graph.stored})
         graph.fresh, graph.cancelled_at = [], next_serial()
         program.forget_unfinished([own.digests for own in by_rank])
-        gaps = [node for node in graph.pending if node.is_cut or node.sources]
-        program.fill_gaps = partial(_fill_gaps, program, gaps)
+        _note_gaps(program)
+
+
+def leave_out(program: Program, nodes: Sequence[Node]) -> None:
+    """A recovery has made these pending, since their files have changed or gone. Each is tried
+    again whenever it is needed, so a file that was only away for a while costs nothing."""
+    for node in nodes:
+        node.lacks_source = True
+    if nodes:
+        _note_gaps(program)
+        _log.warning(
+            "skerry: the array made at %s cannot be recovered, as a source has gone. It will raise "
+            "if it is used, as will any other from that source",
+            sites.describe(nodes[0].site),
+        )
+
+
+def _note_gaps(program: Program) -> None:
+    gaps = [x for x in program.graph.pending if x.is_cut or x.sources or x.lacks_source]
+    program.fill_gaps = partial(_fill_gaps, program, gaps)
+
+
+def _past_lost_sources(
+    program: Program, gaps: list[Node], required: list[Node], optional: list[Node]
+) -> list[Node]:
+    """Try again what a recovery has left out, if it is required. Returns the optional nodes but for
+    the steps on the way to such a value, which would keep the same error."""
+    if not (lacking := [node for node in gaps if node.lacks_source]):
+        return optional
+    for node in ancestors(required, lambda x: x.name is not None or bool(x.sources)):
+        if node.lacks_source and node.name is None:
+            _try_again(program, node)
+    unsound = set(ancestors(lacking, lambda x: x.name is not None))
+    return [node for node in optional if node not in unsound]
+
+
+def _try_again(program: Program, node: Node) -> None:
+    """Store it, or else raise and leave it pending, as a stored error would be there for good."""
+    node.lacks_source, before = False, set(program.graph.stored)
+    try:
+        with program.aside():
+            program.ask(CHECK, [Value(program, node)])
+    except BaseException:
+        with interrupts.held_back():
+            node.lacks_source = True
+            for spoilt in [x for x in program.graph.stored if x not in before]:
+                program.graph.evict(spoilt)
+                spoilt.last_name = -1  # or a cancellation would take it back, with its error
+            _note_gaps(program)
+        raise
 
 
 def unsure_origins(program: Program, unfinished: float) -> list[str]:
@@ -73,6 +125,7 @@ def _fill_gaps(
         program.fill_gaps = None
         return optional
     gone: dict[Node, str] = {}
+    optional = _past_lost_sources(program, gaps, required, optional)
 
     def needed() -> list[Node]:
         return ancestors(
@@ -86,7 +139,8 @@ def _fill_gaps(
 
     lost: dict[Node, Node] = {}  # each with the node that cannot be had
     for node in needed():
-        causes = [node] if node.is_cut else [lost[x] for x in node.operands if x in lost]
+        is_lost = node.is_cut or node.lacks_source
+        causes = [node] if is_lost else [lost[x] for x in node.operands if x in lost]
         if causes and node.name is None:
             lost[node] = causes[0]
     for cause in (lost[node] for node in required if node in lost):

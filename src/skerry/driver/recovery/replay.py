@@ -28,6 +28,9 @@ class SourceGone(Exception):
 class Replay:
     """It starts from the latest sources that are not `gone`, and refuses if a value has none."""
 
+    may_leave_out = False  # the values whose files have changed or gone, and not refuse for them
+    left_out: Sequence[Node] = ()
+
     def __init__(self, main: Program, gone: dict[Source, str]) -> None:
         main.graph.collect()
         self._main, self._gone = main, gone
@@ -67,8 +70,13 @@ class Replay:
             ) from None
         except Unanswered as error:  # nothing has been lost, so it is worth another attempt
             raise MeshError(f"the mesh cannot be recovered yet, since {error}") from None
+        except MeshError as refusal:
+            if not (self.may_leave_out and isinstance(refusal.__cause__, StoreError)):
+                raise
+            self.left_out = [x for x, twin in twins.items() if _has_lost_a_source(program, twin)]
 
         with interrupts.held_back():
+            unsound = [twins.pop(node).node.name for node in self.left_out]
             for node in [node for node in main.graph.stored if node not in twins]:
                 main.graph.evict(node)
             for node, twin in twins.items():
@@ -77,7 +85,8 @@ class Replay:
             # The program will now see what this replay has made, so the next must make the same.
             for node, digested in self._undigested.items():
                 node.digests = digested.digests
-            main.graph.drops, main.next_name = [], program.next_name
+            main.graph.drops = [name for name in unsound if name is not None]
+            main.next_name = program.next_name
             main.forget_workers()
 
     def _repeat(self, program: Program) -> dict[Node, Value]:
@@ -143,3 +152,15 @@ def _check_files(program: Program, values: Sequence[Value]) -> None:
             raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
         for half in (values[::2], values[1::2]) if len(values) > 1 else ():
             _check_files(program, half)
+
+
+def _has_lost_a_source(program: Program, value: Value) -> bool:
+    try:
+        _check_files(program, [value])
+    except MeshError as refusal:
+        if not isinstance(refusal.__cause__, StoreError):
+            raise
+        return True
+    except Unanswered as error:
+        raise MeshError(f"the mesh cannot be recovered yet, since {error}") from None
+    return False

@@ -17,7 +17,7 @@ from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, Payload, Session
 from skerry.driver import interrupts
 from skerry.driver.program import Program
-from skerry.driver.recovery.cancelling import roll_back, unsure_origins
+from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
@@ -293,7 +293,9 @@ class Supervisor:
                 replay = Replay(program, gone)
                 session = self._newest = self._start()
                 program.look_for_caller()  # who could not reach this session until now
+                replay.may_leave_out = self.automatic
                 replay.run(session)
+                leave_out(program, replay.left_out)
                 self._sent.clear()
                 self.current, outer, self._restartable = session, self._restartable, True
                 try:
