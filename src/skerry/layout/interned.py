@@ -1,11 +1,21 @@
 """One object for each distinct value, so that comparing and hashing cost a pointer."""
 
+import os
 import threading
 from typing import Any, Self
 from weakref import WeakValueDictionary
 
 _instances: WeakValueDictionary[tuple[Any, ...], Any] = WeakValueDictionary()
 _lock = threading.RLock()
+
+
+def _after_fork() -> None:
+    """The thread that held the lock is not in the child."""
+    global _lock
+    _lock = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_after_fork)
 
 
 class Interned:

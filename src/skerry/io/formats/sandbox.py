@@ -35,6 +35,16 @@ _postponed = deque[tuple[Callable[..., None], tuple[Any, ...]]]()
 _caller: list[threading.Thread] = []  # the one that made the latest call
 
 
+def _after_fork() -> None:
+    """The thread that was making a call is not in the child, which starts a process of its own."""
+    global _lock
+    _lock = threading.Lock()
+    _postponed.clear()
+
+
+os.register_at_fork(after_in_child=_after_fork)
+
+
 def call(function: Callable[..., _T], *arguments: Any) -> _T:
     """`function(*arguments)`, over there. It must return what `net.values` can encode.
 
