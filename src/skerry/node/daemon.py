@@ -104,21 +104,29 @@ class Node:
         try:
             while True:
                 processes.reap()
-                if disk.poll() is not None:
-                    self._say("the disk's server has ended, and is being started again")
-                    time.sleep(watchdog.TICK)
-                    disk = self._serve_disk()
-                if self._membership is None:
-                    self._join()
-                elif reason := self._trouble(self._membership, ticker.tick()):
-                    self._say(f"leaving the cluster: {reason}")
-                    was_ready = self._membership.ready
+                try:
+                    if disk.poll() is not None:
+                        self._say("the disk's server has ended, and is being started again")
+                        time.sleep(watchdog.TICK)
+                        disk = self._serve_disk()
+                    self._stay_joined(ticker, spare=[disk.pid])
+                except OSError as error:  # The disk is served though the temporary folder is full.
+                    self._say(f"this machine cannot be in the cluster for now: {error}")
                     self._leave(spare=[disk.pid])
-                    time.sleep(0 if was_ready else _AFTER_FAILURE)
-                ready = self._membership and self._membership.ready
-                time.sleep(ticker.remaining() if ready else _STARTING)
+                    time.sleep(_AFTER_FAILURE)
         finally:
             self._leave(spare=[])
+
+    def _stay_joined(self, ticker: watchdog.Ticker, spare: list[int]) -> None:
+        if self._membership is None:
+            self._join()
+        elif reason := self._trouble(self._membership, ticker.tick()):
+            self._say(f"leaving the cluster: {reason}")
+            was_ready = self._membership.ready
+            self._leave(spare)
+            time.sleep(0 if was_ready else _AFTER_FAILURE)
+        ready = self._membership and self._membership.ready
+        time.sleep(ticker.remaining() if ready else _STARTING)
 
     def _serve_disk(self) -> subprocess.Popen[bytes]:
         """It ends when its standard input closes, as it does if this process is killed."""

@@ -56,10 +56,19 @@ class Membership:
         self._config, self._key, self._silent = config, key, 0.0
         self._folder = Path(tempfile.mkdtemp(prefix="skerry-", dir=_short_temporary()))
         self._log = self._folder / "start.log"
-        self._keys = ray_keys.write(key, config.address, self._folder)
+        self._processes: list[subprocess.Popen[bytes]] = []
+        try:
+            self._start()
+        except BaseException:
+            self.clean_up()
+            raise
+
+    def _start(self) -> None:
+        config = self._config
+        self._keys = ray_keys.write(self._key, config.address, self._folder)
         ray = [sys.executable, "-P", "-m", "ray.scripts.scripts"]
-        self._processes = [self._run([*ray, *self._ray_arguments()])]
-        if head is None:
+        self._processes.append(self._run([*ray, *self._ray_arguments()]))
+        if self.head is None:
             ports = (str(config.ports[p]) for p in (Port.RAY_HEAD, Port.RAYLET, Port.GATEWAY))
             gateway = python_command("skerry.node.run_gateway", config.address, *ports)
             self._processes.append(self._run(gateway))

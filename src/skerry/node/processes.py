@@ -1,11 +1,12 @@
 """Ending a node's own processes, and nobody else's."""
 
 import contextlib
+import errno
 import os
 import signal
 from collections.abc import Collection
 
-from skerry.linux import ProcessTree
+from skerry.linux import ProcessTree, stat_of
 from skerry.net.watchdog import attempts
 
 
@@ -22,6 +23,21 @@ def kill_descendants(spare: Collection[int] = ()) -> None:
         spared = {pid for top in spare for pid in (top, *tree.descendants(top))}
         if not (doomed := [pid for pid in tree.descendants(os.getpid()) if pid not in spared]):
             return
+        family = {os.getpid(), *doomed}
         for pid in doomed:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+            with contextlib.suppress(OSError, IndexError):  # It has ended.
+                _kill_if_child_of(family, pid)
+
+
+def _kill_if_child_of(parents: Collection[int], pid: int) -> None:
+    """Since it was listed, its number may have gone to another's process, or to one's thread."""
+    process = os.open(f"/proc/{pid}", os.O_DIRECTORY)  # This stays with the process, as a pidfd.
+    try:
+        if int(stat_of(pid)[1]) in parents:
+            try:
+                signal.pidfd_send_signal(process, signal.SIGKILL)
+            except OSError as error:
+                if error.errno != errno.ESRCH:  # The kernel is too old, or a sandbox forbids it.
+                    os.kill(pid, signal.SIGKILL)
+    finally:
+        os.close(process)
