@@ -300,3 +300,17 @@ def test_a_worker_lost_as_cancelled_work_is_fetched_again_is_recovered_from(monk
             y = x + 1
             mesh.wait()
         assert transfers._fill is fill and np.array_equal(y.to_numpy(), data + 1)
+
+
+def test_checkpoints_that_come_and_go_do_not_each_leave_a_record(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints, "_SMALL", 0)
+    with sk.Mesh(2, store=tmp_path) as mesh:
+        x = sk.arange(1000)
+        for _ in range(12):
+            x = x + 1
+            mesh.wait()
+            assert mesh._program.checkpoints.secure() and names(mesh)
+        assert len(os.listdir(tmp_path / ".skerry/records")) <= 4
+        lose(mesh)
+        mesh.recover()
+        assert np.array_equal(x.to_numpy(), np.arange(1000) + 12)

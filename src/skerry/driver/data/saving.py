@@ -125,10 +125,12 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
         raise
 
     def unpin_and_discard() -> None:
-        release()
-        discard()
+        if unused:  # A second call must not remove the next checkpoint that has this name.
+            release()
+            discard()
+            spare_names.append(unused.pop())
 
-    release = pin.release
+    release, unused, spare_names = pin.release, [name], value.program.owner._cleanup.spare_names
     fetch = partial(_fetch, version, None, value.layout)
     return Source(fetch, discard=unpin_and_discard, pin=pin)
 

@@ -9,19 +9,25 @@ import json
 import logging
 import os
 import secrets
+import signal
 import subprocess
 import sys
-import time
 from datetime import date
+from functools import partial
+from urllib.parse import unquote
 
 from skerry.booting import python_command
+from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import NotSavedError, StoreError
+from skerry.io.store import standalone
 from skerry.io.store.cluster import choose_store
 from skerry.io.store.places import Store
+from skerry.net.watchdog import comes_true
 
 CHECKPOINTS = "skerry-checkpoints"
 _PAUSES = (0, 2, 10, 60, 600)  # seconds before each attempt
+_LONGEST_LIFE = 900  # seconds from the driver's end, whatever the store does
 _log = logging.getLogger("skerry")
 # These finish the work of meshes that could not reach their stores, once this process has ended.
 _waiting: list[subprocess.Popen[bytes]] = []
@@ -45,11 +51,13 @@ class Cleanup:
         self._where, self._cluster, self._machines, self._finder = where, cluster, machines, finder
         self._process: subprocess.Popen[bytes] | None = None
         self._has_checkpoints = False
+        # Those of checkpoints that were removed. The store keeps a record of every name for ever.
+        self.spare_names: list[str] = []
 
     def new_name(self) -> str:
         self.arm()
         self._has_checkpoints = True
-        return self._prefix + secrets.token_hex(4)
+        return self.spare_names.pop() if self.spare_names else self._prefix + secrets.token_hex(4)
 
     def arm(self) -> None:
         """The mesh is about to put something of its own in the store."""
@@ -92,15 +100,27 @@ def _remove_checkpoints(store: Store, prefix: str) -> None:
             store.remove(name)
 
 
+def _has_gone(where: str | None) -> bool:
+    """Whether the store's folder has been deleted, or the secret without which none answers."""
+    if where is None or where.startswith(standalone.SCHEME):
+        return not (secret.location().exists() or standalone.credentials_file().exists())
+    folder = where.removeprefix("file://")
+    return "://" not in folder and not (os.path.isdir(folder) or os.path.isdir(unquote(folder)))
+
+
 def main() -> None:
+    # The driver may have passed on an ignored or a blocked signal, and a hung folder never answers.
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])
+    signal.alarm(_LONGEST_LIFE)
     prefix, (where, cluster, machines) = sys.argv[1], json.loads(sys.argv[2])
-    if where and "://" not in where and not os.path.isdir(where):
-        return
-    store = choose_store(where, cluster, machines, idle=False)
-    assert store
     for pause in _PAUSES:
-        time.sleep(pause)
-        with contextlib.suppress(StoreError), store.catalog() as catalog:
-            _remove_checkpoints(store, prefix)
-            catalog.persist("unpin", catalog.pinned)  # from here, the driver can be seen to be dead
+        if comes_true(partial(_has_gone, where), within=pause, pause=1.0):
+            return
+        with contextlib.suppress(StoreError):
+            store = choose_store(where, cluster, machines, idle=False)
+            assert store
+            with contextlib.closing(store), store.catalog() as catalog:
+                _remove_checkpoints(store, prefix)
+                catalog.persist("unpin", catalog.pinned)  # From here the driver is seen to be dead.
             return
