@@ -1,6 +1,6 @@
 # Blank machines that started first founded a second store
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 ## How it showed
 
@@ -19,8 +19,7 @@ host in `--head`, and at least two machines, have shown a blank disk; until then
 `Unfounded`, which a job waits out for its deadline. If several heads are listed, the head founds
 the store as soon as it can, so that one that dies before the first save stops nothing.
 
-It stays open where every listed head is blank, as
-`blank_machines_that_include_every_head_found_no_second_store` shows; see bug-every-head-blank.md.
+For a cluster whose every listed head is blank, see bug-every-head-blank.md.
 
 ## Cost
 

@@ -24,7 +24,7 @@ were left to another reader.
 | `verify` passed a damaged list of readers | bug-verify-passes-a-store-at-risk.md |
 | One machine under two addresses counted as two | bug-both-copies-on-one-machine.md |
 | A head that woke alone took the cluster over | bug-head-wakes-alone.md |
-| Open: every listed head is blank | bug-every-head-blank.md |
+| Every listed head is blank | bug-every-head-blank.md |
 
 Some waits are still longer than at 212931b, though under 30 s: a refusal for want of a silent disk
 takes 16 s in place of 8, as a pause under the deadline must be borne, and a crowd's new link 21 s.

@@ -18,9 +18,10 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+import pytest
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 SKERRY, DRIVER = (sys.executable, "-m", "skerry"), "10.7.0.100"
 
@@ -73,7 +74,7 @@ class Cluster:
             processes = self.processes(k)
             self._nodes[k].kill()
             self._nodes.pop(k).wait()
-            psutil.wait_procs(processes[1:], 30)
+            until(lambda ended=processes[1:]: not any(map(is_running, ended)))
 
     def processes(self, k):
         return psutil.Process(self._nodes[k].pid).children(recursive=True)
@@ -92,6 +93,13 @@ class Cluster:
     def heal(self):
         for host in self._inside:
             self._ip(host, "neigh flush dev wire nud all")
+
+
+def is_running(process):
+    """`psutil.wait_procs` can raise for a process that is being reaped just then."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
 
 
 def skerry(*words):
@@ -142,13 +150,11 @@ def blank_machines_that_start_first_found_no_second_store():
                 assert (sk.load(name).to_numpy() == np.arange(1000)).all()
 
 
-@known_bug
 @case("lost", seconds=400)
 def blank_machines_that_include_every_head_found_no_second_store():
     """The only head gets a new disk, and starts with a new machine while the old ones are off.
 
-    Nothing that is running has seen the store, so they pass for a new cluster, and a save founds a
-    second one. When the old machines join, nothing loads. See journal/bug-every-head-blank.md.
+    What was saved before must load once the old machines have joined.
     """
     with Cluster(3, heads=1) as cluster:
         cluster.start(0, 1)
@@ -165,6 +171,38 @@ def blank_machines_that_include_every_head_found_no_second_store():
             cluster.start(1)
             cluster.wait()
             assert (sk.load("progress").to_numpy() == np.arange(1000)).all()
+
+
+@case("lost", seconds=400)
+def second_store_is_joined_to_the_first():
+    """A blank head that remembers the store does not say that nothing is saved. One that does not
+    may found another, but then no save of either is lost when their disks meet."""
+    with Cluster(3, heads=1) as cluster:
+        cluster.start(0, 1)
+        cluster.wait()
+        with sk.Mesh(2, cluster=cluster.heads):
+            for name in "old", "both":
+                sk.save(sk.arange(1000), name)
+        cluster.stop(0, 1)
+        shutil.rmtree("n0")
+        cluster.start(0, 2)
+        cluster.wait()
+        with sk.Mesh(2, cluster=cluster.heads, deadline=5):
+            with pytest.raises(sk.StoreError, match="remembers an earlier store"):
+                sk.load("old")
+            for reminder in Path().glob("voters-*"):
+                reminder.unlink()
+            for name in "new", "both":
+                sk.save(sk.arange(1000) + 1, name)
+        cluster.start(1)
+        cluster.wait()
+        said = skerry("store", "repair", cluster.heads)
+        assert said.returncode == 0, said
+        (kept,) = [x.split()[0] for x in said.stdout.splitlines() if "earlier save of 'both'" in x]
+        cluster.stop(1)
+        with sk.Mesh(2, cluster=cluster.heads):
+            for name, added in ("old", 0), (kept, 0), ("new", 1), ("both", 1):
+                assert (sk.load(name).to_numpy() == np.arange(1000) + added).all()
 
 
 @case("wrong", seconds=400)

@@ -220,3 +220,10 @@ def test_a_caller_at_the_back_of_a_crowd_waits_to_be_greeted(monkeypatch):
         server = rpc.Server(listener, tls.issue(SECRET, "disk n1"), lambda caller, _: caller)
         with contextlib.closing(server):
             assert answer.result() == "alice"
+
+
+def test_calls_beyond_a_callers_links_wait_their_turn():
+    """As when a thousand workers, each with several threads, write to one disk."""
+    server = serving(lambda _, __, k: time.sleep(0.05) or k, links=4)
+    with server as address, ThreadPoolExecutor(12) as pool:
+        assert list(pool.map(lambda k: call(address, BOB, "x", k), range(24))) == [*range(24)]

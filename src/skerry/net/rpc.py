@@ -9,7 +9,9 @@ silence, and never by how long it takes.
 
 import contextlib
 import errno
+import random
 import socket
+import time
 from collections import deque
 from collections.abc import Callable, Container
 from concurrent.futures import wait
@@ -18,17 +20,18 @@ from typing import Any, NamedTuple
 
 from skerry.linux import is_readable
 from skerry.net.channel import Channel
-from skerry.net.connections import Address, acceptor, connect
+from skerry.net.connections import DROPPED, Address, acceptor, connect
 from skerry.net.quotas import Account, Limits
 from skerry.net.threads import in_background
 from skerry.net.tls import Credentials
-from skerry.net.watchdog import TICK
+from skerry.net.watchdog import TICK, Watchdog
 from skerry.net.wire import Bytes, Garbled, frame, parse
 
 SILENCE = 8.0  # seconds, after which a client gives a server up
 _LONGEST_IDLE = 300.0  # and a server a client, who will call again if it needs to
 _GREETING, _LONGEST_QUEUE = 0.03, 13.0  # seconds for a busy server to admit one client, and a crowd
 _OBJECT = 80  # bytes of memory, for what a message can say in as little as one
+_SPARE = 2**16  # bytes
 _ASCII = bytes(range(128))  # in MessagePack, none of these starts an object of its own
 
 
@@ -82,11 +85,10 @@ class Client:
         if plain and isinstance(plain[-1], Bytes):
             attachment = plain.pop()
         request = Request(method, plain, None if attachment is None else len(attachment))
-        channel = self._borrow()
+        channel, reply = self._send(frame(request), attachment or b"")
         try:
-            channel.put_frame(frame(request), self._silence, attachment or b"", listening=True)
-            while isinstance(reply := channel.take(_FROM_A_SERVER, self._silence), Working):
-                pass
+            while isinstance(reply, Working):
+                reply = channel.take(_FROM_A_SERVER, self._silence)
             if isinstance(reply, Answer) and reply.attached is not None:
                 size = _checked(reply.attached, Limits().attachment)
                 reply = Answer(_attachment(channel, size, self._silence, into))
@@ -101,6 +103,24 @@ class Client:
     def close(self) -> None:
         while self._idle:
             self._idle.pop().close()
+
+    def _send(self, framed: Bytes, attachment: Bytes) -> tuple[Channel, Any]:
+        """A link that has taken a request, and the first word on it.
+
+        A server hangs up on a caller's idle links, and on new ones, while that caller has too many.
+        It has then done nothing. One that has died refuses the next link, which ends this.
+        """
+        waiting, pause = Watchdog(self._greeting, blocking=self._greeting), 0.01
+        while True:
+            channel = self._borrow()
+            try:
+                channel.put_frame(framed, self._silence, attachment, listening=True)
+                return channel, channel.take(_FROM_A_SERVER, self._silence)
+            except BaseException as error:
+                channel.close()
+                if not isinstance(error, DROPPED) or waiting.expired():
+                    raise
+            time.sleep(random.uniform(0, pause := min(2 * pause, TICK)))
 
     def _borrow(self) -> Channel:
         while True:
@@ -221,8 +241,18 @@ class Server:
 def _request(channel: Channel, length: int, limits: Limits) -> Any:
     """One that would take far more memory when decoded than it does as bytes is refused."""
     channel.take_attachment(framed := bytearray(length), limits.silence)
-    _checked(_OBJECT * len(framed.translate(None, _ASCII)), limits.memory)
+    _checked(_swollen(framed), limits.memory)
     return parse(framed, Request)
+
+
+def fits(limits: Limits, *arguments: Any) -> bool:
+    """Whether a server with these limits would take a request, with a little to spare."""
+    framed = frame(Request("", list(arguments)))
+    return len(framed) + _SPARE <= limits.message and _swollen(framed) + _SPARE <= limits.memory
+
+
+def _swollen(framed: bytearray) -> int:
+    return _OBJECT * len(framed.translate(None, _ASCII))
 
 
 def _checked(size: int, most: float) -> int:

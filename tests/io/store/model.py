@@ -8,19 +8,22 @@ is a crash, and in every state a load is tried with each disk that may be missin
   it is the only one that may fail to answer, which is promise 3's "one at a time". A scenario
   may also have that disk refuse some writes all along, as one that is full does.
 
+A scenario may begin with two stores, which have each saved the name. A load then joins them if it
+can, and must find both saves.
+
 Clocks stand still, and later savers draw lower nonces, so neither helps.
 """
 
 import json
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import cache
 from typing import Any, NamedTuple
 
-from skerry.io.store.protocol import membership, records
-from skerry.io.store.protocol.terms import NoQuorum, Roster, Round, stamp
+from skerry.io.store.protocol import joining, membership, records
+from skerry.io.store.protocol.terms import Divided, NoQuorum, Roster, Round, stamp
 from skerry.io.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
 
-KEY, FIRST = "name", stamp(1, "5")
+KEY, FIRST, RIVAL = "name", stamp(1, "5"), stamp(1, "6")
 Actor = Callable[[], Generator[Any, Any, None]]  # yields a Round, or an event for the history
 
 
@@ -36,12 +39,14 @@ class Scenario(NamedTuple):
     snapshots: bool = False  # a disk may go back to any earlier moment, and not only to the start
     always_loads: bool = True  # with a disk missing, too
     refused: tuple[str, ...] = ()  # the methods that the first disk has no room for
+    rivals: str = ""  # the members of a later store, which may have been the first one's before
 
 
 class History(NamedTuple):
     chunks: frozenset[str] = frozenset([FIRST])  # the versions whose data exists
     finished: frozenset[str] = frozenset([FIRST])  # returned, or died before another began
     outdated: frozenset[str] = frozenset()  # finished before a save that has returned began
+    returned: frozenset[str] = frozenset()
 
 
 class Process(NamedTuple):
@@ -121,25 +126,45 @@ def chooser(disks: str, nonce: str, unfit: str = "", together: str = "") -> Acto
     return act
 
 
-def roster_of(members: str) -> Roster:
-    return Roster("s", 1, tuple(members))
+def joiner(disks: str) -> Actor:
+    def act() -> Generator[Any, Any, None]:
+        yield from _joining(disks)
+
+    return act
+
+
+def _joining(disks: Sequence[str]) -> Generator[Any, Any, None]:
+    try:
+        yield from membership.survey(disks)
+    except Divided as error:
+        yield from joining.join(error.seats, lambda key, record: (record["version"], record))
+
+
+def roster_of(members: str, store: str = "s") -> Roster:
+    return Roster(store, 1, tuple(members))
+
+
+def _first_contents(scenario: Scenario, disk: str) -> str:
+    for members, store, version in (scenario.rivals, "r", RIVAL), (scenario.members, "s", FIRST):
+        if disk in members:
+            entry = BLANK_ENTRY | {"stamp": version, "record": {"version": version, "arrays": []}}
+            seat = BLANK_SEAT | {"roster": roster_of(members, store), "caught_up": True}
+            return _text({SEAT: seat, KEY: entry})
+    return _text({})
 
 
 def explore(scenario: Scenario) -> int:
     """The number of states. Raises `Violation`, with the steps that lead to it."""
-    entry = BLANK_ENTRY | {"stamp": FIRST, "record": {"version": FIRST, "arrays": []}}
-    seat = BLANK_SEAT | {"roster": roster_of(scenario.members), "caught_up": True}
+    look = _problem_of_joining if scenario.rivals else _problem
     start = State(
-        tuple(
-            _text({SEAT: seat, KEY: entry} if d in scenario.members else {}) for d in scenario.disks
-        ),
+        tuple(_first_contents(scenario, disk) for disk in scenario.disks),
         (Process(),) * len(scenario.actors),
     )
     stack = [(start, (start.disks[0],), ())]
     seen = {(start, (start.disks[0],))}
     while stack:
         state, pasts, path = stack.pop()
-        if problem := _problem(scenario.disks, scenario.always_loads, *state[:1], *state[2:]):
+        if problem := look(scenario.disks, scenario.always_loads, *state[:1], *state[2:]):
             raise Violation("\n".join([problem, *_unwound(path)]))
         for label, after in _steps(scenario, state, pasts):
             node = after, _pasts(scenario, after, pasts)
@@ -234,6 +259,7 @@ def _noted(state: State, who: int, event: str, subject: Any) -> State:
             history.outdated | process.earlier,
         )
         history = history._replace(finished=finished, outdated=outdated)
+        history = history._replace(returned=history.returned | {process.version})
     if event != "written":
         process = Process(earlier=frozenset(), version=process.version, dead=True)
     return state._replace(processes=_with(state.processes, who, process), history=history)
@@ -257,12 +283,47 @@ def _problem(
     return None
 
 
+@cache
+def _problem_of_joining(
+    names: str, _: bool, disks: tuple[str, ...], history: History, forgot: str | None
+) -> str | None:
+    """At most one save runs. If it is in one store alone, it may replace that store's first."""
+
+    def load(present: list[str]) -> Generator[Any, Any, list[str]]:
+        yield from _joining(present)
+        roster = (yield from membership.survey(present)).roster
+        if not roster.ancestors:
+            return []  # With a disk missing, a store may be out of sight.
+        found = []
+        for key in KEY, FIRST, RIVAL, *sorted(history.chunks - {FIRST}):
+            found.append((yield from records.look_up(roster, key)).record["version"])
+        return found
+
+    begun = history.chunks - {FIRST}
+    for missing in (None, *(forgot or names)):
+        present = {name: disk for name, disk in zip(names, disks) if name != missing}
+        if not (found := _run(load(list(present)), present)):
+            if not (missing or forgot):
+                return "the stores cannot be joined"
+        elif found[0] not in (history.returned or {RIVAL, *begun}):
+            return f"a load without {missing} gives the outdated {found[0]}"
+        elif len({FIRST, RIVAL} - set(found)) > len(begun & set(found)):
+            return f"without {missing}, only {found} are left"
+    return None
+
+
 def _load(disks: dict[str, str]) -> str | None:
     def load() -> Generator[Any, Any, records.Found]:
         view = yield from membership.survey(list(disks))
         return (yield from records.look_up(view.roster, KEY))
 
-    procedure, replies = load(), None
+    found = _run(load(), disks)
+    return None if found is None else found.record["version"]
+
+
+def _run(procedure: Generator[Any, Any, Any], disks: dict[str, str]) -> Any:
+    """Its result, with no faults but that the other disks are missing. None if it is refused."""
+    replies = None
     try:
         while True:
             request, replies = procedure.send(replies), {}
@@ -272,7 +333,7 @@ def _load(disks: dict[str, str]) -> str | None:
                 )
                 replies |= {} if answer is None else {name: json.loads(answer)}
     except StopIteration as end:
-        return end.value.record["version"]
+        return end.value
     except NoQuorum:
         return None
 
@@ -315,6 +376,8 @@ def _canonical(actor: Actor, past: tuple[str, ...]) -> tuple[str, ...]:
     """One past for all that led to the same requests. A procedure keeps nothing of a round's
     answers that its later requests or its result do not show, so their futures are alike."""
     requests = [_next(actor, past[:count]) for count in range(len(past) + 1)]
+    if isinstance(requests[-1], Round) and requests[-1].method == "seal":
+        return past  # But a join keeps what it has heard while it seals each store in turn.
     return _alike.setdefault((actor, _text(requests)), past)
 
 
@@ -340,6 +403,6 @@ def _unwound(path: Any) -> list[str]:
 
 def forget() -> None:
     """Empty the caches, which a test that alters the protocol would otherwise share."""
-    for function in (_problem, _deliver, _next, _canonical):
+    for function in (_problem, _problem_of_joining, _deliver, _next, _canonical):
         function.cache_clear()
     _alike.clear()

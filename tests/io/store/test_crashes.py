@@ -18,7 +18,7 @@ from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.places import Store
 from skerry.layout import Layout, Spec
 from skerry.worker.context import Worker
-from tests.io.store.support import eventually, version_folders
+from tests.io.store.support import chunk_files, eventually, version_folders
 
 LAYOUT = Layout.replicated((1,), (5,))
 
@@ -47,14 +47,15 @@ class PowerCuts:
             self._pins.append(os.open(path, os.O_PATH))  # so that its inode is not used again
             if stat.S_ISDIR(status.st_mode):
                 with os.scandir(path) as entries:
-                    self._safe[status.st_ino] = {e.name: (e.inode(), e.is_dir()) for e in entries}
+                    listed = {e.name: (e.inode(), e.is_dir()) for e in entries}
+                self._safe[status.st_ino, True] = listed
             else:
-                self._safe[status.st_ino] = Path(path).read_bytes()
+                self._safe[status.st_ino, False] = Path(path).read_bytes()
 
     def _survivor(self, inode: int, is_folder: bool):
         if not is_folder:
-            return self._safe.get(inode, b"")
-        return {name: self._survivor(*x) for name, x in self._safe.get(inode, {}).items()}
+            return self._safe.get((inode, False), b"")
+        return {name: self._survivor(*x) for name, x in self._safe.get((inode, True), {}).items()}
 
 
 def _tree(folder: Path) -> dict:
@@ -94,9 +95,9 @@ def save(store: Store, number: int, between=lambda: None) -> None:
     store.save("x", dict.fromkeys("ab", Spec(LAYOUT, np.dtype(int))), {}, write)
 
 
-def load(store: Store) -> int | None:
+def load(store: Store, name: str = "x") -> int | None:
     with contextlib.suppress(FileNotFoundError):
-        version, found = store.find("x"), np.empty((2, 5), int)
+        version, found = store.find(name), np.empty((2, 5), int)
         for label, out in zip("ab", found):
             chunks.read_box(worker(), store.source(version, label, {}), (slice(0, 5),), out)
         (number,) = np.unique(found)
@@ -128,6 +129,33 @@ def test_a_power_cut_before_any_sync(tmp_path, monkeypatch, disks, thorough):
                 trees = [safe, written, *one]
                 for tree in trees if thorough else [trees[turn % len(trees)]]:
                     assert loaded(tree) in (old, new)
+
+
+@pytest.mark.parametrize("harm", ["emptied", "lost"])
+def test_a_power_cut_at_any_moment_of_a_repair(tmp_path, monkeypatch, harm):
+    def mend(store):
+        with store.catalog() as catalog:
+            repair.repair(catalog, deep=True, without=catalog.view().absent)
+
+    monkeypatch.setattr("skerry.io.store.disks.volume._TURN", 0.01)  # the trees have dead writers
+    with contextlib.closing(cuts := PowerCuts(root := plant({}, tmp_path / "live"), monkeypatch)):
+        save(store_at(root, "ABC"), 1)
+        gone = chunk_files(root)[0].relative_to(root).parts[0]
+        (root / gone).rename(tmp_path / "gone")
+        cuts._fsync(fd := os.open(root, os.O_DIRECTORY))
+        os.close(fd)
+        disks = "ABC" if harm == "emptied" else "ABC".replace(gone, "")
+        cuts.moments.clear()
+        mend(store_at(root, disks))
+        moments = [*cuts.moments, cuts.trees()]
+    monkeypatch.setattr(os, "fsync", lambda fd: None)
+    assert len(moments) > 8
+    for turn, (safe, written) in enumerate(moments):
+        cut = plant(written if turn % 2 and turn < len(moments) - 1 else safe, tmp_path / str(turn))
+        assert load(store_at(cut, disks)) == 1
+        if turn < len(moments) - 1:  # What the whole repair has made must need no second one.
+            mend(store_at(cut, disks))
+        assert [load(store_at(cut, disks.replace(lost, ""))) for lost in disks] == [1] * len(disks)
 
 
 def test_a_save_that_was_taken_for_abandoned_cannot_commit(tmp_path):

@@ -398,3 +398,27 @@ def test_a_lease_that_a_saver_left_after_its_commit_is_removed(tmp_path):
     assert not lease.exists() and any(version.iterdir())
     with sk.Mesh(3, machines=3, store=tmp_path):
         assert same_bits(sk.load("x"), data)
+
+
+def test_a_death_is_reported_while_an_old_checkpoints_record_hangs(tmp_path, monkeypatch):
+    def harm_and_remove(store, name, check=bool):
+        if not killed:
+            hang(tmp_path / ".skerry" / "records" / key_of(name))
+            os.kill(mesh.workers[0].pid, signal.SIGKILL)
+            killed.append(time.monotonic())
+        remove(store, name, check)
+
+    remove, killed = Store.remove, []
+    monkeypatch.setattr("skerry.driver.recovery.checkpoints._SMALL", 0)
+    monkeypatch.setattr(Store, "remove", harm_and_remove)
+    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+        mesh._store._scrubber.stop()  # or it would hang too
+        x = sk.arange(1000)
+        with pytest.raises(sk.MeshError, match=r"rank 0 .* was killed"):
+            for _ in range(5):
+                x = x + 1
+                mesh.wait()
+                mesh._program.checkpoints.secure()
+        assert time.monotonic() - killed[0] < 30
+        for record in filter(Path.is_fifo, (tmp_path / ".skerry/records").iterdir()):
+            record.unlink()

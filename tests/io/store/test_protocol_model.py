@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.io.store.protocol import records
+from skerry.io.store.protocol import joining, records
 from skerry.io.store.protocol.terms import Roster, stamp
 from skerry.io.store.protocol.voter import Voter
 from tests.io.store import model
@@ -40,7 +40,20 @@ def choosing(members, refused=(), **facts):
     return Scenario("ABC", members, actors, always_loads=False, refused=refused)
 
 
+def meeting(other, disks="ABC", first="AC", second="AB"):
+    """A was a member of the first store, and was blank when it founded the second with B."""
+    actors = {
+        "a save in the second": saver(model.roster_of(second, "r"), "9"),
+        "a save in the first": saver(model.roster_of(first), "9"),
+        "a save in either": saver(disks, "9"),
+        "a change": changer(second, second, "x"),
+        "a join": model.joiner(disks),
+    }
+    return Scenario(disks, first, (model.joiner(disks), actors[other]), rivals=second)
+
+
 SMALL = {
+    "a join and a save in the second store": lambda: meeting("a save in the second"),
     "a save after a crash, on 2": lambda: two_savers("AB", in_turn=True, snapshots=True),
     "a save after a crash, on 3": lambda: two_savers("ABC", in_turn=True),
     "two saves at once, on 2": lambda: two_savers("AB"),
@@ -52,6 +65,10 @@ SMALL = {
     "a save and a refilling": lambda: changing("AB", "AB", "AB"),
 }
 LARGE = {
+    "a join and a save in the first store": lambda: meeting("a save in the first", "ABCD", "ACD"),
+    "a join and a save that finds its store": lambda: meeting("a save in either"),
+    "a join and a change of roster": lambda: meeting("a change"),
+    "two joins at once": lambda: meeting("a join"),
     "a save after a crash, on 3, with any past": lambda: two_savers(
         "ABC", in_turn=True, snapshots=True
     ),
@@ -105,6 +122,18 @@ def test_it_catches_a_cleaner_that_takes_no_promises(monkeypatch):
     monkeypatch.setattr(Voter, "promise", lambda self, roster, key, _: self._merge(roster, key))
     with pytest.raises(Violation):
         explore(cleaning("AB"))
+
+
+def test_it_catches_a_join_that_does_not_stop_the_stores(monkeypatch):
+    monkeypatch.setattr("skerry.io.store.protocol.voter.is_sealed", lambda seat, roster: False)
+    with pytest.raises(Violation):
+        explore(meeting("a save in the second"))
+
+
+def test_it_catches_a_join_that_keeps_one_save_of_a_name(monkeypatch):
+    monkeypatch.setattr(joining, "_joined", lambda tables, _: joining.merged_by_key(tables))
+    with pytest.raises(Violation):
+        explore(meeting("a save in the second"))
 
 
 def test_it_catches_collecting_too_eagerly(monkeypatch):

@@ -11,7 +11,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import repair
-from skerry.io.store.catalog import Interrupted
+from skerry.io.store.catalog import Catalog, Interrupted
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.places import open_store
@@ -231,3 +231,42 @@ def test_the_daily_reading_does_not_hold_up_the_repair_of_a_lost_disk(tmp_path, 
             eventually(lambda: chunk_files(tmp_path / "machine-1"))
         finally:
             has_ended.set()
+
+
+def test_the_daily_reading_needs_no_process_to_last_a_day(tmp_path):
+    def watch_until(condition):
+        with contextlib.closing(open_store(tmp_path, 2)) as store:
+            store.watch()
+            eventually(condition, 30)
+
+    saved_in(tmp_path, 2)
+    marks = [tmp_path / f"machine-{k}/.skerry-scrubbed" for k in range(2)]
+    watch_until(lambda: all(mark.exists() for mark in marks))
+    sound = (chunk := chunk_files(tmp_path)[0]).read_bytes()
+    chunk.write_bytes(bytes(len(sound)))
+    for mark in marks:
+        os.utime(mark, (time.time() - 25 * 3600,) * 2)
+    watch_until(lambda: chunk.read_bytes() == sound and marks[0].stat().st_mtime > time.time() - 99)
+
+
+def test_a_stand_ins_server_that_dies_as_a_save_begins_is_started_again(tmp_path, monkeypatch):
+    def kill_and_view(catalog):
+        while doomed:
+            (server := doomed.pop()).kill()
+            server.wait()
+        return view(catalog)
+
+    with contextlib.closing(open_store(tmp_path, 2)) as store:
+        view, doomed = Catalog.view, [store._servers["machine-1"]]
+        monkeypatch.setattr(Catalog, "view", kill_and_view)
+        save(store, 1)
+        assert load(store) == 1 and not doomed
+
+
+def test_a_save_over_a_damaged_record_says_how_to_free_the_name(tmp_path):
+    saved_in(tmp_path, 1)
+    damage_record(tmp_path / ".skerry")
+    with pytest.raises(sk.StoreError, match=r"(?s)damaged.*`skerry store rm --force STORE x`"):
+        saved_in(tmp_path, 1)
+    assert main(["store", "rm", "--force", str(tmp_path), "x"]) == 0
+    saved_in(tmp_path, 1)

@@ -1,12 +1,14 @@
 """Disk servers with no cluster: their own account, people with certificates, and old stores."""
 
 import contextlib
+import math
 import os
 import shutil
 import socket
 import subprocess
 import sys
 import tarfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -21,6 +23,8 @@ from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.protocol.voter import Voter
+from skerry.io.store.saving import Draft
+from skerry.layout import Layout, Spec
 from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, eventually, field, same_bits
 from tests.support.lab import ALICE, BOB, CLI, NODE, STRANGER, Lab, run_in_lab, script
@@ -166,6 +170,30 @@ def test_a_disk_that_missed_a_revocation_gives_no_ticket_for_a_later_save(server
         assert not tickets_for_ann()
         record.write_bytes(as_it_was)
         assert not tickets_for_ann()
+
+
+def test_nor_does_it_if_the_name_was_shared_by_a_machine_whose_clock_is_ahead(servers, monkeypatch):
+    def as_if_later(*arguments):
+        with monkeypatch.context() as patch:
+            patch.setattr("time.time_ns", lambda now=time.time_ns: now() + 120 * 10**9)
+            set_readers(*arguments)
+
+    servers.start(0, 1, 2)
+    key, set_readers = key_of("x", "bob"), Catalog._set_readers
+    monkeypatch.setattr(Catalog, "_set_readers", as_if_later)
+    with servers.mesh("bob"):
+        sk.save(sk.ones(3), "x")
+        sk.share("x", "ann")
+        stale = servers.root / "disks/machine-2/records" / readers_key(key)
+        as_it_was = stale.read_bytes()
+        sk.share("x", [])
+        sk.save(sk.zeros(3), "x")
+    servers.stop(0, 1)  # or they would put it right
+    stale.write_bytes(as_it_was)
+    servers.become("ann")
+    with standalone.Standalone(f"disks://{servers._entries[2]}").catalog() as catalog:
+        reply = catalog.fleet.call("machine-2", "read", catalog.view().roster, key)
+    assert "ticket" not in reply["entry"]["record"]
 
 
 def test_no_request_of_one_person_touches_anothers_save(servers):
@@ -392,3 +420,19 @@ def own_names_under_slurm():
     assert not alice("sk.save(sk.zeros(3), 'thesis'); sk.share('thesis', [])")
     assert bob("mesh.release(); print(int(hers.sum()))").endswith("360000")
     assert "not shared with you" in bob("sk.load('~alice/thesis')")
+
+
+def test_a_save_whose_record_the_servers_would_refuse_is_refused_before_it_writes(servers):
+    """As a dict of many large arrays from 512 workers would be."""
+    servers.start(0, 1, 2)
+    servers.become("ann")
+    spec = Spec(Layout.replicated((1,), (2**34,)), np.dtype(float))
+    store, specs = standalone.Standalone(servers.url), {f"x{k}": spec for k in range(70)}
+    with store.catalog() as catalog, catalog.saving("x") as version:
+        draft = Draft(catalog, version, dict.fromkeys(catalog.answering(), math.inf))
+        with pytest.raises(sk.StoreError, match=r"70 arrays is too long .* several names"):
+            draft.begin(specs, {})
+        version.arrays.clear()
+        draft.begin(dict(list(specs.items())[:60]), {})
+        version.arrays.update({k: x.with_blank_marks() for k, x in version.arrays.items()})
+    assert len(store.find("x").arrays) == 60

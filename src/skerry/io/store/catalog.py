@@ -16,6 +16,8 @@ from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import (
     is_holder_alive,
+    kept_key,
+    kept_name,
     pinned_version,
     readers_key,
     readers_name,
@@ -27,16 +29,18 @@ from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Record
 from skerry.io.store.owners import VARIABLE, Name, Person
-from skerry.io.store.protocol import membership, records
+from skerry.io.store.protocol import joining, membership, records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import (
+    Awaited,
     Busy,
+    Divided,
     Document,
     NoQuorum,
     Procedure,
     Roster,
-    Unfounded,
+    counter_of,
     just_above,
 )
 from skerry.net.threads import in_background
@@ -79,7 +83,14 @@ class Version(NamedTuple):
         except ValueError as error:
             raise StoreError(f"the record of {name!r} makes no sense: {error}") from None
         folder = version_folder(key, parsed.version)
+        if parsed.arrays and parsed.name == kept_name(parsed.version):
+            folder = parsed.arrays[0][1].folder.partition("/")[0]
         return cls(name, folder, dict(parsed.arrays or ()), parsed.ticket)
+
+    @property
+    def is_set_aside(self) -> bool:
+        """Whether it lost its name when two stores were joined."""
+        return self.name.endswith(kept_name(split_version(self.folder)[1]))
 
     @property
     def nbytes(self) -> int:
@@ -106,17 +117,34 @@ class Catalog:
         self.collects = True  # a commit removes the version that it replaces before it returns
         self.pin_lapses = PIN_LAPSES
         self.patience = 0.0  # seconds of silence to bear from a disk that cannot be done without
+        self.dead: Sequence[str] = ()  # disks that someone has sworn will never return
         self._view: View | None = None
 
     def view(self) -> View:
         if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
-            view = self.fleet.run(
-                membership.survey(list(self.fleet.addresses), self.fleet.unlisted)
-            )
+            view = self._survey()
             if not view.roster.epoch and any(self.fleet.ask(list(view.seats), "versions").values()):
                 raise NoQuorum("its disks hold chunks, but none has a sound roster")
             self._view = view
         return self._view
+
+    def _survey(self) -> View:
+        fleet = self.fleet
+        try:
+            return fleet.run(membership.survey(list(fleet.addresses), fleet.unlisted))
+        except Divided as error:
+            if not self.store.joins_others:
+                raise
+            fleet.run(joining.join(error.seats, _set_aside, self.dead, fleet.machine_of))
+            _log.warning(
+                "skerry: %s, so they have been joined. If a name was saved in both, `skerry store "
+                "ls` shows what its earlier save is called now",
+                membership.named_by_store(error.seats),
+            )
+        try:
+            return fleet.run(membership.survey(list(fleet.addresses), fleet.unlisted))
+        except Divided:
+            raise NoQuorum("the disks of several stores could not all be joined") from None
 
     def answering(self) -> list[str]:
         """The disks that answer. Unlike `view`, it raises only the library's own errors."""
@@ -132,14 +160,14 @@ class Catalog:
             except NoQuorum as error:
                 self._view = None
                 waiting.limit = _WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
-                if is_joining := isinstance(error, Unfounded) and bool(self.fleet.unlisted):
+                if is_joining := isinstance(error, Awaited):
                     waiting.limit = self.patience
                 may_wake = not isinstance(error, Busy) and self.fleet.ask_again(self.patience)
                 if waiting.expired() and pause > 0.04 and not may_wake:
                     raise StoreError(f"cannot {doing}: {error}{self.fleet.troubles()}") from None
             self.fleet.check()
             time.sleep(random.uniform(0, pause := min(2 * pause, 2.0)))
-            if is_joining:
+            if is_joining or self.store.has_lost_a_server():
                 self.store.locate(self.fleet, self.patience)
 
     def await_silent(self) -> bool:
@@ -172,6 +200,7 @@ class Catalog:
             left_out = [disk for disk, until in unfit.copy().items() if now < until]
             members = view.wanted([*without, *dead], left_out, self.fleet.machine_of)
             if view.is_ready(members):
+                self._enrol(view)
                 return view.roster
             self._view = None
             if self.person.is_guest:
@@ -183,6 +212,13 @@ class Catalog:
                 self.store.found(self.fleet)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
+
+    def _enrol(self, view: View) -> None:
+        """Tell new disks that have no vote whose they are, or another store would take their
+        chunks for its own leavings."""
+        new = [disk for disk, seat in view.seats.items() if not Roster.of(seat["roster"]).epoch]
+        if new and not self.person.is_guest:
+            self.fleet.ask(new, "install", view.roster, {})
 
     def delegate(self, method: str) -> Any:
         """Have one of the servers do what a guest may not. None if that could not be done."""
@@ -196,6 +232,13 @@ class Catalog:
     def find(self, name: str) -> Version:
         resolved, record = self._resolve(f"load {name!r}", name)
         return Version.of(name, resolved.key, record)
+
+    def set_aside_from(self, version: Version) -> list[Version]:
+        """The saves that had this version's name in stores which have since been joined."""
+        if version.is_set_aside or not (self._view and self._view.roster.ancestors):
+            return []
+        key = split_version(version.folder)[0]
+        return [x for x in self.versions() if x.is_set_aside and split_version(x.folder)[0] == key]
 
     def current_folder(self, name: str) -> str | None:
         """That of the version which a name has now, if it has any."""
@@ -238,6 +281,7 @@ class Catalog:
     def record_risk(self, version: Version) -> str:
         """Why a current version's record is not safe from the loss of a machine, if it is not."""
         (key, stamp), fleet = split_version(version.folder), self.fleet
+        key = kept_key(version.folder) if version.is_set_aside else key
 
         def attempt() -> str:
             roster, seats = self.view()
@@ -337,10 +381,13 @@ class Catalog:
         """A new version for the block to fill. It is committed if the block ends well."""
         doing, target = f"save {name!r}", self.person.parse(name)
         self.persist(doing, self.ready)
-        if self._claim(doing, target)["arrays"] is None and self._readers(doing, target):
+        is_new, sharing = self._claim(doing, target)["arrays"] is None, self._sharing(doing, target)
+        if is_new and sharing and sharing.record.get("readers"):
             # The name was shared and then removed, and what is saved now begins as private.
             self.persist(doing, lambda: self._set_readers(self.ready(), target, []))
-        self.stamps.append(stamp := self._reserve(doing, target))
+        # The disks tell by their stamps that a save is later than its readers; see `Guard._shown`.
+        earliest = counter_of(sharing.stamp) + 1 if sharing else 0
+        self.stamps.append(stamp := self._reserve(doing, target, earliest))
         folder = version_folder(target.key, stamp)
         version, disks = Version(name, folder, {}), self.answering()
         with self._leased(folder):
@@ -370,7 +417,20 @@ class Catalog:
         ]
         # The pins must be read after the record was settled; see pins.py.
         pinned = self.pinned() if outdated else {}
-        self.fleet.each([call for call in outdated if call[2] not in pinned])
+        unused = {folder for _, _, folder in outdated if folder not in pinned}
+        unused = {folder for folder in unused if not self._is_set_aside(folder)}
+        self.fleet.each([call for call in outdated if call[2] in unused])
+
+    def _is_set_aside(self, folder: str) -> bool:
+        if not (roster := self.view().roster).ancestors:
+            return False
+        latest = self.fleet.run(records.look_up(roster, key := kept_key(folder)))
+        if latest.record["version"] == split_version(folder)[1]:
+            return True
+        # Its removal must be settled, as any other is, before the chunks go.
+        return bool(latest.stamp) and not (
+            self.fleet.run(records.settle(roster, key, *latest[:2])).settled
+        )
 
     def clear_replaced(self, key: str, latest: Found | None = None) -> None:
         """Remove what a name's current record has replaced. A guest can, only if it is theirs."""
@@ -464,18 +524,26 @@ class Catalog:
             self.fleet.each([(disk, "unpin", x) for disk, x in taken_back.items() if x])
 
     def _record(self, doing: str, name: Name) -> Document:
-        latest = self._read(doing, lambda roster: records.look_up(roster, name.key))
-        # A disk that was refilled from a damaged one has never heard of the name.
-        if latest and not latest.stamp and self._has_met_damage() and self._is_ruined(doing, name):
-            raise StoreError(f"cannot {doing}: its record is damaged{self.fleet.troubles()}")
+        try:
+            latest = self._read(doing, lambda roster: records.look_up(roster, name.key))
+        except StoreError:
+            if not self.fleet.silent:
+                self._refuse_if_ruined(doing, name)
+            raise
+        if latest and not latest.stamp:  # A disk that was refilled from a damaged one has no entry.
+            self._refuse_if_ruined(doing, name)
         return latest.record if latest else records.NOTHING
 
-    def _has_met_damage(self) -> bool:
-        return any(str(error).endswith("is damaged") for error in self.fleet.errors.values())
-
-    def _is_ruined(self, doing: str, name: Name) -> bool:
-        census = self._read(doing, records.look_up_all)
-        return census is not None and name.key in census.ruined
+    def _refuse_if_ruined(self, doing: str, name: Name) -> None:
+        if not any(str(error).endswith("is damaged") for error in self.fleet.errors.values()):
+            return
+        if (census := self._read(doing, records.look_up_all)) and name.key in census.ruined:
+            advice = f". To use the name again, run `skerry store rm --force STORE {name.text}`"
+            if self.persist(doing, self.view).absent:
+                advice = " on the disks that answer"
+            raise StoreError(
+                f"cannot {doing}: its record is damaged{advice}{self.fleet.troubles()}"
+            )
 
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
         """A name that this person has never used may be one from before names had owners."""
@@ -498,11 +566,14 @@ class Catalog:
 
     def _readers(self, doing: str, name: Name) -> list[str] | None:
         """None if they have no record of their own."""
+        return latest.record.get("readers", []) if (latest := self._sharing(doing, name)) else None
+
+    def _sharing(self, doing: str, name: Name) -> Found | None:
         if not name.space:
             return None
         key = Name(readers_name(name.key), name.space).key
         latest = self._read(doing, lambda roster: records.look_up(roster, key))
-        return latest.record.get("readers", []) if latest and latest.stamp else None
+        return latest if latest and latest.stamp else None
 
     def _set_readers(self, roster: Roster, name: Name, readers: Sequence[str]) -> None:
         """Their record has no arrays, so all else takes it for that of a name that was removed."""
@@ -533,9 +604,9 @@ class Catalog:
 
         return self.persist(doing, attempt)
 
-    def _reserve(self, doing: str, name: Name) -> str:
+    def _reserve(self, doing: str, name: Name, earliest: int = 0) -> str:
         def attempt() -> str:
-            roster, fresh = self.ready(), (time.time_ns(), nonce())
+            roster, fresh = self.ready(), (max(earliest, time.time_ns()), nonce())
             stamp = self.fleet.run(
                 records.reserve_again(roster, name.key, self.stamps[-1], *fresh)
                 if self.stamps
@@ -602,6 +673,11 @@ class Catalog:
         under "recover" it would start the save again, and a Ctrl-C would be lost."""
         with contextlib.suppress(MeshError):
             self.fleet.ask(disks, "drop", folder, keep_chunks)
+
+
+def _set_aside(key: str, record: Document) -> tuple[str, Document]:
+    stamp = record["version"]
+    return kept_key(version_folder(key, stamp)), record | {"name": kept_name(stamp), "readers": []}
 
 
 def nonce() -> str:

@@ -19,6 +19,8 @@ _GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is asked onl
 class ClusterStore(Served):
     """Every machine's disk, not only the mesh's."""
 
+    joins_others = True  # Blank machines may have founded a store while the others were off.
+
     def __init__(self, address: str) -> None:
         self.finder = Finder(address)
         super().__init__(lambda: _disks(self._status(0.0)))

@@ -57,12 +57,14 @@ class Store:
 
     copies = 2
     has_one_disk = False  # so the analyst is warned
+    joins_others = False  # Another store's disks are refused, as they are there by mistake.
     deadline = 15.0  # seconds for which a machine may pause; a mesh puts its own here
 
     def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
         self.addresses, self.person = addresses, Person(current_user())
         self._known: dict[str, DiskAddress] = {}  # every disk so far, as one may be back later
         self._absent = frozenset[str]()
+        self._compared = set[str]()  # names for which a save that was set aside has been sought
         self.unfit: dict[str, float] = {}  # disks that could not take the records, and until when
         self.pins = Holder(self)
         self._removals: list[threading.Thread] = []
@@ -96,6 +98,10 @@ class Store:
         """Tell a fleet where the disks are now."""
         fleet.relist(attended(self.addresses, fleet.check))
 
+    def has_lost_a_server(self) -> bool:
+        """Whether one that this store started has ended, which `locate` would start again."""
+        return False
+
     def found(self, fleet: Fleet) -> None:
         """All the disks are blank, and are about to be made a store."""
 
@@ -111,7 +117,16 @@ class Store:
     def pin(self, name: str, check: Check = bool) -> Pin:
         """Hold a name's current version, so that it stays readable."""
         with self.catalog(check, patient=True) as catalog:
-            return self.pins.pin(catalog, name)
+            pin = self.pins.pin(catalog, name)
+            if name not in self._compared:
+                self._compared.add(name)
+                for other in catalog.set_aside_from(pin.version):
+                    _log.warning(
+                        "skerry: %r was saved in two stores, which have since been joined. The "
+                        "earlier save is kept as %r",
+                        *(name, other.name),
+                    )
+            return pin
 
     def source(
         self, version: Version, label: Label, machines: Machines, check: Check = bool
@@ -319,6 +334,9 @@ class StandIns(InFolder):
         super().__init__(root, Kind.STAND_INS, self._running)
         self._start()
 
+    def has_lost_a_server(self) -> bool:
+        return any(server.has_ended() for server in list(self._servers.values()))
+
     def _running(self) -> list[DiskAddress]:
         """A server that is still starting is waited for, or it would be taken for silent."""
         addresses = self._start()
@@ -335,7 +353,9 @@ class StandIns(InFolder):
             if not self._end.alive:
                 raise StoreError("this store has been closed")
             for name in names:
-                if name not in self._servers or self._servers[name].has_ended():
+                if (server := self._servers.get(name)) and server.has_ended():
+                    _log.info("skerry: the server of %s %s", name, helpers.fate(server.returncode))
+                if not server or server.returncode is not None:
                     self._found[name] = self._serve(name)
             return [self._found[name] for name in names]
 

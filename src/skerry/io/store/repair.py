@@ -311,11 +311,24 @@ class Scrubber:
             with self._open_catalog() as catalog:
                 catalog.gives_way, catalog.fleet.check = True, check
                 repair(catalog, deep=True)
+                if catalog.copies > 1:
+                    catalog.fleet.ask(catalog.view().roster.members, "note_scrub")
             scrubbed = began
         except (OSError, NoQuorum) as error:
             _log.info("the store's chunks cannot be read for now: %s", error)
         finally:
             self._scrubbed = scrubbed
+
+    def _since_scrub(self, catalog: Catalog, now: float) -> float:
+        """The disks keep the time, since no one process may be on duty for a whole day.
+
+        A folder or a bucket has no second copy to mend from, so it is not read at every job's cost.
+        """
+        if catalog.copies > 1 and (members := catalog.view().roster.members):
+            if ages := catalog.fleet.ask(members, "since_scrub").values():
+                return min(map(abs, ages))
+            catalog.fleet.ask(members, "note_scrub")
+        return now - self._scrubbed
 
     def _look(self, catalog: Catalog) -> None:
         now, view = time.monotonic(), catalog.view()
@@ -335,7 +348,7 @@ class Scrubber:
             longest = _LONGEST_WAIT  # A pass that has failed is tried again sooner.
         finally:
             self._due = time.monotonic() + min(100 * (time.thread_time() - start), longest)
-        if now - self._scrubbed > _SCRUB_INTERVAL:
+        if self._scrubbed < math.inf and self._since_scrub(catalog, now) > _SCRUB_INTERVAL:
             self._scrubbed = math.inf
             in_background(self._scrub, now)
         said, self._advice = self._advice, advice(catalog.view())

@@ -14,12 +14,14 @@ from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
 from skerry.io.store.chunks import Disks, Target, Written
 from skerry.io.store.disks.keys import key_of
+from skerry.io.store.disks.link import EACH_PERSON
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import grid_for
 from skerry.io.store.format.manifest import Index, Saved, file_name
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.layout import Spec
+from skerry.net import rpc
 from skerry.net.watchdog import TICK, Watchdog
 from skerry.units import MiB, format_bytes
 
@@ -98,6 +100,8 @@ class Draft:
             homes = Homes(self.room, own, self._catalog.copies, turn, fleet.machine_of)
             for label, spec in specs.items():
                 arrays[label] = homes.place(f"{folder}/{zarr3.member_name(label)}", spec)
+            if self._catalog.person.is_guest:
+                self._need_record_to_fit()
             metadata = zarr3.metadata_files(name, folder, arrays.values())
             used = set(+homes.load) or {min(self.room)}
             if not (refused := used - fleet.ask(sorted(used), "begin", metadata).keys()):
@@ -110,6 +114,16 @@ class Draft:
             causes += [(disk, fleet.errors.get(disk, TimeoutError())) for disk in refused]
             self.room = {disk: free for disk, free in self.room.items() if disk not in refused}
         raise self._failure(causes)
+
+    def _need_record_to_fit(self) -> None:
+        """The servers would refuse it only at the commit, once all had been written."""
+        arrays = self.version.arrays
+        recorded = [(label, x.with_blank_marks().recorded()) for label, x in arrays.items()]
+        if not rpc.fits(EACH_PERSON, recorded):
+            raise StoreError(
+                f"cannot save {self.version.name!r}: the record of its {len(arrays)} arrays is too "
+                f"long for the store's servers. Nothing was written; save them under several names"
+            )
 
     def note(self, labels: Sequence[Label], replies: Sequence[Written]) -> None:
         if failures := [failure for reply in replies for failure in reply.failures]:

@@ -17,7 +17,7 @@ from skerry.errors import MeshError, NotSavedError
 from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog, Version
 from skerry.io.store.cluster import ClusterStore, store_at
-from skerry.io.store.disks.keys import is_owned_by
+from skerry.io.store.disks.keys import is_owned_by, split_version
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.places import Store
 from skerry.node.config import claim_all, lasting_name
@@ -109,6 +109,7 @@ def mend(
         raise ValueError("the servers repair this store by themselves; only their account may ask")
     if unpin_after is not None:
         catalog.pin_lapses = 60 * unpin_after
+    catalog.dead = forget
     catalog.answering()
     catalog.await_silent()  # A disk that only pauses keeps its vote and its chunks.
     view = catalog.persist("repair the store", catalog.view)
@@ -194,7 +195,7 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
             continue
         with contextlib.suppress(NotSavedError):  # it was removed meanwhile
             version, state = _look_at(catalog, version, deep)
-            say(version, state, store.location(version.folder))
+            say(version, state, _note_on(catalog, version, versions))
     for key, why in unreadable.items():
         if not store.person.is_guest or is_owned_by(key, store.person.name):
             states.append(state := _state_without_record(catalog, key, why))
@@ -212,6 +213,15 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
     if not is_safe and (advice := repair.advice(catalog.persist("list the store", catalog.view))):
         print(advice, file=sys.stderr)
     return int(not is_safe)
+
+
+def _note_on(catalog: Catalog, version: Version, versions: Sequence[Version]) -> str | None:
+    if not version.is_set_aside:
+        return catalog.store.location(version.folder)
+    key = split_version(version.folder)[0]
+    heirs = (x.name for x in versions if not x.is_set_aside and x.folder.startswith(key))
+    name = next(heirs, None) or catalog.name_in_chunks(key)
+    return f"an earlier save of {name!r}, kept when two stores were joined"
 
 
 def _inspect(catalog: Catalog, version: Version, deep: bool) -> repair.Health:

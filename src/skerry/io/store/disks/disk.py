@@ -7,6 +7,7 @@ pins/<key>-<stamp>.<holder>       that version is being read; empty, or a copy's
 retired/<key>-<stamp>             its record, if it was replaced while pinned; repair needs that
 folders                           more folders for versions, if there are any; see `Folders`
 .skerry-clock                     rewritten to learn the time by the disk's own clock
+.skerry-scrubbed                  rewritten when every chunk of the store has been read
 writers/, ballast                 a folder's lock, and room put by for records; see `Folder`
 """
 
@@ -39,13 +40,14 @@ from skerry.io.store.protocol.voter import Refused, Voter
 _MOST_CONFLICTS = 32
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
-_CLOCK = ".skerry-clock"
+_CLOCK, _SCRUBBED = ".skerry-clock", ".skerry-scrubbed"
 
 
 class Disk:
     _METHODS = frozenset(
         {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
         | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired"}
+        | {"note_scrub", "since_scrub"}
     )
 
     def __init__(self, where: str, is_private: bool = False) -> None:
@@ -191,6 +193,13 @@ class Disk:
                 self._volume.create(_CLOCK, b"")
                 error = self._volume.age(_CLOCK)
         return {name: age - error for name, age in ages.items()}
+
+    def note_scrub(self) -> None:
+        self._volume.create(_SCRUBBED, b"")
+
+    def since_scrub(self) -> float:
+        """Seconds, by a clock that need only be right to within an hour or so."""
+        return self._volume.age(_SCRUBBED)
 
     def room(self) -> float:
         return self._volume.room()

@@ -43,6 +43,17 @@ def readers_key(key: str) -> str:
     return key[:-32] + _hash(readers_name(key))
 
 
+def kept_name(stamp: str) -> str:
+    """What a save is called once its store has been joined to another, which had a later one."""
+    return f"skerry-kept/{stamp}"
+
+
+def kept_key(version: str) -> str:
+    """The key of that name, in the same person's namespace. The chunks stay where they were."""
+    key, stamp = split_version(version)
+    return key[:-32] + _hash(kept_name(stamp))
+
+
 def is_owned_by(path: str, person: str) -> bool:
     """Whether a key, or anything that begins with one, is in this person's namespace."""
     key = path.partition("-")[0]

@@ -5,8 +5,14 @@ from typing import NamedTuple
 
 from skerry.io.store.disks.disk import Disk
 from skerry.net import rpc, tls
+from skerry.net.quotas import Limits
+from skerry.units import MiB
 
 TRUSTED, _PERSON = "client", "person "  # in callers' certificates
+# A chunk has at most 4 MiB. The longest message is a commit, with about 2 MB for an array of 3 TB.
+EACH_PERSON = Limits(
+    links=1024, calls=32, memory=256 * MiB, message=16 * MiB, attachment=8 * MiB, silence=20
+)
 
 
 class DiskAddress(NamedTuple):

@@ -11,18 +11,14 @@ from typing import Any, NamedTuple
 from skerry.cluster import helpers
 from skerry.io.store.disks.disk import Disk, is_sound
 from skerry.io.store.disks.guard import Guard
-from skerry.io.store.disks.link import TRUSTED, DiskAddress, link_name, person_in
+from skerry.io.store.disks.link import EACH_PERSON, TRUSTED, DiskAddress, link_name, person_in
 from skerry.io.store.disks.stalls import Stalls
+from skerry.io.store.protocol.terms import Document
 from skerry.linux import allow_many_files
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
-from skerry.units import MiB
 
 _WRITES = "put", "repair"
-# A chunk has at most 4 MiB. The longest message is a commit, with about 2 MB for an array of 3 TB.
-_EACH_PERSON = Limits(
-    links=1024, calls=32, memory=256 * MiB, message=16 * MiB, attachment=8 * MiB, silence=20
-)
 
 
 class ServerSettings(NamedTuple):
@@ -42,6 +38,7 @@ class DiskServer:
     """It serves from threads, until the process ends.
 
     `services` are further methods, which take no arguments and which anybody may call.
+    `remind` sees each answer to "seat", and may add to it.
     """
 
     def __init__(
@@ -52,8 +49,9 @@ class DiskServer:
         listener: socket.socket,
         services: Mapping[str, Callable[[], Any]] | None = None,
         is_private: bool = True,
+        remind: Callable[[Document], Document] = dict,
     ) -> None:
-        self._services = services or {}
+        self._services, self._remind = services or {}, remind
         self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
@@ -75,7 +73,8 @@ class DiskServer:
         if method == "fetch":
             return self._fetch(*arguments)
         with self._stalls.watching(writes=method in _WRITES):
-            return self._disk.call(method, *arguments)
+            answer = self._disk.call(method, *arguments)
+            return self._remind(answer) if method == "seat" else answer
 
     def _fetch(self, key: str, size: int, mark: str, name: str, server: Sequence[Any]) -> None:
         """Copy a chunk here from another disk, so that no data passes through whoever asked."""
@@ -88,7 +87,7 @@ class DiskServer:
 
 
 def _limits(caller: str) -> Limits:
-    return Limits() if caller == TRUSTED else _EACH_PERSON
+    return Limits() if caller == TRUSTED else EACH_PERSON
 
 
 def main() -> None:

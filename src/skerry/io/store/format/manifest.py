@@ -39,8 +39,13 @@ class Saved(NamedTuple):
         return tuple(self if self.cuts and with_cuts else self[:-1])
 
     def marked(self, checksums: Mapping[Index, str]) -> "Saved":
-        digits = max(2, _MARKS // max(1, len(checksums)))
+        digits = _digits_for(len(checksums))
         return self._replace(marks="".join(checksums[index][:digits] for index in self.indices()))
+
+    def with_blank_marks(self) -> "Saved":
+        """As long as it will be, once it has been `marked`."""
+        count = math.prod(self.grid)
+        return self._replace(marks="0" * count * _digits_for(count))
 
     def mark(self, index: Index) -> str:
         number, digits = 0, len(self.marks) // math.prod(self.grid)
@@ -99,6 +104,10 @@ class Saved(NamedTuple):
         yield from (home for home in homes if home in disks)
         others = (disk for disk in disks if disk not in homes)
         yield from sorted(others, key=lambda disk: hashlib.sha1(f"{key} {disk}".encode()).digest())
+
+
+def _digits_for(chunks: int) -> int:
+    return min(2 * CHECKSUM, max(2, _MARKS // max(1, chunks)))
 
 
 def checksum_of(encoded: Any) -> str:

@@ -4,11 +4,13 @@ Accepting a next roster freezes a disk's records, so the new members start from 
 ones committed. An empty disk may help to choose its own refilling, but nothing is read from it.
 """
 
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import NamedTuple
 
 from skerry.io.store.protocol.terms import (
+    Awaited,
     Busy,
+    Divided,
     Document,
     NoQuorum,
     Procedure,
@@ -18,7 +20,7 @@ from skerry.io.store.protocol.terms import (
     counter_of,
     stamp,
 )
-from skerry.io.store.protocol.voter import is_behind, merged_by_key
+from skerry.io.store.protocol.voter import is_behind, is_sealed, merged_by_key
 
 MOST_MEMBERS = 7  # any number of disks hold chunks, but only so many vote
 
@@ -64,23 +66,50 @@ class View(NamedTuple):
 def survey(disks: Sequence[str], unlisted: Sequence[str] = ()) -> Procedure[View]:
     """`unlisted` hosts belong to the store too, but their disks cannot be asked."""
     seats = yield from ask(disks, "seat")
-    rosters = [Roster.of(seat["roster"]) for seat in seats.values()]
-    stores: dict[str, list[str]] = {}
-    for disk, roster in sorted(zip(seats, rosters, strict=True)):
-        if roster.epoch:
-            stores.setdefault(roster.store, []).append(disk)
-    if len(stores) > 1:
-        raise NoQuorum(
-            f"these disks belong to different stores ({'; '.join(map(', '.join, stores.values()))})"
-            f", and each may have saves. Take the strangers away, but do not empty them"
+    newest, *others = stores_of(seats) or [Roster()]
+    if others or any(is_sealed(seat, newest) for seat in seats.values()):
+        raise Divided(
+            f"{named_by_store(seats)}. Take the strangers away, but do not empty them", seats
         )
-    newest = max(rosters, key=lambda roster: roster.epoch, default=Roster())
-    if not newest.epoch and (unheard := [*(x for x in disks if x not in seats), *unlisted]):
-        raise Unfounded(
-            f"no disk that answers has the store's records, and it cannot be called new until "
-            f"these have answered too: {', '.join(unheard)}"
-        )
+    if not newest.epoch:
+        _need_all_blank(seats, disks, list(unlisted))
     return View(newest, seats)
+
+
+def _need_all_blank(seats: dict[str, Document], disks: Sequence[str], unlisted: list[str]) -> None:
+    """A machine whose disk is blank may remember who voted before it was; see node/reminder.py."""
+    advice = ""
+    for disk, seat in sorted(seats.items()):
+        former = seat.get("former", {"voters": ()})
+        if away := [x for x in former["voters"] if x not in (*disks, *unlisted)]:
+            unlisted += away
+            advice = (
+                f". {disk} remembers an earlier store. If that is gone for good, delete "
+                f"{former['file']} there"
+            )
+    if unheard := [*(x for x in disks if x not in seats), *unlisted]:
+        raise (Awaited if unlisted else Unfounded)(
+            f"no disk that answers has the store's records, and it cannot be called new until "
+            f"these have answered too: {', '.join(unheard)}{advice}"
+        )
+
+
+def stores_of(seats: Mapping[str, Document]) -> list[Roster]:
+    """The latest roster of each store that these disks belong to."""
+    rosters = {roster for seat in seats.values() if (roster := Roster.of(seat["roster"])).epoch}
+    return sorted(
+        x for x in rosters if not any(y.epoch > x.epoch and y.follows(x) for y in rosters)
+    )
+
+
+def named_by_store(seats: Mapping[str, Document]) -> str:
+    seated = {disk: Roster.of(seat["roster"]) for disk, seat in sorted(seats.items())}
+    groups = [
+        ", ".join(disk for disk, own in seated.items() if own.epoch and roster.follows(own))
+        for roster in stores_of(seats)
+    ]
+    listed = "; ".join(sorted(groups))
+    return f"these disks belong to different stores ({listed}), and each may have saves"
 
 
 def change(

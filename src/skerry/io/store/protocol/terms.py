@@ -30,6 +30,18 @@ class Unfounded(NoQuorum):
     """Every disk that answers is blank, but one that does not may have the store's records."""
 
 
+class Awaited(Unfounded):
+    """The same, and that disk's machine has yet to join, so it is worth waiting."""
+
+
+class Divided(NoQuorum):
+    """The disks belong to several stores, or to one that was being joined to another."""
+
+    def __init__(self, message: str, seats: dict[str, Document]) -> None:
+        super().__init__(message)
+        self.seats = seats
+
+
 MOVED = "moved"  # a disk's answer, if it knows of a later roster than the one that it was shown
 
 
@@ -44,7 +56,9 @@ def ask(disks: Sequence[str], method: str, *arguments: Any) -> Procedure[dict[st
 class Roster(NamedTuple):
     """The disks that vote. Any change to them, even an empty one's refilling, is a new epoch."""
 
-    store: str = ""  # tells this store's disks from another's
+    # It tells this store's disks from another's. The stores that were joined to make this one
+    # follow it, each with its last epoch, as in "c+a.3+b.1".
+    store: str = ""
     epoch: int = 0
     members: Sequence[str] = ()
 
@@ -52,6 +66,21 @@ class Roster(NamedTuple):
     def of(cls, fields: Sequence[Any]) -> "Roster":
         store, epoch, members = fields
         return cls(store, epoch, tuple(members))
+
+    @property
+    def ancestors(self) -> list[str]:
+        return self.store.split("+")[1:]
+
+    @property
+    def as_ancestor(self) -> str:
+        return f"{self.store.partition('+')[0]}.{self.epoch}"
+
+    def follows(self, other: "Roster") -> bool:
+        """Whether this is the other roster, or one that has taken over from it."""
+        if not other.epoch or other.store == self.store:
+            return other.epoch <= self.epoch
+        name, ends = other.store.partition("+")[0], (x.partition(".") for x in self.ancestors)
+        return any(store == name and other.epoch <= int(last) for store, _, last in ends)
 
     @property
     def to_write(self) -> int:

@@ -41,7 +41,7 @@ class Documents(Protocol):
 
 class Voter:
     READS = frozenset({"seat", "read", "entries"})
-    WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install"})
+    WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install", "seal"})
 
     def __init__(self, documents: Documents) -> None:
         self._documents = documents
@@ -82,6 +82,8 @@ class Voter:
     def prepare(self, roster: Sequence[Any], ballot: str) -> Document:
         seat, asked = self.seat(), Roster.of(roster)
         if _epoch(seat, asked) < asked.epoch:
+            if seat["caught_up"]:  # It would pass for an empty disk, and too few might be left.
+                raise Refused("this disk has not caught up")
             seat = BLANK_SEAT | {"roster": asked}
         return self._put(SEAT, seat | {"promised": max(ballot, seat["promised"])})
 
@@ -103,6 +105,16 @@ class Voter:
                     self._put(key, both)
             self._put(SEAT, BLANK_SEAT | {"roster": new, "caught_up": True})
         return True
+
+    def seal(self, roster: Sequence[Any]) -> Document:
+        """Take no further part in a store, which is being joined to another; see joining.py."""
+        seat, asked = self.seat(), Roster.of(roster)
+        seated = Roster.of(seat["roster"])
+        if seated != asked and seated.follows(asked):
+            raise _Moved
+        if seated.epoch and asked.follows(seated):
+            self._put(SEAT, seat | {"sealed": sorted({*seat.get("sealed", ()), asked.store})})
+        return {"seat": seat, "entries": self._entries() if has_records_of(seat, asked) else {}}
 
     def _is_current(self, roster: Sequence[Any]) -> bool:
         """False for a disk that has yet to hear of this epoch, and so has missed all of it."""
@@ -141,9 +153,18 @@ class Voter:
 def _epoch(seat: Document, asked: Roster) -> int:
     """This disk's epoch, which must be the one asked about or lead up to it."""
     seated = Roster.of(seat["roster"])
-    if seated.epoch > asked.epoch or (seated.epoch and seated.store != asked.store):
+    if not asked.follows(seated) or is_sealed(seat, asked):
         raise _Moved
     return seated.epoch
+
+
+def is_sealed(seat: Document, roster: Roster) -> bool:
+    return roster.store in seat.get("sealed", ())
+
+
+def has_records_of(seat: Document, roster: Roster) -> bool:
+    """They may be out of date. A disk that has been emptied since has none."""
+    return bool(seat["caught_up"]) and roster.follows(Roster.of(seat["roster"]))
 
 
 def is_blank(seat: Document) -> bool:

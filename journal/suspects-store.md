@@ -1,0 +1,25 @@
+# Suspects: the store, the nodes and security
+
+| Suspect | Verdict | Evidence |
+|---|---|---|
+| A commit over 16 MiB; 1,000 workers' links | Real, and fixed: the first is refused before it writes, and the second waits | [The bug](bug-one-persons-limits-fail-a-large-save.md) |
+| The two units share a secret | Real, and fixed earlier. Systemd has still never started them | [The bug](bug-units-share-a-secret.md) |
+| Races with a hard link, and between `mkdir` and `fchmod` | Real, and fixed earlier | [The bug](bug-store-led-outside.md) |
+| An `OSError` in `Membership.__init__` | Real, and fixed | [The bug](bug-full-temporary-folder-ends-a-node.md) |
+| The daily reading needs a day's uptime | Real, and fixed | [The bug](bug-daily-reading-never-came.md) |
+| A damaged record in a plain folder | Real. `rm --force` had been mended, and a save or a load now says to run it | `test_a_save_over_a_damaged_record_says_how_to_free_the_name` |
+| `%20` in `file://` | Real, and fixed earlier | `test_a_folders_url_and_its_path_name_one_store` |
+| Two saves set the link in the wrong order | Real, and fixed earlier | [The bug](bug-link-to-an-old-version.md) |
+| Each checkpoint leaves a record | Real, and fixed | [The bug](bug-each-checkpoint-left-a-record.md) |
+| 32 idle connections lock the live page | Real, and fixed earlier | [The bug](bug-live-page-locked.md) |
+| `retry_often` before Linux 6.15 | Real, and open | [The bug](bug-short-cut-on-an-older-kernel.md) |
+| A power cut during a repair | Not real: cut before each sync, with an emptied disk and with a lost one | `test_a_power_cut_at_any_moment_of_a_repair` |
+| A crash during a commit on a stuck store is reported late | No longer: the news is held back for 6 s | `test_a_death_during_a_stuck_commit_is_reported_in_time` |
+| The same, beside a hung record in `discard` | No longer: the whole test takes 7 s, at 650ea22 too | `test_a_death_is_reported_while_an_old_checkpoints_record_hangs` |
+| Two locks are not reset after a fork | Real, and fixed | [The bug](bug-fork-inherits-a-held-lock.md) |
+| A SIGKILL from nobody | Not reproduced. A node could signal a stale number, and no longer can | [The bug](bug-stand-in-server-vanished.md) |
+| Eight saves were not whole | Did not come again; see below | |
+
+**The eight saves.** A spill lane with three drivers was run at 650ea22 with each of the seeds 506563, 478496 and 511289, for ten minutes, all
+three at once on two cores. They struck 10, 15 and 12 faults. Each lane's `verify` gave 28 rows, all `ok`, and printed no error. The checker found nothing broken, but that such short lanes
+never finished one or two kinds of job. This is not the same order of faults, which follows a lane's place in its campaign, and the load was not the 400 of that day.

@@ -1,0 +1,112 @@
+"""Making one store of several, when their disks meet.
+
+Blank machines cannot always be told from a new cluster, so they may found a store while the disks
+of an earlier one are off. Each store is first *sealed* on so many of its voters that it can never
+commit again, and that all it has committed is known. A store that descends from them all is then
+installed. Its roster follows from theirs, so two who join them at once usually do the same thing;
+if they do not, what they have made is joined in turn.
+"""
+
+import hashlib
+from collections.abc import Callable, Collection, Mapping, Sequence
+
+from skerry.io.store.protocol.membership import View, named_by_store, stores_of
+from skerry.io.store.protocol.terms import Document, NoQuorum, Procedure, Roster, ask, just_above
+from skerry.io.store.protocol.voter import has_records_of, merged, merged_by_key
+
+# The key and the record under which a save is kept, once another store's has taken its name.
+SetAside = Callable[[str, Document], tuple[str, Document]]
+
+
+def join(
+    seats: dict[str, Document],
+    set_aside: SetAside,
+    dead: Collection[str] = (),
+    machine_of: Callable[[str], str] = str,
+) -> Procedure[None]:
+    """`seats` are those of a survey. Someone has sworn that the `dead` will never return."""
+    stores, tables = stores_of(seats), []
+    if len(stores) == 1 and not dead:
+        raise NoQuorum(
+            "it was being joined to another store, whose disks do not answer. Start them, or if "
+            "they are gone for good, run `skerry store repair STORE --forget DISK`"
+        )
+    for roster in stores:  # A store that cannot be joined yet is left unsealed.
+        _need_voters(roster, seats, dead, seats)
+    for roster in stores:
+        replies = yield from ask(_voters(roster, seats), "seal", roster)
+        _need_voters(roster, {disk: x["seat"] for disk, x in replies.items()}, dead, seats)
+        tables.append(merged_by_key(reply["entries"] for reply in replies.values()))
+    voters = sorted({member for roster in stores for member in roster.members if member in seats})
+    new = _descendant(stores, View(Roster(members=voters), seats).wanted(machine_of=machine_of))
+    installed = yield from ask(new.members, "install", new, _joined(tables, set_aside))
+    if installed and (others := sorted(seats.keys() - set(new.members))):
+        yield from ask(others, "install", new, {})
+
+
+def _rosters(roster: Roster, seats: Mapping[str, Document]) -> list[Roster]:
+    """A store's roster, and any next one that may have been chosen and installed out of sight."""
+    own = (seat for seat in seats.values() if Roster.of(seat["roster"]) == roster)
+    return [roster, *{Roster.of(seat["next"]) for seat in own if seat["next"]}]
+
+
+def _voters(roster: Roster, seats: Mapping[str, Document]) -> list[str]:
+    return sorted({member for each in _rosters(roster, seats) for member in each.members})
+
+
+def _need_voters(
+    roster: Roster,
+    heard: Mapping[str, Document],
+    dead: Collection[str],
+    surveyed: Mapping[str, Document],
+) -> None:
+    """All must be heard, or else so many that they have all the records, and that the rest could
+    not commit even with one that forgets that it was sealed."""
+    holders = {disk for disk, seat in heard.items() if has_records_of(seat, roster)}
+    if not any(Roster.of(heard[x]["roster"]) == roster for x in holders & set(roster.members)):
+        holders = set()
+    for each in _rosters(roster, heard):
+        unheard = [x for x in each.members if x not in heard and x not in dead]
+        have_all = len(holders & set(each.members)) >= each.to_read
+        if unheard and not (have_all and len(unheard) + 1 < each.to_write):
+            raise NoQuorum(
+                f"{named_by_store(surveyed)}. They will be joined once these have answered: "
+                f"{', '.join(unheard)}. If one is gone for good, run `skerry store repair STORE "
+                f"--forget {unheard[0]}`"
+            )
+    if not holders:
+        raise NoQuorum(
+            f"{named_by_store(surveyed)}. One of them has lost its records. Take its disks away, "
+            f"but do not empty them"
+        )
+
+
+def _descendant(stores: Sequence[Roster], members: Sequence[str]) -> Roster:
+    ancestors = sorted({x for store in stores for x in (*store.ancestors, store.as_ancestor)})
+    name = hashlib.sha256(repr((ancestors, members)).encode()).hexdigest()[:16]
+    return Roster("+".join([name, *ancestors]), max(x.epoch for x in stores) + 1, members)
+
+
+def _joined(tables: Sequence[Mapping[str, Document]], set_aside: SetAside) -> dict[str, Document]:
+    """Of a name's saves, the one that began last keeps it, and the others are set aside.
+
+    A removal in one store says nothing of a save in another, so any save outranks it.
+    """
+    entries, moved = merged_by_key(tables), {}
+    for key, entry in list(entries.items()):
+        rivals = [table[key] for table in tables if key in table]
+        records = (rival["record"] for rival in sorted(rivals, key=lambda x: x["stamp"]))
+        saves = {x["version"]: x for x in records if x and x["arrays"] is not None}
+        if len(rivals) == 1 or not saves:
+            continue
+        # It must outrank whatever a disk that is away may bring back from either store.
+        highest = max(entry["stamp"], entry["reserved"], entry["promised"])
+        latest = saves.pop(version := max(saves))
+        stamp = just_above(highest, version.partition("-")[2])
+        entries[key] = entry | {"stamp": stamp, "record": latest}
+        for version, record in saves.items():
+            place, kept = set_aside(key, record)
+            aside = {"reserved": "", "promised": "", "stamp": version, "record": kept}
+            moved[place] = merged([aside, entries.get(place, aside)])
+    # A disk writes them in this order, and may lose its power before it has written them all.
+    return moved | {key: entry for key, entry in entries.items() if key not in moved}

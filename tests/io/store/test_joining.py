@@ -1,0 +1,164 @@
+"""When the disks of two stores meet in one cluster, every save of both is kept."""
+
+import contextlib
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import skerry as sk
+from skerry.io.store import repair
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.protocol.voter import BLANK_SEAT
+from skerry.node.reminder import Reminder
+from skerry.tools.cli import store as command
+from tests.io.store import test_crashes
+from tests.io.store.support import eventually, version_folders
+from tests.io.store.test_crashes import PowerCuts, load, plant, save
+
+
+def cluster(root, disks):
+    store = test_crashes.store_at(root, disks)
+    store.joins_others, store.person = True, store.person._replace(has_namespace=True)
+    return store
+
+
+def two_stores(root, first="AC", second="AB", saves=(1, 2)):
+    """The head, A, is given a new disk, and founds a store while the old machines are off."""
+    save(cluster(root, first), saves[0])
+    shutil.rmtree(root / "A")
+    save(cluster(root, second), saves[1])
+
+
+def saves_in(store):
+    """What each name loads. The name that a save is given when it is set aside is "kept"."""
+    with store.catalog() as catalog:
+        versions = catalog.versions()
+    return {"kept" if x.is_set_aside else x.name: load(store, x.name) for x in versions}
+
+
+def mend(store, **options):
+    with store.catalog() as catalog:
+        repair.repair(catalog, deep=True, abandoned_after=0.0, **options)
+
+
+def test_a_name_that_both_have_saved_keeps_both_saves(tmp_path, capsys, caplog):
+    two_stores(tmp_path)
+    with contextlib.closing(store := cluster(tmp_path, "ABC")):
+        store.pin("x")
+    assert "The earlier save is kept as 'skerry-kept/" in caplog.text
+    assert saves_in(store) == {"x": 2, "kept": 1}
+    mend(store)
+    save(store, 3)
+    mend(store)
+    with store.catalog() as catalog:
+        assert command._show(store, catalog, [], deep=True) == 0
+    (line,) = [x for x in capsys.readouterr().out.splitlines() if "an earlier save of 'x'" in x]
+    for disks in "AB", "AC", "BC":
+        assert saves_in(cluster(tmp_path, disks)) == {"x": 3, "kept": 1}
+    store.remove(line.split("\t")[0])
+    mend(store)
+    assert saves_in(store) == {"x": 3} and len(version_folders(tmp_path)) == 1
+
+
+def test_a_removal_in_one_store_does_not_hide_a_save_in_the_other(tmp_path):
+    two_stores(tmp_path)
+    cluster(tmp_path, "AB").remove("x")
+    mend(store := cluster(tmp_path, "ABC"))
+    assert saves_in(store) == {"x": 1}
+    save(store, 3)
+    assert saves_in(store) == {"x": 3}
+
+
+def test_a_store_that_was_founded_with_no_save_is_joined(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    cluster(tmp_path, "ABC").share("x", ["bob"])
+    shutil.rmtree(tmp_path / "A")
+    with cluster(tmp_path, "AD").catalog() as catalog:
+        catalog.ready()
+    assert saves_in(cluster(tmp_path, "ABCD")) == {"x": 1}
+
+
+def test_a_voter_that_may_have_a_later_save_is_waited_for_until_it_is_forgotten(tmp_path):
+    save(cluster(tmp_path, "ACD"), 0)
+    two_stores(tmp_path, first="AD")
+    with pytest.raises(sk.StoreError, match="joined once these have answered: D"):
+        load(cluster(tmp_path, "ABC"))
+    assert load(cluster(tmp_path, "AB")) == 2  # The refusal has stopped neither store.
+    copy = shutil.copytree(tmp_path, tmp_path / "copy", ignore=shutil.ignore_patterns("copy"))
+    assert saves_in(cluster(tmp_path, "ABCD")) == {"x": 2, "kept": 1}
+    with cluster(copy, "ABC").catalog() as catalog:
+        catalog.dead = ["D"]
+        assert len(catalog.versions()) == 2
+
+
+def test_disks_that_come_late_bring_back_nothing_old_and_lose_nothing(tmp_path):
+    two_stores(tmp_path, first="ACDEFGHIJ")
+    save(store := cluster(tmp_path, "ABCDEFG"), 3)
+    mend(store)
+    mend(store := cluster(tmp_path, "ABCDEFGHIJ"))
+    assert saves_in(store) == {"x": 3, "kept": 1}
+
+
+def test_a_disk_with_no_vote_does_not_pass_for_a_blank_one(tmp_path):
+    save(cluster(tmp_path, "ACDEFGH"), 0)
+    two_stores(tmp_path, first="ACDEFGHI")
+    with pytest.raises(sk.StoreError, match=r"different stores \(A, B; I\)"):
+        mend(cluster(tmp_path, "ABI"))
+
+
+def test_three_stores_are_joined_in_any_order(tmp_path):
+    two_stores(tmp_path)
+    save(cluster(tmp_path, "DE"), 3)
+    assert load(cluster(tmp_path, "ABDE")) == 3
+    mend(store := cluster(tmp_path, "ABCDE"))
+    with store.catalog() as catalog:
+        assert [load(store, x.name) for x in catalog.versions()] == [1, 2, 3]
+
+
+def test_many_may_join_them_at_once(tmp_path):
+    two_stores(tmp_path)
+    with ThreadPoolExecutor(6) as pool:
+        assert list(pool.map(lambda _: load(cluster(tmp_path, "ABC")), range(6))) == [2] * 6
+    assert saves_in(cluster(tmp_path, "ABC")) == {"x": 2, "kept": 1}
+
+
+def test_a_power_cut_at_any_moment_of_a_join(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.io.store.disks.volume._TURN", 0.01)  # The trees have dead writers.
+    with contextlib.closing(cuts := PowerCuts(root := plant({}, tmp_path / "live"), monkeypatch)):
+        two_stores(root)
+        cuts.moments.clear()
+        load(cluster(root, "ABC"))
+    monkeypatch.setattr(os, "fsync", lambda fd: None)
+    assert len(cuts.moments) > 8
+    for turn, trees in enumerate(cuts.moments):
+        store = cluster(plant(trees[turn % 2], tmp_path / str(turn)), "ABC")
+        mend(store)
+        assert saves_in(store) == {"x": 2, "kept": 1}
+
+
+def test_half_of_an_unfinished_join_does_not_pass_for_the_whole(tmp_path):
+    two_stores(tmp_path)
+    for disk in (Disk(f"{tmp_path}/{name}") for name in "AB"):
+        disk.call("seal", disk.call("seat")["roster"])
+    with pytest.raises(sk.StoreError, match="being joined to another store"):
+        load(cluster(tmp_path, "AB"))
+    assert saves_in(cluster(tmp_path, "ABC")) == {"x": 2, "kept": 1}
+
+
+def test_a_blank_machine_waits_for_the_voters_that_it_remembers(tmp_path, monkeypatch):
+    def reminded(disk, method, *arguments, **more):
+        answer = call(disk, method, *arguments, **more)
+        return reminder(answer) if method == "seat" else answer
+
+    call, reminder = Disk.call, Reminder(tmp_path / "secret", b"key", "A", "data")
+    monkeypatch.setattr(Disk, "call", reminded)
+    save(cluster(tmp_path / "old", "AC"), 1)
+    eventually(lambda: "former" in Reminder(tmp_path / "secret", b"key", "A", "data")(BLANK_SEAT))
+    (store := cluster(tmp_path / "new", "AB")).deadline = 0.0
+    with pytest.raises(sk.StoreError, match=r"answered too: C.* delete .*/voters-"):
+        load(store)
+    assert load(cluster(tmp_path / "emptied on purpose", "AC")) is None
+    reminder = Reminder(tmp_path / "secret", b"key", "A", "another cluster's data")
+    assert load(store) is None
