@@ -163,6 +163,8 @@ class CombiningExchange(Step):
     sent: tuple[int, ...]  # the transpose of the array that the exchange takes
     beside: tuple[int, ...]  # and the one that is the kernel's other operand
 
+    may_forget = True
+
     def __post_init__(self) -> None:
         self.results, self.moved = self.compute.results, self.exchange.moved
         self.scratch = self.exchange.scratch

@@ -49,10 +49,11 @@ class Exchanger:
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
+        are_stored = not any(isinstance(x, Lazy) for x in shards[: len(step.sources)])
         releases = [
             self._release(shards, index)
             for index in range(len(step.sources))
-            if step.rounds.total > 1 and memory.is_donated(shards[index])
+            if step.rounds.total > 1 and memory.is_donated(shards[index]) and are_stored
         ]
         growing = bool(releases) and not step.onto
         out = self._result(shards, growing)
@@ -73,12 +74,18 @@ class Exchanger:
         return [out]
 
     def _release(self, shards: list[Any], operand: int) -> Release:
+        """Other sources may be views of the same buffer, which is donated only once."""
+        buffer, sources = memory.owner(shards[operand]), shards[: len(self._step.sources)]
+        sharing = [k for k, x in enumerate(sources) if np.may_share_memory(x, buffer)] or [operand]
+
+        def reads(index: int) -> Iterator[np.ndarray]:
+            return (view for k in sharing for view in self._reads(shards, k, index))
+
         def release() -> Release:
-            rounds = range(self._step.rounds.total)
-            return Release(shards[operand], [self._reads(shards, operand, k) for k in rounds])
+            return Release(shards[operand], list(map(reads, range(self._step.rounds.total))))
 
         first = release()
-        if first.lags and is_permuted(shards[operand]):
+        if first.lags and is_permuted(shards[operand]) and sharing == [operand]:
             shards[operand] = in_c_order(shards[operand])
             return release()
         return first

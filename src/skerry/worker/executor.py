@@ -15,7 +15,7 @@ import numpy as np
 from skerry.errors import Cancelled, DiskAwayError, MeshError, misuse
 from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
-from skerry.plan.stages import CombiningExchange, Stage
+from skerry.plan.stages import Stage
 from skerry.plan.steps import Reading, Step
 from skerry.worker import footprints, memory
 from skerry.worker.context import Slot, Worker
@@ -239,7 +239,7 @@ class Executor:
     ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
         rank = self._worker.rank
         sizes = [math.prod(x.layout.local_shape(rank)) * x.dtype.itemsize for x in step.results]
-        with spill.results_of(sizes, step.may_fault or type(step) in (Exchange, CombiningExchange)):
+        with spill.results_of(sizes, step.may_fault or type(step) is Exchange):
             results, spoilt = run(step, handler, shards, *rest)
             results = list(map(_sealed, results))
             if spill.error:

@@ -55,7 +55,7 @@ def test_nor_does_a_total_over_turns_that_are_independent(dry, is_turned):
             y = sk.sort(y, axis=0).redistribute(x.placements) if is_turned else y - y.mean(axis=0)
             total = total + y
         del y
-        assert planned(dry, total).peak < 10 * SHARD  # three stages of three turns each
+        assert planned(dry, total).peak < 5 * SHARD
 
 
 def test_the_panels_of_a_group_by_are_sent_straight_from_the_file(tmp_path):

@@ -161,9 +161,11 @@ class _Fusion:
         return whole if is_quicker and is_lean else None
 
     def _waiting(self, *units: Unit) -> int:
-        """How many other units make a large temporary for these."""
-        makers = (self._makers.get(x) for unit in units for x in _temporaries(unit, unit.inputs))
-        return len(set(makers).difference(units, [None]))
+        """How many large temporaries these take from other units. All that come from one unit
+        count as one, unless they must wait there for those of another."""
+        given = {x for unit in units for x in _temporaries(unit, unit.inputs)}
+        makers = [y for x in given if (y := self._makers.get(x)) and y not in units]
+        return len(makers) if len(set(makers)) > 1 else len(set(makers))
 
     def _room(self, whole: Unit, apart: list[int]) -> int:
         """The scratch that a merged stage may have. No spill could make up for too much."""

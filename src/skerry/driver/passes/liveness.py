@@ -233,10 +233,13 @@ class Account:
         step, operands, freed, drops, scratch = term.step, [], {}, list[int](), 0
         reads = [lazy[x][0].inputs if x in lazy else [x] for x in term.operands]
         uses = Counter(x for inputs in reads for x in inputs)
+        if type(step) is Exchange and not step.onto:  # it releases a buffer once for all its views
+            views = Counter(x.base for x, inputs in zip(term.operands, reads) if inputs == [x.base])
+            uses.subtract({x: count - 1 for x, count in views.items()})
         for place, (x, inputs) in enumerate(zip(term.operands, reads, strict=True)):
             base = x.base if x in lazy else x
             if inputs == [base] and base in free and uses[base] == 1:
-                freed[place] = base.nbytes
+                freed[place], uses[base] = base.nbytes, 0
             # The panels of one operand read it in turn, so a chunk between two is decoded once.
             key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
             operands.append(self._slot(key))
@@ -346,26 +349,33 @@ def _aliases(unit: Unit, dying: list[Term], most: int) -> dict[Term, Term]:
 def _released(
     unit: Unit, dying: list[Term], aliases: dict[Term, Term], policy: Policy
 ) -> tuple[int, ...]:
-    """The places of the inputs that a stage frees as it goes: those that it rearranges, or that
-    have just been moved. Other stages are quicker with the pool's pages than with fresh ones.
-
-    How soon pages go depends on their strides, so the account takes no credit for them.
-    """
+    """The places of the inputs that a stage frees as it goes. How soon their pages go depends on
+    their strides, so the account takes no credit for them."""
     made = sum(x.nbytes for x in unit.results if x not in aliases)
-    only_views = all(x.kind is Kind.VIEW for x in unit.members)
-
-    def is_rearranged(given: Term) -> bool:
-        readers = [x.kind for x in unit.members if given in x.operands]
-        return only_views or bool(given.step.moved) or readers == [Kind.VIEW]
-
     return tuple(
         unit.inputs.index(x)
         for x in dying
         if policy.is_worth_releasing(min(x.nbytes, made))
         and x.nbytes <= NARROW * made
         and x not in aliases.values()
-        and is_rearranged(x)
+        and (x.step.moved or _rearranges(unit.members, x))
     )
+
+
+def _rearranges(members: list[Term], given: Term) -> bool:
+    """False for a plain formula of an input, and for a stencil. Those are the bodies of loops, and
+    are quicker with the pool's pages than with the fresh ones that releasing would need."""
+    derived, rearranged = {given}, set[Term]()
+    for term in members:
+        if not (operands := derived.intersection(term.operands)):
+            continue
+        is_moved = not rearranged.isdisjoint(operands)
+        if is_moved and len(operands) > 1 and term.kind is Kind.KERNEL:
+            return False
+        derived.add(term)
+        if is_moved or not (term.is_pointwise or term.is_reduction):
+            rearranged.add(term)
+    return bool(rearranged)
 
 
 def _staged(

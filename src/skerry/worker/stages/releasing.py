@@ -4,6 +4,7 @@ A stage that rearranges an array cannot write over it. So its results take pages
 written, and its tiles run in rounds, after each of which the pages that no later tile reads go.
 """
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -13,8 +14,12 @@ import numpy as np
 from skerry.layout.overlap import flat_boxes
 from skerry.layout.tiles import inside
 from skerry.plan.kernel import Shape
+from skerry.plan.stages import Member, Stage
+from skerry.plan.steps import Compute
+from skerry.plan.views import Reshape, Transpose
 from skerry.worker import memory
-from skerry.worker.release import Release, huge_page_overshoot
+from skerry.worker.functions import Cast
+from skerry.worker.release import Release, huge_page_overshoot, in_c_order
 from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.forms import Form
 from skerry.worker.stages.patches import dense_strides
@@ -23,6 +28,31 @@ from skerry.worker.stages.storage import FIRST_INPUT
 _ROUNDS = 32
 
 Ends = tuple[tuple[int, int], ...]  # the start and the stop of a box in each dimension
+
+
+def only_reorders(stage: Stage) -> bool:
+    """Whether its one result is its one input, transposed and reshaped."""
+
+    def reorders(slot: int, member: Member) -> bool:
+        kernel = member.step.kernel if type(member.step) is Compute else None
+        is_copy = getattr(kernel, "function", None) == Cast(stage.inputs[0].dtype)
+        return member.operands == (slot,) and (is_copy or type(kernel) in (Transpose, Reshape))
+
+    is_chain = len(stage.inputs) == 1 and [x.slot for x in stage.sinks] == [len(stage.members)]
+    return is_chain and all(itertools.starmap(reorders, enumerate(stage.members)))
+
+
+def reordered(stage: Stage, shard: np.ndarray, rank: int) -> np.ndarray:
+    """The result of such a stage, from a donated input. Its tiles would follow the result's rows,
+    and each might read a little of every page, where `in_c_order` can choose its own way."""
+    for step, _ in stage.members:
+        kernel = step.kernel if type(step) is Compute else None
+        if type(kernel) is Transpose:
+            shard = shard.transpose(kernel.order)
+        elif type(kernel) is Reshape:
+            shard = shard if shard.flags.c_contiguous else in_c_order(shard)
+            shard = shard.reshape(step.results[0].layout.local_shape(rank))
+    return shard if shard.flags.c_contiguous else in_c_order(shard)
 
 
 def in_rounds(

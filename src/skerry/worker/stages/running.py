@@ -71,6 +71,8 @@ class StageRunner:
         """The results, and the error of each member that raised. Its elements are then zeros."""
         # A cancellation may have left an input on disk, unknown to the driver.
         released = [k for k in self.stage.released if shards[k].size and not pages_of(shards[k])]
+        if released and releasing.only_reorders(self.stage):
+            return [releasing.reordered(self.stage, shards[0], self.worker.rank)], {}
         allocate = memory.untouched if released and not self._untiled else memory.empty
         outs = [
             allocate(*wanted) if given is None else np.ndarray(*wanted, shards[given])
