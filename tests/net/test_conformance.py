@@ -3,6 +3,7 @@
 import itertools
 import math
 import time
+import tracemalloc
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -203,3 +204,28 @@ def grouped_differently(worker: Any, sizes: list[int]) -> bool:
 def test_two_ranks_need_not_group_their_messages_alike(linked: sk.Mesh) -> None:
     replies = on_every_rank(linked, grouped_differently, SIZES[::-1] + SIZES)
     assert replies == dict.fromkeys(range(4), True)
+
+
+def one_to_all(worker: Any) -> Any:
+    """Rank 0 gives the most that it allocated. The others are late, so its sockets fill."""
+    everyone_to_everyone(worker, [1])
+    data = np.random.default_rng(0).integers(0, 256, 16 * MiB + 5, np.uint8)
+    if worker.rank:
+        time.sleep(0.3)
+        worker.transfer((), [(0, got := np.empty_like(data))])
+        return bool((got == data).all())
+    tracemalloc.start()
+    worker.transfer([(peer, data) for peer in range(1, math.prod(worker.mesh))], ())
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    return peak
+
+
+@pytest.mark.parametrize(("transport", "encrypt"), [("tcp", True), ("tcp", False), ("mpi", True)])
+def test_a_buffer_that_goes_to_many_machines_is_not_sealed_for_all_at_once(
+    transport: Any, encrypt: bool
+) -> None:
+    with sk.Mesh(13, machines=13, transport=transport, encrypt=encrypt) as mesh:
+        replies = on_every_rank(mesh, one_to_all)
+    assert replies.pop(0) < 2.75 * MiB
+    assert replies == dict.fromkeys(range(1, 13), True)

@@ -21,6 +21,7 @@ from skerry.units import KiB
 _FOR_EACH_PEER = 24 * KiB  # as measured, with its share of a round's buffers
 _FEW_PEERS = 170  # for which that is within the bound's floor
 _SHARE = 4  # peers may take this fraction of a shard
+_SAVING = 2  # hops are taken only if they divide the peers by this
 _UNEVEN = 1.25  # times the larger end, that the shard may be between the hops
 
 
@@ -46,7 +47,7 @@ def _hops(step: Exchange) -> tuple[Exchange, Exchange] | None:
         return None
     stops = (x for x in _stops(old, new) if x.largest <= _UNEVEN * largest)
     linked = {x: _peers(old, x) + _peers(x, new) for x in stops}
-    if not linked or 2 * linked[stop := min(linked, key=linked.__getitem__)] > peers:
+    if not linked or _SAVING * linked[stop := min(linked, key=linked.__getitem__)] > peers:
         return None
     first = Exchange((Source.all_of(old),), (Spec(stop, dtype),), step.floor)
     return first, Exchange((Source.all_of(stop),), step.results, step.floor)

@@ -1,0 +1,222 @@
+"""Moves that give up their source as they go: the memory that they take, and that no page of a
+source goes before its last use. A page that has gone reads as zeros, and raises nothing."""
+
+import contextlib
+import threading
+import time
+from concurrent.futures import CancelledError
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from footprint import Footprint, shard_bytes
+
+import skerry as sk
+from skerry.driver.passes import hops
+from skerry.plan.policy import Policy
+from skerry.units import KiB, MiB
+from tests.support.loops import threads
+
+S0, S1 = sk.Shard(0), sk.Shard(1)
+
+# Each takes a square matrix of side n, which 12 does not divide and 6 does.
+MOVES = {
+    "thick roll": lambda x, n: np.roll(x, n // 4, 0),
+    "thick roll of a formula": lambda x, n: np.roll(x + 1, n // 8, 0) * 2,
+    "flat roll": lambda x, n: np.roll(x, 12_345),
+    "sort": lambda x, n: np.sort(x, 1),
+    "reshape": lambda x, n: x.reshape(n // 6, 6, n),
+    "reshape of a formula": lambda x, n: (x * 2).reshape(3, -1),
+    "ravel of a transpose": lambda x, n: x.T.ravel(),
+    "copy of a transpose": lambda x, n: x.T.copy(),
+    "rot90": lambda x, n: np.rot90(x),
+    "flip of a formula": lambda x, n: np.flip(x * 2, 1),
+    "pad": lambda x, n: np.pad(x, 1),
+    "delete": lambda x, n: np.delete(x, 5, 0),
+    "concatenate": lambda x, n: np.concatenate([x, x[: n // 10] * 2]),
+    "stack of halves": lambda x, n: np.stack([x[: n // 2], x[n // 2 :]], 1),
+    "beside a roll": lambda x, n: x - np.roll(x, n // 4, 0),
+}
+MIRRORED = {
+    "beside its transpose": lambda x, n: x - x.T,
+    "its transpose first": lambda x, n: (x.T - x) / 2,
+    "compared with its transpose": lambda x, n: np.maximum(x, x.T) + 1,
+    "beside its flip": lambda x, n: x / x[::-1],
+}
+EVERY = MOVES | MIRRORED
+
+
+def drawn(n):
+    return np.random.default_rng(n).random((n, n)) + 1
+
+
+@pytest.fixture(scope="module")
+def large():
+    return drawn(4506)
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize("name", EVERY)
+def test_a_source_that_is_dropped_is_released(roomy, large, name):
+    n, move = len(large), EVERY[name]
+    # The first run of a routine pages in its code.
+    move(sk.asarray(drawn(606), placements=(S0, S1)), 606).persist()
+    x = sk.asarray(large, placements=(S0, S1))
+    source = shard_bytes(x)
+    with Footprint(roomy) as footprint:
+        x = move(x, n)
+        x = x.persist()
+    shards = (source + footprint.added) / max(source, shard_bytes(x))
+    assert shards < (1.85 if name in MIRRORED else 1.5)
+    assert np.array_equal(x.to_numpy(), move(large, n))
+
+
+@pytest.mark.measured
+def test_a_thick_roll_of_an_array_that_is_kept_adds_only_its_result(roomy, large):
+    x = sk.asarray(large, placements=(S0, S1))
+    with Footprint(roomy) as footprint:
+        y = np.roll(x, len(large) // 4, 0).persist()
+    assert footprint.added < 1.25 * shard_bytes(y)
+
+
+@pytest.mark.parametrize(("shape", "count"), [((2,), 3), ((2, 3), 1)])
+def test_every_element_outlives_the_release(meshes, monkeypatch, thorough, shape, count):
+    """With small buffers and tiles, arrays of a few hundred pages go in many rounds."""
+    mesh, rng = meshes(shape), np.random.default_rng(None if thorough else 0)
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=4 * KiB, tile=2048))
+    options = [S0, S0, S1, S1, sk.Replicate()]
+    with mesh.as_default(), threads(mesh, count):
+        for name in [*EVERY] * (50 if thorough else 2):
+            data = drawn(n := 12 * int(rng.integers(25, 70)) + 6)
+            data = data.astype(rng.choice(["f4", "f8", "c16"]))
+            x = sk.asarray(data, placements=[options[k] for k in rng.integers(5, size=len(shape))])
+            kept, where = x if rng.random() < 0.25 else None, (name, x.placements, n)
+            x = EVERY[name](x, n)
+            assert np.array_equal(x.persist().to_numpy(), EVERY[name](data, n)), where
+            assert kept is None or np.array_equal(kept.to_numpy(), data), where
+
+
+@pytest.mark.parametrize("name", ["beside its transpose", "copy of a transpose", "beside its flip"])
+def test_nans_keep_the_bits_that_they_have_if_the_source_is_kept_and_nothing_is_fused(name):
+    data, results = drawn(1506), []
+    data.view("u8")[::3, ::5] = 0xFFF8_0000_0000_0123
+    data[1::3, ::7] = np.inf
+    for fuse in (True, False):
+        with sk.Mesh(2, fuse=fuse):
+            x = sk.asarray(data, placements=[S0])
+            x = EVERY[name](x, len(data))
+            results.append(x.persist().to_numpy().tobytes())
+    assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("name", ["beside its transpose", "pad", "copy of a transpose"])
+def test_a_cancellation_in_the_middle_of_a_release_loses_nothing(name):
+    data = drawn(2406)
+    with sk.Mesh(2) as mesh:
+        for delay in (0, 0.005, 0.015, 0.04):
+            x = sk.asarray(data, placements=[S0])
+            mesh.wait()
+            x = EVERY[name](x, len(data))
+            (canceller := threading.Thread(target=cancel_after, args=(mesh, delay))).start()
+            with contextlib.suppress(CancelledError):
+                x.persist()
+            canceller.join()
+            assert np.array_equal(x.to_numpy(), EVERY[name](data, len(data)))
+
+
+def cancel_after(mesh, seconds):
+    time.sleep(seconds)
+    mesh.cancel()
+
+
+def to_zarr(x, path):
+    sk.to_zarr(x, path, chunks=(len(x), 20) if x.ndim == 2 else (100_000,), compressors=None)
+    return zarr.open_array(path)
+
+
+def to_netcdf(x, path):
+    xr.Dataset({"x": (("a", "b"), x)}).to_netcdf(path, engine="netcdf4")
+    with xr.open_dataset(path, engine="netcdf4") as dataset:
+        return dataset.x.values
+
+
+WRITES = {
+    "series": lambda x, path: to_zarr(x, path),
+    "flattened": lambda x, path: to_zarr(x.ravel(), path),
+    "netcdf": lambda x, path: to_netcdf(x, path),
+    "read flattened": lambda x, path: x.ravel().to_numpy(),
+}
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize("name", WRITES)
+def test_a_write_or_a_read_makes_no_second_copy(roomy, large, tmp_path, name):
+    WRITES[name](sk.asarray(drawn(606), placements=(S1, S1)), tmp_path / "first")
+    x = sk.asarray(large, placements=(S0, S1) if name == "series" else (S1, S1))
+    with Footprint(roomy) as footprint:
+        written = WRITES[name](x, tmp_path / "second")
+    # A writer has up to 8 blocks of 4 MiB on their way to the disk, if there is room.
+    assert footprint.added < shard_bytes(x) / 4 + 24 * MiB
+    assert np.array_equal(written[...].ravel(), large.ravel())
+
+
+def test_slabs_fill_just_the_region_that_is_written(meshes, monkeypatch, tmp_path):
+    mesh, rng = meshes((2, 3)), np.random.default_rng(0)
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB))
+    with mesh.as_default():
+        for turn in range(12):
+            whole, path = np.zeros((300, 400)), tmp_path / str(turn)
+            grain = tuple(rng.choice([7, 31, 120, 300], 2).tolist())
+            xr.Dataset({"x": (("a", "b"), whole)}).to_zarr(
+                path, encoding={"x": {"chunks": grain}}, consolidated=False
+            )
+            key = tuple(slice(*rng.integers([0, 200], [90, 300]).tolist()) for _ in "ab")
+            whole[key] = rng.random(whole[key].shape)
+            x = sk.asarray(
+                whole[key], placements=[sk.Shard(int(d)) for d in rng.integers(2, size=2)]
+            )
+            xr.Dataset({"x": (("a", "b"), x)}).to_zarr(
+                path, region=dict(zip("ab", key)), safe_chunks=False, consolidated=False
+            )
+            assert np.array_equal(zarr.open_array(path / "x")[...], whole)
+
+
+def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch, tmp_path):
+    def stamped(rows):
+        return np.full_like(rows, time.perf_counter_ns() % 10**9)
+
+    mesh = meshes((2,))
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB))
+    with mesh.as_default():
+        x = sk.zeros((200, 400), placements=[S0])
+        y = sk.apply_gufunc(stamped, "(i)->(i)", x, output_dtypes=float)
+        assert np.array_equal(to_zarr(y, tmp_path / "out")[...], y.to_numpy())
+
+
+@pytest.mark.parametrize(("side", "hopped"), [(512 * 45, True), (512 * 200, False)])
+def test_only_small_shards_among_many_workers_take_two_hops(side, hopped):
+    with sk.Mesh((16, 32), dry_run=True) as mesh:
+        x = sk.random.default_rng(0).random((side, side), placements=[S0, S0]).persist()
+        x = x.redistribute([S1, S1]).persist()
+        share = mesh.stats().bytes_moved / x.nbytes
+    assert 1.9 < share < 2 if hopped else share == 511 / 512
+
+
+def test_two_hops_bring_every_element(meshes, monkeypatch):
+    mesh, rng = meshes((2, 2, 2)), np.random.default_rng(0)
+    monkeypatch.setattr(hops, "_FEW_PEERS", 1)
+    monkeypatch.setattr(hops, "_SAVING", 0)
+    options, hopped = [*map(sk.Shard, range(3)), sk.Replicate()], 0
+    with mesh.as_default():
+        for _ in range(40):
+            data = rng.random(rng.integers(20, 50, 3))
+            old, new = ([options[k] for k in rng.integers(4, size=3)] for _ in range(2))
+            x = sk.asarray(data, placements=old)
+            hopped += "all-" in (shown := explained(x, new)) and shown.count("  (moves") > 1
+            assert np.array_equal(x.redistribute(new).to_numpy(), data)
+    assert hopped > 5
+
+
+def explained(x, placements):
+    return sk.explain(lambda x: x.redistribute(placements), x, show=False).schedule
