@@ -112,5 +112,5 @@ The random programs set a dry run's counts beside the workers', and about a sixt
 run waits for the check of an index, and so ends a batch there, where a dry run went on. And a chunk that several workers decode was counted once. With both mended,
 1 of 360 differed, for a third place at which a real run waits, in `lstsq`; that is mended too.
 
-`x = x + x.T` takes 2.06 shards. Neither operand can be released as it is sent, since each element is needed both where it is and across
-the diagonal; only a kernel that swapped square blocks in pairs could do better, and it would serve that one formula.
+`x = x + x.T` took 2.06 shards, since each element is needed both where it is and across the diagonal. It now has
+[a step of its own](bug-move-read-as-a-view.md).

@@ -83,26 +83,10 @@ def use_ethernets_packets():
     subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500"], check=True)
 
 
-@known_bug
 @case("promise", seconds=180, measured=True)
 def sending_one_shard_to_many_machines_holds_under_two_shards():
-    """The brief: "Peak memory per worker during any redistribution stays under twice its shard
-    size". README promise 5 says 1.5 shards, and docs/memory.md adds a floor of 4 MiB.
-
-    An array of 16 MiB lies on one worker, as one month or a file of one chunk does, and is
-    replicated over 128. Its holder peaks at about 3 shards. The excess is 256 KiB for each worker
-    on another machine, so about 120 MiB at 16 x 32, and `stats().peak_bytes` counts none of it. It
-    needs packets of Ethernet's size, so the case makes a network namespace of its own.
-
-    Cause: `Exchange` in plan/exchange.py counts a piece once however many receive it (`offered` in
-    `_counts`), and `Exchanger._sends` hands the same view to every link. But `RemoteLink.send` in
-    net/link.py encrypts a record for each link into a new buffer, and keeps it until that socket
-    has taken it all. Every link of the transfer does so at once.
-
-    Confirmed: with `encrypt=False`, which makes no such copies, the case passes. Bound the sealed
-    bytes of a whole transfer, and not those of each link; or send a piece that has many receivers
-    down a tree.
-    """
+    """The bound. An array of 16 MiB lies on one worker, and is replicated over 128. It needs
+    packets of Ethernet's size, so the case makes a network namespace of its own."""
     use_ethernets_packets()
     shard = 16 * MiB
     with sk.Mesh((8, 16), machines=8) as mesh:
@@ -115,25 +99,10 @@ def sending_one_shard_to_many_machines_holds_under_two_shards():
     assert peak < 2 * shard, f"{peak / shard:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=300, measured=True, long=True)
 def an_all_to_all_of_512_workers_holds_under_two_shards():
-    """The brief: "Peak memory per worker during any redistribution stays under twice its shard
-    size". docs/memory.md allows 1.5 shards, and a floor of 4 MiB for buffers.
-
-    Rows to columns on 16 x 32 workers takes 2.7 shards, if a shard has 8 MiB, and 1.85 to 1.97 if
-    it has 16 MiB. The excess is about 12 MiB whatever the shard, so it is nothing beside 3 TB. But
-    such sizes are the ones at which that mesh can be checked on one machine. About 9 MiB of it is
-    never given back, and `stats()` does not count it.
-
-    Cause, measured in part: each worker keeps something for each of its 511 peers. The two `Seal`s
-    and the queues of each `RemoteLink` (net/link.py) come to 3.2 MiB in all, and the lists from
-    `incoming` and `outgoing` (worker/pieces.py) to 1.9 MiB. The rest is inferred: one round's
-    buffers and their sealed copies, which stay in the heap.
-
-    Fix: let an all-to-all of short pieces go one mesh axis at a time, as a small all-gather does
-    in `route` (plan/movement.py). A worker then has 46 peers, and the mesh a tenth of the links.
-    """
+    """The bound, with its floor of 4 MiB, for rows to columns on 16 x 32 workers whose shards have
+    only 8 MiB."""
     side = 512 * 45
     shard = 8 * side * side // 512
     with sk.Mesh((16, 32), machines=16) as mesh:

@@ -188,24 +188,10 @@ def a_maximum_across_workers_takes_the_wrong_zero():
     assert np.signbit(found).tolist() == [False, True], f"max and min are {found}"
 
 
-@known_bug
 @case("promise")
 def sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards():
-    """docs/memory.md: `x = f(x)` along a split axis, for `sort`, `argsort`, an FFT or a gufunc,
-    takes "about 1.2 to 1.4 shards". The brief wants any redistribution to stay under two.
-
-    It takes 2.5 shards if the axis is split just two ways: on a mesh of 2, and for the last axis of
-    a new array on the README's mesh of 2x2. On a mesh of 3 it takes 1.32. `x = np.roll(x, n // 4)`
-    takes 2.5 too, and a roll by `n // 2` takes 1.32. The plan counts it, so a job that should fit
-    is spilled or refused.
-
-    Cause: `Exchange._see_as_view` in plan/exchange.py makes a move a view with a "halo" if up to
-    half of it arrives. `holds` is then half a shard, so `Candidate._replacing` in plan/engine.py
-    sees no need to release the source. The source, the halo and the result are held at once.
-    Confirmed: with `8 * most_received <= ...` there, this case passes.
-
-    Fix: read a move as a view only if its halo is thin, or if its source outlives it.
-    """
+    """docs/memory.md: `x = sort(x)` along a split axis takes "about 1.2 to 1.4 shards", even if
+    that axis is split just two ways."""
 
     def resident(mesh):
         texts = [open(f"/proc/{worker.pid}/status").read() for worker in mesh.workers]

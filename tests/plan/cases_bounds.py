@@ -130,22 +130,9 @@ def a_redistribution_just_after_other_work_holds_two_shards():
     assert peak < max(1.5 * shard, before + MiB), f"{peak / shard:.3f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_reshape_that_moves_rows_passes_two_shards():
-    """The bound. docs/memory.md also gives "under 1.5 shards" for a redistribution of a temporary.
-    366 days on 4 workers, reshaped to 61 groups of 6, must move a few days between neighbours. With
-    the source dropped, that takes 2.1 of its shards, and the second move here takes 2.4. Both take
-    2.02 of the largest shard on the way, which is what this asks about. The trial gave 1.1 to 1.3.
-
-    Cause, confirmed by a trial in which no exchange was lazy: `Exchange._see_as_view` in
-    src/skerry/plan/exchange.py makes a halo and a stage of any move that receives up to half a
-    shard. If the stage cannot write over its operand, as when the cuts change, the worker holds the
-    source, the halo and the result, and nothing is released.
-
-    Fix: when such a result is stored, and its source dies there and cannot be written over,
-    schedule the plain exchange, which releases as it sends.
-    """
+    """The bound. A reshape that moves a few rows between neighbours releases a dropped source."""
     moves = [
         ((366, 360, 720), (61, 6, 360, 720), (sk.Shard(2), sk.Shard(3)), 96 * 360 * 720),
         ((3, 1000, 5, 2000), (5, 2000, 1000, 3), (sk.Shard(3), sk.Shard(1)), 12 * 10**6),
@@ -161,14 +148,10 @@ def a_reshape_that_moves_rows_passes_two_shards():
         assert shards < 2, f"{shards:.2f} shards for {shape} to {new}"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def adding_a_transpose_passes_two_shards():
-    """The bound. `x = x + x.T` takes 2.5 shards on two workers, and 2.05 on four. Each block is
-    needed both in place and as a source, so none is released as it is sent.
-
-    Fix: swap mirrored blocks in pairs, and write each sum over its operand.
-    """
+    """The bound. `x = x + x.T` needs each block both in place and as a source, and yet stays
+    under two shards."""
     with sk.Mesh(2) as mesh:
         base, x = idle(mesh), noise((6000, 6000), ROWS[:1])
         mesh.wait()
@@ -389,19 +372,9 @@ def a_weighted_quantile_takes_twice_its_plan():
     assert_within_limit(work, limit=400 * MiB)
 
 
-@known_bug
 @case("promise", seconds=120, measured=True)
 def a_write_in_other_chunks_holds_a_second_copy():
-    """The bound. docs/memory.md gives "About one shard" for a save, and "under one shard more" for
-    any other operation. `to_zarr` in chunks that cross the shards takes 2.07 to 2.26 shards, though
-    the program holds only one array. `to_numpy` of a flattened array takes 2.04 in the same way.
-
-    Cause, from reading: `_write` in src/skerry/driver/data/sinks.py, and `readable` in
-    src/skerry/ops/placing.py, redistribute the whole array beside the original. `save` had the same
-    fault, and now goes a slab at a time (`slab_alignment`).
-
-    Fix: move and write a stored value a slab at a time too.
-    """
+    """The bound. `to_zarr` in chunks that cross the shards makes no second copy of the array."""
     with sk.Mesh((2, 2)) as mesh:
         sk.to_zarr(noise((600, 600), ROWS), "first", chunks=(600, 50), compressors=None)
         base = idle(mesh)

@@ -9,6 +9,7 @@ from skerry.units import KiB
 
 _MESSAGE = 512 * KiB  # longer ones cost no less for each byte
 _STRETCH = 128 * KiB  # long enough that the pages at its two ends hardly count
+_MOST_SWAPS = 16  # phases of `in_pairs`
 
 
 class Rounds(NamedTuple):
@@ -56,6 +57,21 @@ def in_phases(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rou
             if block < ranks and stretch * itemsize * slices >= _STRETCH:
                 return Rounds(slices, -(-ranks // block), axes, block), 2 * chunk * block
     return None
+
+
+def in_pairs(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rounds, int] | None:
+    """Likewise, for a move from rows to columns in which mirrored blocks are swapped in turn."""
+    changed = [(a, b) for a, b in zip(old.dims, new.dims, strict=True) if a is not b]
+    if len(changed) != 2 or not (old.plain and new.plain) or old.replicas != new.replicas:
+        return None
+    axes = changed[0][0].axes or changed[0][1].axes
+    if sorted((a.axes, b.axes) for a, b in changed) != [((), axes), (axes, ())]:
+        return None
+    ranks = old.ways(axes)
+    block = -(-ranks // _MOST_SWAPS)
+    piece = math.prod(min(a.longest, b.longest) for a, b in zip(old.dims, new.dims))
+    slices = max(1, -(-(volume := 2 * block * piece * itemsize) // buffer))
+    return Rounds(slices, -(-ranks // block), axes, block), -(-volume // slices)
 
 
 def _stretch(held: Layout, other: Layout, axes: tuple[int, ...], block: int) -> int:

@@ -11,6 +11,7 @@ from skerry.layout import Dim, DimMap, Spec
 from skerry.layout.overlap import within
 from skerry.plan.exchange import Exchange
 from skerry.plan.maps import WHOLE, IndexingMap, Operand
+from skerry.plan.rounds import in_pairs
 from skerry.plan.steps import Compute, Reading, Step
 
 
@@ -167,7 +168,12 @@ class CombiningExchange(Step):
 
     def __post_init__(self) -> None:
         self.results, self.moved = self.compute.results, self.exchange.moved
-        self.scratch = self.exchange.scratch
+        self.exchange = exchange = replace(self.exchange, in_place=False)  # a copy, to be changed
+        ((old, maps),), ((new, dtype),) = exchange.sources, exchange.results
+        buffer = max(exchange.scratch, 2 * exchange.floor)
+        if not any(maps) and (paired := in_pairs(old, new, dtype.itemsize, buffer)):
+            exchange.rounds, exchange.scratch = paired
+        self.scratch = exchange.scratch
 
     @property
     def name(self) -> str:

@@ -156,8 +156,10 @@ class Exchanger:
     def combining(
         self, step: CombiningExchange, shards: list[Any], scalars: tuple[Any, ...]
     ) -> list[Local]:
-        """Each chunk goes through the kernel, with the same chunk of the array that stays."""
-        (array,), rounds = shards, range(self._step.rounds.total)
+        """Each chunk goes through the kernel, with the same chunk of the array that stays. One
+        phase ends before the next begins, as only then are both uses of its blocks over."""
+        (array,), phases = shards, self._step.rounds.phases
+        rounds = sorted(range(self._step.rounds.total), key=lambda index: index % phases)
         sent, beside = array.transpose(step.sent), array.transpose(step.beside)
 
         def due(index: int, whole: np.ndarray) -> Iterator[np.ndarray]:
@@ -170,10 +172,10 @@ class Exchanger:
             reads = [[*self._reads([sent], 0, k), *due(k, beside)] for k in rounds]
             release = Release(array, reads)
         out = (memory.untouched if release else memory.empty)(self._shape, step.results[0].dtype)
-        if release and self._needs_small_pages([(x, x.target.of(out)) for x in self._incoming]):
+        if release and huge_page_overshoot([*due(0, out)]) > out.nbytes // (5 * phases):
             memory.use_small_pages(out)
         with memory.recycling():
-            for index in rounds:
+            for turn, index in enumerate(rounds):
                 spill.trim()
                 chunks = zip(self._arrivals(index, sent), due(index, beside), strict=True)
                 for into, (moved, own) in zip(due(index, out), chunks, strict=True):
@@ -181,7 +183,7 @@ class Exchanger:
                     self._finish(into)
                     memory.usage.adjust(out, into.nbytes if release else 0)
                 if release:
-                    release.after_round(index)
+                    release.after_round(turn)
         return [out]
 
     def _arrivals(self, index: int, shard: np.ndarray) -> Iterator[np.ndarray]:

@@ -40,14 +40,14 @@ def run_alone(moves: Sequence[Term], policy: Policy) -> None:
     """Edit the terms in place. They must be put in order again afterwards."""
     for move, reader in [(move, _combiner(move)) for move in moves]:
         assert move.exchange
-        exchange = _copying(move.exchange)
         if reader and type(reader.step) is Compute:
             place = reader.operands.index(move)
             array, sent = _transposed(move.operands[0])
             _, beside = _transposed(reader.operands[1 - place])
-            reader.become(_combining(exchange, reader.step, place, sent, beside), [array], 0)
+            step = _combining(move.exchange, reader.step, place, sent, beside)
+            reader.become(step, [array], 0)
         else:
-            move.become(exchange, move.operands, policy.small)
+            move.become(_copying(move.exchange), move.operands, policy.small)
 
 
 @lru_cache(maxsize=256)
