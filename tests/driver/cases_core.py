@@ -16,7 +16,7 @@ import zarr
 from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 logging.getLogger("skerry").setLevel(logging.ERROR)

@@ -73,7 +73,12 @@ class StageRunner:
         released = [k for k in self.stage.released if shards[k].size and not pages_of(shards[k])]
         if released and releasing.only_reorders(self.stage):
             return [releasing.reordered(self.stage, shards[0], self.worker.rank)], {}
-        allocate = memory.untouched if released and not self._untiled else memory.empty
+        return self._store(shards, arguments, [] if self._untiled else released)
+
+    def _store(
+        self, shards: list[np.ndarray], arguments: Sequence[Any], released: list[int]
+    ) -> tuple[list[np.ndarray], dict[int, Exception]]:
+        allocate = memory.untouched if released else memory.empty
         outs = [
             allocate(*wanted) if given is None else np.ndarray(*wanted, shards[given])
             for wanted, given in zip(self.wanted, self.stage.over, strict=True)
@@ -92,7 +97,7 @@ class StageRunner:
         for k, cells in lowered.written_once().items() if spill.mapped else ():
             for run in runs if pages_of(outs[k]) else ():
                 run.spilled.append((outs[k], cells, None if self.stage.over[k] is None else set()))
-        if lowered.calls and allocate is memory.untouched:
+        if lowered.calls and released:
             growing = {k: x for k, x in enumerate(outs) if self.stage.over[k] is None}
             for tiles in releasing.in_rounds(form, parts, blocks, released, growing):
                 self._share(runs, tiles)
