@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import functools
 import mmap
@@ -24,6 +25,7 @@ _libc = ctypes.CDLL(None)
 _MAP_FIXED, _SIOCGIFADDR = 0x10, 0x8915
 _Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
+_PR_SET_TIMERSLACK, _PR_GET_TIMERSLACK = 29, 30
 _UFFDIO_API, _UFFDIO_REGISTER, _UFFDIO_UNREGISTER = 0xC018AA3F, 0xC020AA00, 0x8010AA01
 _UFFD_API, _UFFD_USER_MODE_ONLY, _UFFD_WATCH, _UFFD_FEATURE_WP_ASYNC = 0xAA, 1, 2, 1 << 15
 
@@ -35,6 +37,15 @@ def end_with_parent(how: signal.Signals = signal.SIGKILL) -> None:
 def adopt_orphans() -> None:
     """Whatever this process starts stays its descendant, even if those between them die."""
     _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+def timer_slack() -> int:
+    """The nanoseconds by which this thread's timers may be late."""
+    return int(_prctl(_PR_GET_TIMERSLACK, 0, 0, 0, 0))
+
+
+def set_timer_slack(nanoseconds: int) -> None:
+    _prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(max(0, nanoseconds)), 0, 0, 0)
 
 
 def allow_descendants_of(pid: int) -> None:
@@ -89,10 +100,26 @@ class Semaphore:
         self.release()
 
 
+def exchange(folder: int, name: str, other_folder: int, other: str) -> None:
+    """Give two entries each other's names in one step. NFS and Lustre cannot, among others."""
+    rename, both_ways = getattr(ctypes.CDLL(None, use_errno=True), "renameat2", None), 2
+    if not rename or rename(folder, os.fsencode(name), other_folder, os.fsencode(other), both_ways):
+        number = ctypes.get_errno() if rename else errno.ENOSYS
+        raise OSError(number, os.strerror(number), name, None, other)
+
+
 def is_in_memory(folder: str) -> bool:
     """Whether it is on tmpfs or ramfs."""
     status = (ctypes.c_long * 32)()  # the kind of file system comes first
     return not _libc.statfs(os.fsencode(folder), status) and status[0] in (0x01021994, 0x858458F6)
+
+
+def has_lasting_inodes(path: str) -> bool:
+    """Whether a file has one number on every machine, and keeps it. FUSE, SMB, 9P and overlays may
+    make their own up."""
+    status, makers = (ctypes.c_long * 32)(), (0x65735546, 0xFF534D42, 0xFE534D42, 0x01021997)
+    _libc.statfs(os.fsencode(path), status)
+    return status[0] not in (*makers, 0x794C7630)
 
 
 def sleep_until_used(clock: int) -> None:

@@ -125,10 +125,12 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
         raise
 
     def unpin_and_discard() -> None:
-        release()
-        discard()
+        if unused:  # A second call must not remove the next checkpoint that has this name.
+            release()
+            discard()
+            spare_names.append(unused.pop())
 
-    release = pin.release
+    release, unused, spare_names = pin.release, [name], value.program.owner._cleanup.spare_names
     fetch = partial(_fetch, version, None, value.layout)
     return Source(fetch, discard=unpin_and_discard, pin=pin)
 
@@ -303,7 +305,7 @@ def _aligned(values: Sequence[Value], slab: Slab | None) -> tuple[Save, list[Val
     """Reduce each value as a read would, and move what crosses its grid's lines."""
     grids = [grid_for(_reduced(value)) for value in values]
     blocks = [
-        operations.apply(placing.slab_alignment, [x], grid.layout, *slab)[0]
+        _slab_of(x, grid.layout, *slab)
         if slab
         else operations.align(operations.resolve(x), grid.layout)
         for x, grid in zip(values, grids)
@@ -311,6 +313,11 @@ def _aligned(values: Sequence[Value], slab: Slab | None) -> tuple[Save, list[Val
     chunk = max(math.prod(grid.chunk) * x.dtype.itemsize for x, grid in zip(values, grids))
     scratch = chunks.BUFFERS * chunk
     return Save(chunks.write, scratch=scratch, replies=True, may_fault=True, alone=True), blocks
+
+
+def _slab_of(x: Value, layout: Layout, axis: int, start: int, stop: int) -> Value:
+    runs = tuple(range(*span)[start:stop] for (span,) in layout.dims[axis].spans)
+    return operations.apply(placing.slab_alignment, [x], layout, axis, runs)[0]
 
 
 def _machines(program: Program) -> Machines:
