@@ -1,31 +1,30 @@
-# Every worker repeats what a module does before it sets an option
+# Every worker repeats what a module does as it is imported
 
 Kind: wrong. State: partly fixed.
 
 ## How it showed
 
-A module added a row to a table, wrote to SQLite or ran a program, and further down set an installed package's option.
-Each worker then did the first again, or the function was refused.
+A module added a row to a table, wrote to SQLite or ran a program. Each worker did that again, or the function was refused.
 
 ## Cause
 
-Workers [ran the module as far as the option](bug-options-set-at-import.md), with its package's `__init__.py`, and all of it
-if the option was set by a helper. The guard on imports allows appending, and does not see SQLite.
+Workers ran a module's lines to [set its options](bug-options-set-at-import.md), and they import a module of which something cannot
+be sent. The guard on that allowed appending, and did not see SQLite.
 
 ## Fix
 
-`ops/shipping/slicing.py` picks the statements that the option may depend on, by the global names that they use, and only
-those are run. It keeps a statement if in doubt: any that uses the same package or an object that the option's line uses,
-and all of the user's other modules that this one imports, if it needs any. A `with` block is no longer taken for a setting.
+No line is run for an option any more. During an import that remains, a file that is opened to append to leads nowhere, and it is
+put back afterwards, so a log gets its later lines. Any other write to an existing file [is refused](bug-module-run-again.md).
 
-What is left is an append, or a change to a database, among those statements, or in a module that workers must import since
-something in it cannot be sent. Refusing every append would stop each module that opens a log, which works.
+A call to a server is still repeated. We cannot tell one that changes something from one that does not, and an open connection is
+a usual reason for the import, so refusing would stop work that is right.
 
 ## Cost
 
-None.
+A module that workers import is refused if it writes to SQLite, or appends to a file from C.
 
 ## Tests
 
-`tests/api/test_options_set_at_import.py`. `tests/api/cases_shipping.py`, as a known bug:
-`row_that_an_imported_module_appends_is_not_repeated`.
+`tests/api/test_options_set_at_import.py`. `tests/api/test_shipping.py`: `test_an_imported_module_logs_its_set_up_once_and_its_work_always`.
+`tests/api/cases_shipping.py`: `row_that_an_imported_module_appends_is_not_repeated`, and as a known bug,
+`call_that_an_imported_module_makes_to_a_server_is_not_repeated`.

@@ -14,27 +14,28 @@ Workers imported each of the user's modules for its effects, even though its fun
 ## Fix
 
 That import has gone. What it was for is sent with the function: accessors, xarray's options, and whatever has
-been added to an installed module. Other options need [the module's first lines](bug-options-set-at-import.md). A module's lock no longer keeps it from being sent.
+been added to an installed module. So is [the state of installed packages](state-not-lines.md). A module's lock no longer keeps it from being sent.
 
 A module must still be imported if a function needs something of it that cannot be pickled. An audit hook then
 refuses to overwrite or delete a file that was already there, or to run a program. A worker refuses to start a
 mesh.
 
-NetCDF and HDF5 open files in C, so the module's lines are also traced for the calls that make those anew.
+Only the kernel sees what C and Fortran do. So the import is first rehearsed in a fork of the worker, whose calls on files the
+kernel holds until the worker has judged them (`ops/shipping/rehearsals.py`). The first that would change an existing file is never made,
+and the function is refused. Landlock had failed us: it denies in silence, and cannot be lifted from threads that the import starts.
 
-What is left is any other C or Fortran library that destroys a file as the module is imported, if the function
-also needs something that cannot be pickled. Only the kernel could stop that. We tried Landlock by hand, in a
-thread of its own for the import. It did save the file. But Zarr's threads, which the import had started, stayed confined, so
-a later write failed, and SciPy's options, which belong to a thread, were silently lost. Refusing all such imports
-would end every function that calls a shared library. The case is
-`library_in_c_that_empties_a_file_at_import_is_stopped`, in `tests/api/cases_shipping.py`.
+A rehearsal has no network, so that it can repeat no request, and it ends where the import needs one. What C does after that is
+not seen, nor is anything before Linux 5.5. There, the module's lines are still traced for NetCDF's and HDF5's calls.
 
 ## Cost
 
-Such a module is refused where its import used to overwrite files. It may still ask git for a version.
+Such a module is refused where its import used to overwrite files. It may still ask git for a version. Each import that a
+worker makes of the user's modules takes about twice as long, and the fork needs memory for it, which no limit counts.
 
 ## Tests
 
 `tests/api/adapters/cases_adapters.py`: `workers_do_not_run_a_modules_set_up_again`.
 `tests/tools/cases_crossings.py`: `a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes`.
 `tests/api/test_shipping.py`: `test_an_import_on_a_worker_harms_no_file`.
+`tests/ops/test_rehearsals.py`. `tests/api/cases_shipping.py`: `library_in_c_that_empties_a_file_at_import_is_stopped`, and as a known bug,
+`library_that_empties_a_file_after_a_call_to_a_server_is_stopped`.

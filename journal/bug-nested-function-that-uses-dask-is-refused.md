@@ -1,6 +1,6 @@
 # A nested function that uses Dask is refused
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -10,13 +10,13 @@ The work failed with "helpers.analyse was not sent to the workers". It ran at 21
 ## Cause
 
 Dask pickles a function in order to name its task, and pickle first looks for it under its qualified name, which starts
-with the outer function. The worker's stand-in for the module (`ops/shipping/namespaces.py`) records that look as a
-refusal, which stands even if it is caught.
+with the outer function. The worker's stand-in for the module (`ops/shipping/namespaces.py`) recorded that look as a
+refusal, which stood even if it is caught.
 
 ## Fix
 
-None was tried. Refusals outlast a catch so that no fallback can hide one, and the stand-in would have to tell pickle's
-look from the user's. To stay clear of it, define the function at the top of its module.
+The stand-in tells pickle's look from the user's, and says that it has no such name. That is true of whatever a pickler holds,
+which is on the worker and so is not what was left unsent. The pickler then sends it by value.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## Tests
 
-tests/api/cases_shipping.py: `nested_function_of_a_module_may_use_dask`, which is expected to fail.
+tests/api/cases_shipping.py: `nested_function_of_a_module_may_use_dask`.

@@ -1,44 +1,33 @@
-# Options that a module sets in an installed package do not reach the workers
+# Options that are set in an installed package do not reach the workers
 
 Kind: wrong. State: partly fixed.
 
 ## How it showed
 
 A module called `scipy.special.seterr` or `zarr.config.set` as it was imported, and its function then ran with the
-defaults. That was right at 212931b.
+defaults. That was right at 212931b. An option that the script set never arrived.
 
 ## Cause
 
-Workers [stopped importing modules for their effects](bug-module-run-again.md), and such options can be neither sent nor compared.
+Workers [stopped importing modules for their effects](bug-module-run-again.md). The first fix guessed from a module's source which
+lines set options, and ran those. It could not see the script, nor the order of two modules' lines.
 
 ## Fix
 
-The driver reads each module's top level, and the user's functions that this calls, for statements that act on an
-installed package: an assignment into it, a call that is named like a setter, or a call whose result is thrown away. A
-worker runs those and [the statements that they may depend on](bug-lines-before-an-option-run-again.md), once, under the guard that
-keeps an import harmless. If a statement hands over the user's code, that copy gets the driver's plain globals. The function itself
-still goes by value. Filters of warnings are simply sent, whoever set them.
+[State is carried, and lines are not replayed](state-not-lines.md). That also brings what the script sets, and a changed
+constant now takes effect where it was refused.
 
-A second reading found three more ways to lose an option, now fixed. A filter for a category of the user's own was dropped
-if workers had to import its module. A filter that makes errors of all warnings kept a module with a stray backslash from
-being read. And of two modules that set one option, the one that a worker met last prevailed.
-
-One case was right at 212931b and is open: a module sets an option, and further down imports another that sets it otherwise.
-Python records only the order in which imports end, which is the same if the script had imported the other first, and then
-the opposite answer is right. Refusing would also stop modules that set different options of one package.
-
-The rest is as at 212931b. An option that the script itself sets is not seen, nor is one that it changes back. Running
-the script's first lines again was ruled out, as scripts are not written to be imported, and a notebook has no such lines.
-The reading goes by names, so it misses a setter that is named like none and whose result is kept. It reads the file as it
-is when a function is first applied.
+What a compiled library keeps for itself cannot be read. If a module sets that, workers import the module, and if the script does,
+the function is refused. The script's line is known only by a name such as `set_gain`. Refusing for every call whose result is
+thrown away would stop scripts that save a file or warm a cache. Comparing the library's memory does not work, as it holds addresses
+and counts. Trying the function on the driver would run it on made-up data for people who gave `output_dtypes` to avoid that.
 
 ## Cost
 
-Reading the 288 modules of our own tests takes 1.6 s, once, and 0.7 ms for each later function. A module that would
-overwrite a file, or that fails on a worker, in the statements that its options need is refused. A filter that makes warnings errors now
-does so on workers too.
+See [the design](state-not-lines.md).
 
 ## Tests
 
-`tests/api/test_options_set_at_import.py`. `tests/api/cases_shipping.py`, as known bugs:
-`option_that_the_script_sets_in_c_holds_on_workers` and `option_that_a_later_import_sets_again_is_the_drivers`.
+`tests/api/test_options_set_at_import.py`, `test_state_of_packages.py` and `test_hidden_state.py`. `tests/api/cases_shipping.py`:
+`option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, and as a known bug,
+`setting_that_the_script_makes_in_c_by_any_name_holds`.

@@ -1,6 +1,6 @@
 # One persisted array has a different value on each worker
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -17,15 +17,17 @@ A plan that runs the user's code ends with a step that compares the digests of i
 all the first if they differ. A result whose shards are over 64 MiB need not fit in memory, so instead it has
 blocks computed twice.
 
-That misses a function that repeats itself on each worker, but differs between them, as one that keeps its first draw
-does. Storing such a result in order to compare it would break the memory bound, and no other fix has been tried.
+That missed a function that repeats itself on each worker, but differs between them. So the driver also collects the digests of
+those blocks before anyone sees a result (`worker/agreement.py`). If the same operands gave two results, the read raises, and so does
+every later read of what was computed from that application. The blocks are a sample: numbers 1, 2, 4 and so on.
 
 ## Cost
 
 A small collective for each replicated result of a user's function, which is now stored and not fused with
-what follows.
+what follows. A large one costs one more question to the workers, for each wait on work that includes it.
 
 ## Tests
 
 `tests/api/cases_values.py`: `copies_of_an_applied_result_are_equal`.
-`tests/api/cases_shipping.py`, as a known bug: `large_replicas_of_a_function_that_differs_by_worker_are_equal`.
+`tests/api/cases_shipping.py`: `large_replicas_of_a_function_that_differs_by_worker_are_equal`.
+`tests/api/test_large_replicas.py`.

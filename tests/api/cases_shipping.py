@@ -4,8 +4,10 @@ import contextlib
 import importlib
 import os
 import shutil
+import socket
 import subprocess
 import sys
+from importlib.util import find_spec
 from pathlib import Path
 
 import skerry as sk
@@ -188,6 +190,8 @@ def option_that_a_later_import_sets_again_is_the_drivers():
 @case("promise", seconds=90)
 def nested_function_of_a_module_may_use_dask():
     """Dask pickles its local function, and pickle looks for that under the outermost one's name."""
+    if not find_spec("dask"):
+        raise Skipped("it needs Dask")
     Path("nesting.py").write_text(
         "def analyse():\n"
         "    def add_one(rows):\n"
@@ -228,6 +232,65 @@ def setting_that_the_script_makes_in_c_by_any_name_holds():
     with sk.Mesh(2), contextlib.suppress(RuntimeError, TypeError):
         y = sk.apply_gufunc(amplifier.scaled, "()->()", sk.ones(4), output_dtypes=float)
         assert float(y.max()) == 2
+
+
+@known_bug
+@case("wrong")
+def change_that_is_in_no_file_and_spares_the_first_block_is_noticed():
+    """One line alone depends on whether a file is there, and it is read in another block.
+
+    Cause: worker/rechecking.py keeps digests of whole blocks, and one block's operands.
+    """
+
+    def calibrated(line):
+        return line + os.path.exists("correction") * (line[0] == 500)
+
+    def first_read(y):
+        y[501].to_numpy()
+        first = y[500:503].to_numpy()[0, 0]
+        Path("correction").touch()
+        return first
+
+    first, second = read_before_and_after_a_change(calibrated, first_read)
+    assert second in (first, None), f"the same element was {first}, and then {second}"
+
+
+def applied_after_calling_a_server(last_line):
+    """How often a module that workers must import has called a server, which it does first."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        Path("client.py").write_text(
+            "import ctypes, socket\n"
+            "LIBRARY = ctypes.CDLL(None)\n"
+            f"socket.create_connection({server.getsockname()}).close()\n"
+            "def scaled(x):\n"
+            "    return x * LIBRARY.abs(-2)\n" + last_line
+        )
+        sys.path.insert(0, os.getcwd())
+        client = importlib.import_module("client")
+        Path("results.txt").write_text("a day's work")
+        with sk.Mesh(2), contextlib.suppress(RuntimeError):
+            sk.apply_gufunc(client.scaled, "()->()", sk.ones(4)).to_numpy()
+        server.setblocking(False)
+        for count in range(100):
+            try:
+                server.accept()[0].close()
+            except BlockingIOError:
+                return count
+
+
+@known_bug
+@case("wrong")
+def call_that_an_imported_module_makes_to_a_server_is_not_repeated():
+    """Cause: ops/shipping/harmless.py cannot tell a request that changes something from a read."""
+    assert applied_after_calling_a_server("") == 1
+
+
+@known_bug
+@case("lost")
+def library_that_empties_a_file_after_a_call_to_a_server_is_stopped():
+    """Cause: a rehearsal has no network, so it ends before the harm."""
+    applied_after_calling_a_server("LIBRARY.truncate(b'results.txt', ctypes.c_long(0))")
+    assert Path("results.txt").read_text() == "a day's work"
 
 
 if __name__ == "__main__":

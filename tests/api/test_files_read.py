@@ -52,3 +52,25 @@ def test_numba_may_add_to_its_cache(tmp_path, monkeypatch):
         assert y[500].to_numpy()[0] == 501
         kernels.plus(1)
         assert y[501].to_numpy()[0] == 502
+
+
+def test_each_block_may_read_a_file_of_its_own_in_c(tmp_path, monkeypatch):
+    netcdf = pytest.importorskip("netCDF4")
+
+    def write(row, offset):
+        with netcdf.Dataset(f"{row}.nc", "w") as file:
+            file.offset = offset
+
+    def calibrated(line):
+        with netcdf.Dataset(f"{min(int(line[0]), 502)}.nc") as file:
+            return line + file.offset
+
+    monkeypatch.chdir(tmp_path)
+    for row in (500, 501, 502):
+        write(row, 1.0)
+    with sk.Mesh(2):
+        y = applied(calibrated)
+        assert y[500].to_numpy()[0] == 501 and y[501:504].to_numpy()[0, 0] == 502
+        write(501, 2.0)
+        with pytest.raises(RuntimeError, match=r"501\.nc, which has changed"):
+            y[501].to_numpy()

@@ -14,6 +14,11 @@ class E(enum.Enum):
     A=1;B=1;C=2
 def f(a): return a*len(E.__members__)*len(E)
 """,
+    "identities": """
+TABLE = [1]
+GAINS = {id(TABLE): 3}
+def f(a): return a*GAINS.get(id(TABLE),1)
+""",
     "flags": """
 import enum
 class E(enum.IntFlag):

@@ -575,16 +575,23 @@ def test_an_installed_package_may_import_the_users_plug_in(mesh, module, tmp_pat
     assert mapped(module(text, "host", "site-packages").scale) == 2
 
 
+FIRST_IMPORT = """
+import sys, xarray, skerry as sk
+def mapped(function):
+    return float(sk.apply_gufunc(function, "()->()", sk.ones(4), output_dtypes=float).max())
+def is_outer(a):
+    package = __import__("XARRAY".lower())
+    return a * (package.get_options()["arithmetic_join"] == "outer")
+with sk.Mesh(1), xarray.set_options(arithmetic_join="outer"):
+    assert mapped(lambda a: a * ("XARRAY".lower() in sys.modules)) == 0
+    assert mapped(is_outer) == 1
+"""
+
+
 def test_options_are_set_as_a_worker_first_imports_their_package():
-    import xarray
-
-    def is_outer(a):
-        package = __builtins__["__imp" + "ORT__".lower()]("XARRAY".lower())
-        return a * (package.get_options()["arithmetic_join"] == "outer")
-
-    with sk.Mesh(1), xarray.set_options(arithmetic_join="outer"):
-        assert mapped(lambda a: a * ("XARRAY".lower() in sys.modules)) == 0
-        assert mapped(is_outer) == 1
+    """In a script of its own, since other tests' filters of warnings can have xarray imported."""
+    done = subprocess.run([sys.executable, "-c", FIRST_IMPORT], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
 
 
 LAZY = """

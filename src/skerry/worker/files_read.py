@@ -1,8 +1,8 @@
 """The files that a user's function has read, so that a later read can tell if one has changed.
 
 Repeating a block shows only the changes that matter to that block. Python's audit events show the
-files that are opened through Python. If the kernel says that the function keeps reading, one block
-is also rehearsed, which shows those that are read in C.
+files that are opened through Python. If the kernel says that the function keeps reading, some
+blocks are also rehearsed, which shows those that are read in C.
 """
 
 import contextlib
@@ -23,6 +23,7 @@ from skerry.units import MiB
 _MOST_APPLICATIONS, _MOST_FILES = 256, 256
 _MOST_DIGESTED = MiB  # A larger file is known by its size and its time alone.
 _PATIENCE, _LONGEST = 1, 10  # seconds, of a rehearsal
+_REHEARSED_CALLS, _FOLLOWING = (2, 8, 64, 512), 4  # and so many after one that shows a new file
 _NOT_DATA = ".py", ".pyc", ".nbi", ".nbc"  # Code is compared as it is sent. Numba caches it.
 _MACHINES_OWN = "/proc/", "/sys/", "/dev/", "/etc/"
 
@@ -36,7 +37,8 @@ class _Stamp(NamedTuple):
 # By application and path. A file that the function has ever written has no stamp, as it is a log or
 # a cache, which the function changes on other workers too.
 _stamps: OrderedDict[bytes, dict[str, _Stamp | None]] = OrderedDict()
-_reading_calls: dict[bytes, int] = {}  # how many calls of each application have read anything
+# By application: how many of its calls have read anything, and up to which they are rehearsed.
+_reading_calls: dict[bytes, tuple[int, int]] = {}
 _opened: dict[int, dict[str, bool]] = {}  # by the thread that is watched: were they only read?
 
 
@@ -55,11 +57,17 @@ def watching(application: bytes, again: Callable[[], object]) -> Iterator[None]:
         yield
     finally:
         _opened.pop(threading.get_ident(), None)
-    if _count_of_reads() > reads + 1:
-        calls = _reading_calls[application] = _reading_calls.get(application, 0) + 1
-        if calls == 2:  # The first may only have imported something.
-            opened = _rehearsed(again) | opened
     stamps = _stamps.setdefault(application, {})
+    if _count_of_reads() > reads + 1:
+        calls, last_due = _reading_calls.get(application, (0, 0))
+        calls += 1
+        # The first call may only have imported something. Other blocks may read other files.
+        if calls <= last_due or calls in _REHEARSED_CALLS:
+            seen = _rehearsed(again)
+            is_new = any(os.path.isfile(x) for x in seen.keys() - opened.keys() - stamps.keys())
+            last_due = calls + _FOLLOWING if is_new and len(stamps) < _MOST_FILES else last_due
+            opened = seen | opened
+        _reading_calls[application] = calls, last_due
     for path, is_only_read in opened.items():
         if path in stamps and not stamps[path]:
             continue

@@ -236,7 +236,7 @@ _ACCESS = {
     "matplotlib": _Access(
         lambda x: _matplotlibs(x.rcParams),
         lambda x, options: dict.update(x.rcParams, _given(options)),
-        lambda x: _matplotlibs(x.rcParamsDefault),
+        functools.cache(lambda x: _matplotlibs(x.rcParamsDefault)),
     ),
     "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),
     "h5py": _attributes(lambda x: x.get_config(), "complex_names", "bool_names", "track_order"),

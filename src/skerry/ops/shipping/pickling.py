@@ -140,6 +140,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._subclasses: list[type] = []  # the user's, of installed classes
         self._registries: set[str] = set()  # the modules that hold any that are sent
         self._residents: dict[int, _Resident] = {}
+        self._tables: dict[int, dict[Any, Any]] = {}  # whose keys may be the `id`s of objects
         self._sets: dict[int, tuple[Any, _Call]] = {}
         self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
@@ -153,6 +154,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.dump(_Call(_nothing, float_errors))
         self._dump_what_is_named()
         fingerprints, met, settings = self._dump_settings()
+        if self._tables and "id" in self._names:
+            sent = self.memo.copy()
+            keyed = [(x, k, sent[k][1]) for x in self._tables.values() for k in x if k in sent]
+            self.dump(_Call(_rekey, keyed))
         if self._sets and not self._compared.isdisjoint(("set", "frozenset")):
             raise pickle.PicklingError(
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
@@ -247,6 +252,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Sets do not come to `reducer_override`. Most of integers need no help."""
         if resident := self._residents.get(id(obj)):
             return resident.found
+        if type(obj) is dict and type(first := next(iter(obj), None)) is int and first >= 2**32:
+            self._tables[id(obj)] = obj
         if (type(obj) is not set and type(obj) is not frozenset) or len(obj) < 2:
             return None
         if all(type(x) is int for x in obj) and list(obj) == list(set(iter(obj))):
@@ -599,6 +606,14 @@ def _context_variable(name: str, default: list[Any], value: list[Any]) -> Any:
     for x in value:
         made.set(x)
     return made
+
+
+def _rekey(entries: list[tuple[dict[Any, Any], int, Any]]) -> list[Attribute]:
+    """Each table had the driver's `id` of an object as a key."""
+    values = [table.pop(key) for table, key, _ in entries]
+    for (table, _, x), value in zip(entries, values, strict=True):
+        table[id(x)] = value
+    return []
 
 
 def _logger(name: str, level: int) -> logging.Logger:
