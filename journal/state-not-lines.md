@@ -13,11 +13,13 @@ packages are not followed, and their options go through their own getters and se
 
 A flag that says that something has been started would be a lie on a worker. So a package keeps what its own code sets to a constant or
 counts up, unless a public setter that the function does not reach does that. It keeps addresses, process numbers, descriptors,
-paths into its installation, credentials, random generators and whatever cannot be pickled. A collection beside a flag is only added to.
+paths into its installation, credentials that the code does not name, random generators and whatever cannot be pickled. A collection beside a flag is only added to.
 These are judgements, and the tests in `tests/api/test_state_of_packages.py` pin each.
 
 We ran 41 functions that use SciPy, scikit-learn, statsmodels, gsw, cftime, pint, xclim, flox, xeofs, netCDF4, Zarr and others, twice
-each, after using them all on the driver. All gave the driver's bits. Workers changed at most two things for one, and those were caches.
+each, after using them all on the driver. All gave the driver's bits. Workers changed at most two things for one, and those were caches. Sending 661 other
+names from 55 packages showed that objects were paired by their places, so that one constant could be made to look like another. Now an object
+is known by its name in its class's module, and a list that only has another order is left alone.
 
 ## Where it stops
 

@@ -49,6 +49,17 @@ WAYS = {
         "def put(c):\n global _c\n _c = c\ndef answer(): return _c._n",
         "p.put(p.C(2))",
     ),
+    "another constant": (
+        "class C:\n def __init__(s, n): s.n = n\nA, B = C(1), C(2)\nNOW = A\n"
+        "def answer(): return NOW.n * A.n * (NOW in (A, B))",
+        "p.NOW = p.B",
+    ),
+    "a constant no more": (
+        "class C:\n def __init__(s, n): s.n = n\nA = C(1)\nNOW = A\n"
+        "def answer(): return NOW.n * A.n",
+        "p.NOW = p.C(2)",
+    ),
+    "credential": ("api_key = 'x'\ndef answer(): return len(api_key)", "p.api_key = 'xy'"),
     "made": (
         "class C:\n def __init__(s, n): s.n = n\n_c = None\n"
         "def put(n):\n global _c\n _c = C(n)\ndef answer(): return _c.n if _c else 1",
@@ -130,6 +141,9 @@ LAZY = {
     "def answer(): return int(c.pid == os.getpid())",
     "descriptor": "import os\nclass C:\n def __init__(s): s._fd = os.open(__file__, 0)\nc = C()\n"
     "def answer(): return int(os.pread(c._fd, 6, 0) == b'import')",
+    "order": "class C:\n def __init__(s, n): s.n = n\nT = {x: C(x) for x in 'abcdefgh'}\n"
+    "L = [T[x] for x in set(T)]\n"
+    "def answer(): return int(all(T[x.n] is x for x in L) and T['a'].n == 'a')",
     "object": "class C:\n _ready = False\n def __init__(s): s._t = {}\n def get(s):\n"
     "  if not s._ready: s._t['n'], s._ready = 1, True\n  return s._t['n']\nanswer = C().get",
 }

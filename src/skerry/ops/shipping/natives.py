@@ -24,7 +24,10 @@ from skerry.ops.shipping.reach import Reach, is_followed, is_native
 # All that they keep in C, and that can change a result, is among the `options`, but for the
 # backends of SciPy's transforms.
 _WITHOUT_SETTINGS = {"scipy", "sklearn", "netCDF4", "cftime", "gsw", "numcodecs", "statsmodels"}
-_SETTER = re.compile(r"_*(set|init|config|enable|disable|use)", re.IGNORECASE)
+_MOST_WRAPPERS = 6  # functions between a line and the compiled code that it is taken to act on
+_SETTER = re.compile(
+    r"_*([Ss]et|[Ii]nit|initiali[sz]e|setup|configure|enable|disable|use)(_|[A-Z]|$)"
+)
 _OF_THE_PROCESS = re.compile(r"thread|cpu|log|verbos|debug|cache", re.IGNORECASE)
 
 
@@ -32,7 +35,7 @@ class Line(NamedTuple):
     package: str
     text: str
     name: str  # of what it calls or assigns to
-    is_setting: bool  # If not, it is some other call whose result is thrown away.
+    is_plain: bool  # It is an assignment, or a call of a setter whose result is thrown away.
 
 
 _read: dict[str, tuple[Any, list[Line]]] = {}  # Loading a module again gives it a new spec.
@@ -76,14 +79,14 @@ def _lines(node: ast.AST, names: dict[str, Any], followed: set[Any]) -> Iterator
     elif isinstance(node, ast.Import | ast.ImportFrom):
         _bind(node, names)
     elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
-        yield from _acting(node.value, node.value.func, names, is_setting=False)
+        yield from _acting(node.value, node.value.func, names, _is_setter(node.value))
     elif isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
         owner = _path_of(node.value, names)[-1]
         is_hidden = is_native(owner) and not isinstance(owner, ModuleType)
-        yield from _acting(node, node.value, names, is_setting=True) if is_hidden else ()
+        yield from _acting(node, node.value, names, True) if is_hidden else ()
     elif isinstance(node, ast.Call):
-        if _SETTER.match(ast.unparse(node.func).rpartition(".")[2]):
-            yield from _acting(node, node.func, names, is_setting=True)
+        if _is_setter(node):
+            yield from _acting(node, node.func, names, False)
         called = _path_of(node.func, names)[-1]
         if type(called) is FunctionType and called not in followed:
             followed.add(called)
@@ -93,18 +96,24 @@ def _lines(node: ast.AST, names: dict[str, Any], followed: set[Any]) -> Iterator
         yield from _lines(child, names, followed)
 
 
+def _is_setter(call: ast.Call) -> bool:
+    return bool(_SETTER.match(ast.unparse(call.func).rpartition(".")[2]))
+
+
 def _acting(
-    node: ast.AST, target: ast.expr, names: dict[str, Any], is_setting: bool
+    node: ast.AST, target: ast.expr, names: dict[str, Any], is_plain: bool
 ) -> Iterator[Line]:
     path, text = _path_of(target, names), ast.unparse(node)
+    if not issubclass(type(path[0]), ModuleType | type) and not inspect.isroutine(path[0]):
+        return  # It is an object of the user's own, which is sent with its state.
     homes = [x.__name__ if type(x) is ModuleType else getattr(x, "__module__", "") for x in path]
     home = next(filter(None, reversed(homes)), "builtins")
     name = text.partition("(")[0].rpartition(".")[2]
     is_known = package_of(home) in _WITHOUT_SETTINGS and not name.endswith("_backend")
     if is_followed(home) and not (is_known or _OF_THE_PROCESS.search(name)):
         package = package_of(home)
-        if is_native(path[-1]) or package in Reach((), path[-1:], ()).natives:
-            yield Line(package, text, name, is_setting)
+        if is_native(path[-1]) or package in Reach((), path[-1:], (), _MOST_WRAPPERS).natives:
+            yield Line(package, text, name, is_plain)
 
 
 def _bind(node: ast.Import | ast.ImportFrom, names: dict[str, Any]) -> None:

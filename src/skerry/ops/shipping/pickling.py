@@ -216,7 +216,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _with_settings_in_c(self) -> list[str]:
         """The user's modules that workers must import for that reason."""
         for line in natives.lines_for(self._natives, "__main__"):
-            if line.is_setting and line.name not in self._names:
+            if line.is_plain and line.name not in self._names:
                 raise pickle.PicklingError(
                     f"it uses {line.package}, whose compiled code keeps what the script sets by "
                     f"`{line.text}`. Set that inside the function"

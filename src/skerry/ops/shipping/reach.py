@@ -83,7 +83,13 @@ def stores_of(code: CodeType) -> Stores:
 
 
 class Reach:
-    def __init__(self, modules: Iterable[str], held: Iterable[Any], names: Collection[str]) -> None:
+    def __init__(
+        self,
+        modules: Iterable[str],
+        held: Iterable[Any],
+        names: Collection[str],
+        most: int = _MOST_FOLLOWED,
+    ) -> None:
         """From code that uses `names`, and holds some `modules`, and functions and classes."""
         self.names = set(names)
         self.places: dict[str, set[str]] = {}  # the globals of each module that may be used
@@ -103,14 +109,14 @@ class Reach:
                     x for x in attributes if x in self.names or x in _CALLED_UNNAMED
                 ):
                     self._visit(attributes[name])
-            if done >= min(len(self.functions), _MOST_FOLLOWED):
+            if done >= min(len(self.functions), most):
                 break
-            due = self.functions[done:_MOST_FOLLOWED]
+            due = self.functions[done:most]
             for function in due:
                 self._follow(function)
             done += len(due)
-        self.is_whole = len(self.functions) <= _MOST_FOLLOWED
-        del self.functions[_MOST_FOLLOWED:]
+        self.is_whole = len(self.functions) <= most
+        del self.functions[most:]
 
     def _module(self, module: str, names: Collection[str], within: set[str]) -> None:
         """One that is not followed has only those places that the user's own code names."""

@@ -72,6 +72,7 @@ class _Holder(NamedTuple):
     parts: dict[Any, Any]
     pickled: bytes = b""  # for a worker that has no such holder in that place
     length: int | None = None  # of a list whose every item is described
+    home: _Name | None = None  # see `_home_of`
     is_needed: bool = False  # The function is refused by a worker that has something else there.
 
 
@@ -178,7 +179,7 @@ class Survey:
         """None for what a worker keeps its own of."""
         kind = type(x)
         if is_plain(x) or (kind in (set, frozenset) and is_plain(tuple(x))):
-            if not (is_secret(key, x) or _describes_process(x) or _is_handle(key, x)):
+            if not self._stays(key, x):
                 return _Value(x.copy() if kind in (list, set, dict) else x, False, is_exact)
             if kind is not dict:
                 return None
@@ -195,6 +196,11 @@ class Survey:
             name = _name_of(x)
             return state if not name or (state and state.parts and name.path == key) else name
         return state or (_opaque(x) if may_be_new else None)
+
+    def _stays(self, key: Any, x: Any) -> bool:
+        """Whether some plain data is this process's own, or a credential that no code names."""
+        is_named = type(key) is str and key in self._reach.names and type(x) is not dict
+        return (is_secret(key, x) and not is_named) or _describes_process(x) or _is_handle(key, x)
 
     def _of_users(self, x: Any) -> _Value | None:
         if not self._can_send(x):
@@ -219,7 +225,7 @@ class Survey:
             )
             states = self._fields(parts, str(owner.__module__), own, depth, is_exact)
         is_copied = may_be_new and not issubclass(kind, _CODE)
-        return _Holder(_kind_of(x), states, _pickled(x) if is_copied else b"", length)
+        return _Holder(_kind_of(x), states, _pickled(x) if is_copied else b"", length, _home_of(x))
 
     def _items(self, parts: dict[Any, Any], depth: int, is_exact: bool) -> dict[Any, Any]:
         """The latest, if there are very many, since what has been added comes last."""
@@ -359,6 +365,14 @@ def _name_of(x: Any) -> _Name | None:
     return name if _find(name) is x else None
 
 
+def _home_of(x: Any) -> _Name | None:
+    """The first name that an object has in its class's module. It tells whether a place has had its
+    object changed, or has been given another, such as another of the package's constants."""
+    module = type(x).__module__
+    attributes = attributes_of(module) if is_followed(module) else {}
+    return next((_Name(module, k) for k, y in list(attributes.items()) if y is x), None)
+
+
 def _find(name: _Name) -> Any:
     found = sys.modules.get(name.module, MISSING)
     for part in filter(None, name.path.split(".")):
@@ -450,8 +464,13 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
                 f"an array in {path} has been changed on the driver, and is too large to be sent. "
                 f"Change it inside the function, or pass it as an argument"
             )
+    elif _is_another(ours, state) and (other := _other(ours, state)) is not MISSING:
+        yield Change(holder, key, other)
     elif ours is not MISSING and _kind_of(ours) == state.kind:
-        yield from _within(holder, key, ours, state, path)
+        inner = list(_within(holder, key, ours, state, path))
+        # A place in a list says little about which object it is, and others may hold that one.
+        made = _made(state) if inner and type(holder) is list and not state.home else MISSING
+        yield from inner if made is MISSING else [Change(holder, key, made)]
     elif (made := _made(state)) is not MISSING:
         yield Change(holder, key, made)
     elif state.is_needed:
@@ -461,12 +480,24 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
         )
 
 
+def _is_another(ours: Any, state: _Holder) -> bool:
+    return state.home != (None if ours is MISSING else _home_of(ours))
+
+
+def _other(ours: Any, state: _Holder) -> Any:
+    found = _find(state.home) if state.home else MISSING
+    is_ours_too = found is not ours and _kind_of(found) == state.kind and found is not MISSING
+    return found if is_ours_too and _home_of(found) == state.home else _made(state)
+
+
 def _within(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iterator[Change]:
     if type(ours) in (tuple, np.ndarray):
         if (made := _made(state)) is not MISSING and not _is_same(ours, made):
             yield Change(holder, key, made)
         return
     parts = parts_of(ours)
+    if type(ours) is list and _is_reordered(ours, state):
+        return
     for name, inner in state.parts.items():
         is_list = type(ours) is list
         if is_list and state.length is None and type(inner) is not _Holder:
@@ -478,6 +509,13 @@ def _within(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iter
             yield from _changes(ours, name, parts.get(name, MISSING), inner, path)
     if state.length is not None:
         yield from (Change(ours, k, MISSING) for k in reversed(range(state.length, len(parts))))
+
+
+def _is_reordered(ours: list[Any], state: _Holder) -> bool:
+    """A list of objects that was made from a set has another order in each process."""
+    pickles = [x.pickled if type(x) is _Holder else b"" for x in state.parts.values()]
+    is_comparable = len(pickles) == len(ours) and all(pickles)
+    return is_comparable and sorted(pickles) == sorted(map(_pickled, ours))
 
 
 def _replacing(holder: Any, key: Any, ours: Any, state: _Value) -> Iterator[Change]:
