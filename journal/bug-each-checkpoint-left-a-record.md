@@ -13,6 +13,7 @@ Each had a new name, and a removed name keeps its record, which outranks those o
 ## Fix
 
 A mesh uses the names of its removed checkpoints again. So it leaves as many records as it had checkpoints at one time.
+A name is used again only once its removal has been settled. A late message of that removal has a lower stamp than the next save, and names only the old version's folder.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The server hangs up on such a link or message, and the client took that for a lo
 ## Fix
 
 A client whose link is dropped before any word of an answer calls again, for as long as it would wait to be greeted. Every request may be
-repeated safely. A save works out its record's length before it writes, and if that is too long it says to use several names.
+repeated safely: a voter keeps only the highest of each stamp and ballot, and the others write the same bytes or remove the same names. A save works out its record's length before it writes, and if that is too long it says to use several names.
 
 ## Cost
 

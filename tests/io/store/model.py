@@ -137,7 +137,8 @@ def _joining(disks: Sequence[str]) -> Generator[Any, Any, None]:
     try:
         yield from membership.survey(disks)
     except Divided as error:
-        yield from joining.join(error.seats, lambda key, record: (record["version"], record))
+        keys = joining.Keys(lambda _, record: (record["version"], record), "readers of {}".format)
+        yield from joining.join(error.seats, keys)
 
 
 def roster_of(members: str, store: str = "s") -> Roster:

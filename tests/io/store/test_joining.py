@@ -10,6 +10,7 @@ import pytest
 import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.disks.disk import Disk
+from skerry.io.store.owners import Person
 from skerry.io.store.protocol.voter import BLANK_SEAT
 from skerry.node.reminder import Reminder
 from skerry.tools.cli import store as command
@@ -69,6 +70,26 @@ def test_a_removal_in_one_store_does_not_hide_a_save_in_the_other(tmp_path):
     assert saves_in(store) == {"x": 1}
     save(store, 3)
     assert saves_in(store) == {"x": 3}
+
+
+@pytest.mark.parametrize("shared_in", ["the first", "the second", "the second, and removed"])
+def test_a_save_keeps_its_own_readers_and_gains_none(tmp_path, shared_in):
+    def read_by_bob(name):
+        (theirs := cluster(tmp_path, "ABC")).person = Person("bob", has_namespace=True)
+        return load(theirs, f"~{store.person.name}/{name}")
+
+    save(store := cluster(tmp_path, "AC"), 1)
+    if shared_in == "the first":
+        store.share("x", ["bob"])
+    shutil.rmtree(tmp_path / "A")
+    save(store := cluster(tmp_path, "AB"), 2)
+    if shared_in != "the first":
+        store.share("x", ["bob"])
+    if shared_in.endswith("removed"):
+        store.remove("x")
+    with cluster(tmp_path, "ABC").catalog() as catalog:
+        read = {read_by_bob(version.name) for version in catalog.versions()}
+    assert read - {None} == ({2} if shared_in == "the second" else set())
 
 
 def test_a_store_that_was_founded_with_no_save_is_joined(tmp_path):

@@ -239,6 +239,9 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("prepare", roster, high),
             ("propose", roster, high, roster),
             ("install", [roster.store, 99, roster.members], {}),
+            ("seal", roster),
+            ("note_scrub",),
+            ("since_scrub",),
         ]
         harmless = {"room", "is_busy", "pins", "versions", "retired"}
         assert {x[0] for x in attacks} >= (Disk._METHODS | Voter.WRITES) - harmless

@@ -135,7 +135,8 @@ class Catalog:
         except Divided as error:
             if not self.store.joins_others:
                 raise
-            fleet.run(joining.join(error.seats, _set_aside, self.dead, fleet.machine_of))
+            keys = joining.Keys(_set_aside, readers_key)
+            fleet.run(joining.join(error.seats, keys, self.dead, fleet.machine_of))
             _log.warning(
                 "skerry: %s, so they have been joined. If a name was saved in both, `skerry store "
                 "ls` shows what its earlier save is called now",

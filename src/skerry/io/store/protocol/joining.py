@@ -9,18 +9,25 @@ if they do not, what they have made is joined in turn.
 
 import hashlib
 from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import NamedTuple
 
 from skerry.io.store.protocol.membership import View, named_by_store, stores_of
+from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import Document, NoQuorum, Procedure, Roster, ask, just_above
-from skerry.io.store.protocol.voter import has_records_of, merged, merged_by_key
+from skerry.io.store.protocol.voter import BLANK_ENTRY, has_records_of, merged, merged_by_key
 
-# The key and the record under which a save is kept, once another store's has taken its name.
-SetAside = Callable[[str, Document], tuple[str, Document]]
+
+class Keys(NamedTuple):
+    """How the keys of records follow from one another, which is no part of the protocol."""
+
+    # The key and the record under which a save is kept, once another store's has taken its name.
+    set_aside: Callable[[str, Document], tuple[str, Document]]
+    readers_of: Callable[[str], str]
 
 
 def join(
     seats: dict[str, Document],
-    set_aside: SetAside,
+    keys: Keys,
     dead: Collection[str] = (),
     machine_of: Callable[[str], str] = str,
 ) -> Procedure[None]:
@@ -39,7 +46,7 @@ def join(
         tables.append(merged_by_key(reply["entries"] for reply in replies.values()))
     voters = sorted({member for roster in stores for member in roster.members if member in seats})
     new = _descendant(stores, View(Roster(members=voters), seats).wanted(machine_of=machine_of))
-    installed = yield from ask(new.members, "install", new, _joined(tables, set_aside))
+    installed = yield from ask(new.members, "install", new, _joined(tables, keys))
     if installed and (others := sorted(seats.keys() - set(new.members))):
         yield from ask(others, "install", new, {})
 
@@ -87,26 +94,39 @@ def _descendant(stores: Sequence[Roster], members: Sequence[str]) -> Roster:
     return Roster("+".join([name, *ancestors]), max(x.epoch for x in stores) + 1, members)
 
 
-def _joined(tables: Sequence[Mapping[str, Document]], set_aside: SetAside) -> dict[str, Document]:
+def _joined(tables: Sequence[Mapping[str, Document]], keys: Keys) -> dict[str, Document]:
     """Of a name's saves, the one that began last keeps it, and the others are set aside.
 
-    A removal in one store says nothing of a save in another, so any save outranks it.
+    A removal in one store says nothing of a save in another, so any save outranks it. Nor do one
+    store's readers get the other's save.
     """
-    entries, moved = merged_by_key(tables), {}
+    entries, first = merged_by_key(tables), {}
     for key, entry in list(entries.items()):
-        rivals = [table[key] for table in tables if key in table]
-        records = (rival["record"] for rival in sorted(rivals, key=lambda x: x["stamp"]))
-        saves = {x["version"]: x for x in records if x and x["arrays"] is not None}
+        rivals = [table for table in tables if key in table]
+        ranked = sorted((table[key] for table in rivals), key=lambda x: x["stamp"])
+        saves = {x["record"]["version"]: x["record"] for x in ranked if _is_a_save(x)}
         if len(rivals) == 1 or not saves:
             continue
-        # It must outrank whatever a disk that is away may bring back from either store.
-        highest = max(entry["stamp"], entry["reserved"], entry["promised"])
         latest = saves.pop(version := max(saves))
-        stamp = just_above(highest, version.partition("-")[2])
-        entries[key] = entry | {"stamp": stamp, "record": latest}
-        for version, record in saves.items():
-            place, kept = set_aside(key, record)
-            aside = {"reserved": "", "promised": "", "stamp": version, "record": kept}
-            moved[place] = merged([aside, entries.get(place, aside)])
+        entries[key] = _overruled(entry, latest, version)
+        for record in saves.values():
+            place, kept = keys.set_aside(key, record)
+            aside = BLANK_ENTRY | {"stamp": record["version"], "record": kept}
+            first[place] = merged([aside, entries.get(place, aside)])
+        if (sharing := entries.get(place := keys.readers_of(key))) and sharing["record"]:
+            homes = [x for x in rivals if (x[key]["record"] or NOTHING)["version"] == version]
+            own = merged(table.get(place, BLANK_ENTRY) for table in homes)["record"] or latest
+            record = sharing["record"] | {"readers": own.get("readers", [])}
+            first[place] = _overruled(sharing, record, version)
     # A disk writes them in this order, and may lose its power before it has written them all.
-    return moved | {key: entry for key, entry in entries.items() if key not in moved}
+    return first | {key: entry for key, entry in entries.items() if key not in first}
+
+
+def _is_a_save(entry: Document) -> bool:
+    return (entry["record"] or NOTHING)["arrays"] is not None
+
+
+def _overruled(entry: Document, record: Document, version: str) -> Document:
+    """The record must outrank whatever a disk that is away may bring back from either store."""
+    highest = max(entry["stamp"], entry["reserved"], entry["promised"])
+    return entry | {"stamp": just_above(highest, version.partition("-")[2]), "record": record}
