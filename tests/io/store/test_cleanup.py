@@ -46,3 +46,12 @@ def test_it_ends_though_the_store_hangs(tmp_path):
     (tmp_path / ".skerry/records").mkdir()
     os.mkfifo(tmp_path / ".skerry/records/roster")
     assert_ends(cleaning(tmp_path, before="c._LONGEST_LIFE = 2; "))
+
+
+def test_it_finds_a_folder_however_the_mesh_named_it(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (folder := tmp_path / "my saves").mkdir()
+    names = str(folder), folder.as_uri(), "file://~/my saves"
+    assert not any(map(cleanup._has_gone, (*names, "s3://ocean/saves")))
+    folder.rmdir()
+    assert all(map(cleanup._has_gone, names))

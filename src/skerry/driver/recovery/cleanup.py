@@ -103,9 +103,18 @@ def _remove_checkpoints(store: Store, prefix: str) -> None:
 def _has_gone(where: str | None) -> bool:
     """Whether the store's folder has been deleted, or the secret without which none answers."""
     if where is None or where.startswith(standalone.SCHEME):
-        return not (secret.location().exists() or standalone.credentials_file().exists())
-    folder = where.removeprefix("file://")
-    return "://" not in folder and not (os.path.isdir(folder) or os.path.isdir(unquote(folder)))
+        return _is_missing(secret.location()) and _is_missing(standalone.credentials_file())
+    folder = os.path.expanduser(where.removeprefix("file://"))
+    return "://" not in folder and _is_missing(folder) and _is_missing(unquote(folder))
+
+
+def _is_missing(path: str | os.PathLike[str]) -> bool:
+    """A file server that fails for a moment has not said so."""
+    try:
+        os.stat(path)
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
+    return False
 
 
 def main() -> None:

@@ -238,8 +238,10 @@ class Catalog:
         """The saves that had this version's name in stores which have since been joined."""
         if version.is_set_aside or not (self._view and self._view.roster.ancestors):
             return []
-        key = split_version(version.folder)[0]
-        return [x for x in self.versions() if x.is_set_aside and split_version(x.folder)[0] == key]
+        with contextlib.suppress(StoreError):  # No load should fail for want of this.
+            key, kept = split_version(version.folder)[0], self.versions()
+            return [x for x in kept if x.is_set_aside and split_version(x.folder)[0] == key]
+        return []
 
     def current_folder(self, name: str) -> str | None:
         """That of the version which a name has now, if it has any."""
