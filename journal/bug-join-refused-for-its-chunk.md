@@ -1,6 +1,6 @@
 # A join of files is refused for a chunk of our own choosing
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -8,16 +8,17 @@ Two files can each be summed under a limit of 4 MiB, and their `concat` is refus
 
 ## Cause
 
-The join has a common chunk of up to 16 MiB whatever the limit, and needs three as buffers.
+The join has a common chunk of up to 16 MiB whatever the limit, and needed three as buffers.
 
 ## Fix
 
-None has been tried yet, as lost data and wrong answers came first. It should keep its layout, but decode by each file's own chunks.
+It keeps that chunk, and so its layout and its bits, but decodes it by each file's own chunks. And a read whose result is on disk no longer counts the
+block that lies in that result.
 
 ## Cost
 
-None yet.
+One more copy of each block. Summing two files of 120 MB with unlike chunks took 0.36 s against 0.24, once each.
 
 ## Tests
 
-Expected to fail, in `tests/plan/cases_bounds.py`: `a_join_of_files_is_refused_for_a_chunk_of_our_own`.
+`tests/plan/cases_bounds.py`: `a_join_of_files_is_refused_for_a_chunk_of_our_own`.

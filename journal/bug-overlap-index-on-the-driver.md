@@ -1,6 +1,6 @@
 # `map_overlap` of a long chunked series fills the driver
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -8,16 +8,17 @@ The driver takes five or six times the size of the whole series.
 
 ## Cause
 
-It makes an index with an entry for every position along the axis.
+It made an index with an entry for every position along the axis. So did `map_blocks`, for uneven chunks.
 
 ## Fix
 
-None has been tried yet, as lost data and wrong answers came first. It should use one run for each chunk.
+Beyond a million positions, both take one run for each chunk, by an exchange.
 
 ## Cost
 
-None yet.
+None. The exchange was quicker: 0.1 s against 1.7, for 128 MiB in four chunks.
 
 ## Tests
 
-Expected to fail, in `tests/plan/cases_bounds.py`: `map_overlap_of_a_chunked_series_fills_the_driver`.
+`tests/plan/cases_bounds.py`: `map_overlap_of_a_chunked_series_fills_the_driver`.
+`tests/plan/test_limit.py`: `test_long_series_in_chunks_give_each_chunk_its_halos`.

@@ -1,6 +1,6 @@
 # The first of each group adds 170 MiB to every worker
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ Statistics that have no rule of ours make each worker import flox, with pandas, 
 
 ## Fix
 
-None has been tried yet, as lost data and wrong answers came first. `first` and `last` need a kernel of our own.
+`first` and `last` of numbers have a kernel of our own, which gave flox's results for 2,304 combinations of options. For the rest, such as `argmax`, `mode` and scans,
+the import is counted: 128 MiB of each worker's limit is taken to be held from then on. The remainder fits in the margin of 64.
 
 ## Cost
 
-None yet.
+Those statistics are refused under a limit of less than 128 MiB, and leave less room under any other.
 
 ## Tests
 
-Expected to fail, in `tests/cluster/cases_scale.py`: `the_first_of_each_group_keeps_to_the_memory_limit`.
+`tests/cluster/cases_scale.py`: `the_first_of_each_group_keeps_to_the_memory_limit`.
+`tests/plan/test_limit.py`: `test_the_ends_of_groups_are_floxs_and_workers_need_no_flox`, `test_a_library_that_workers_must_import_counts_against_the_limit`.

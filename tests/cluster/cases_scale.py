@@ -146,23 +146,10 @@ def an_all_to_all_of_512_workers_holds_under_two_shards():
     assert peak < max(2 * shard, 1.5 * shard + 4 * MiB), f"{peak / shard:.2f} shards"
 
 
-@known_bug
 @case("promise", measured=True)
 def the_first_of_each_group_keeps_to_the_memory_limit():
     """README promise 5: what does not fit is spilled or refused. docs/reliability.md: a worker's
-    growth stays "within the limit and 64 MiB".
-
-    `groupby(...).first()` of an array of 1 MB adds 170 MiB to every worker, for good, where `sum`,
-    `max`, `mean` and `median` add 5 MiB between them. Nothing is refused or counted. On 16 x 32
-    local workers that comes to about 85 GiB, which can end the whole machine. The case needs two.
-
-    Cause: `_by_lines` in api/adapters/for_flox.py sends `_reduce_lines` to the workers for every
-    statistic that has no rule of ours. Each then imports flox, and with it pandas, SciPy and Numba,
-    as its `maps` show. `_quantiles_of_groups` knows of this cost, and avoids it for medians alone.
-
-    Fix: give `first` and `last` a kernel of our own. For what is left, count the import against
-    the limit, or do it in the agent before it forks, so that a machine's workers share the pages.
-    """
+    growth stays "within the limit and 64 MiB". That includes what we make it import."""
     import xarray as xr
 
     limit = 32 * MiB

@@ -178,23 +178,10 @@ def adding_a_transpose_passes_two_shards():
     assert shards < 2, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_full_spill_disk_lets_workers_grow_without_bound():
-    """The limit. docs/memory.md: "If the disk fills anyway, that one result raises `StoreError`".
-    If the disk fills after the mesh has opened, and stored arrays must make way for new ones, then
-    nothing raises and nothing is spilled. Here workers reach 640 MiB under a limit of 64, and they
-    go on until the system kills them. `bytes_spilled` says that 1.2 GB went to the disk. A limit on
-    the size of a file stands in for the full disk, as in tests/io/formats/test_spill.py.
-
-    Cause, from reading and from `held_bytes`: `Executor._move_to_disk` in
-    src/skerry/worker/executor.py keeps the array in memory if `spill.error` is set, and tells
-    nobody. The driver has already counted it as on disk (`Program._send`), and fills its room
-    again.
-
-    Fix: keep the old array, but give the error to the results of the batch that needed its room,
-    and do not make them in memory. The driver must learn where the array really is.
-    """
+    """The limit, when the disk fills after the mesh has opened. A limit on the size of a file
+    stands in for that. Finished arrays survive, and new ones carry the error."""
     with sk.Mesh(2, memory_limit=64 * MiB, spill="spill") as mesh:
         base, kept = idle(mesh), {}
         for worker in mesh.workers:
@@ -216,15 +203,9 @@ def unique_and_isin_are_refused_where_they_should_spill():
         assert sk.unique(flags).to_numpy().tolist() == [0, 1, 2, 3, 4]
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_qr_is_refused_for_the_factor_that_was_dropped():
-    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can". This runs
-    if `q` is kept. A step's results go to disk together, but only one that is read or kept can be
-    chosen for that, and the blocks of `r` are too small to be.
-
-    Fix: give a result that nobody reads a live range, in `Account.lives`.
-    """
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can"."""
     with sk.Mesh((2, 2), memory_limit=64 * MiB, dry_run=True):
         sk.linalg.qr(noise((8_000_000, 8)))[1].persist()
 
@@ -265,13 +246,9 @@ def a_mask_of_spill_keeps_to_the_limit_only_by_the_pager():
     assert growth <= 32 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 32"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def scattered_points_of_spill_keep_to_the_limit_only_by_the_pager():
-    """The same, where one round of the exchange touches most of a shard's pages.
-
-    Fix: take from a spilled shard in parts, and trim between them.
-    """
+    """The same, where one round of the exchange touches most of a shard's pages."""
 
     def stop(worker, shards):
         from skerry.worker.spill import Spill
@@ -287,21 +264,10 @@ def scattered_points_of_spill_keep_to_the_limit_only_by_the_pager():
     assert growth <= 32 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 32"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def the_blocks_of_map_overlap_are_not_counted():
     """The limit. docs/memory.md says that of a user's function "the copies of their operands and
-    results can be counted". `map_overlap` of the identity with a depth of 20 on a cube is planned
-    at 20 MiB, and takes 330 under a limit of 64. It grows as the depth to the power of the
-    dimensions.
-
-    Cause, from reading: `_blocks` in src/skerry/ops/windows.py makes each side of a block four to
-    eight times the reach, whatever the memory. `Overlapped` has no footprint and no `scratch`, so
-    the block, the function's copy of it and the result are in no plan.
-
-    Fix: give `Overlapped` a `scratch` from its largest block, and choose smaller blocks when that
-    is large. Blocks must still follow from the shapes alone, or the bits could change.
-    """
+    results can be counted". With a deep halo on a cube, those are large."""
 
     def work():
         assert float(sk.map_overlap(lambda a: a, noise((400,) * 3), depth=20, dtype="f8").max()) < 1
@@ -309,18 +275,9 @@ def the_blocks_of_map_overlap_are_not_counted():
     assert_within_limit(work)
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def the_temporaries_of_a_long_window_are_not_counted():
-    """The limit. A rolling `nanmean` over 2,000,000 samples is planned at 59 MiB, and takes 227
-    under a limit of 64. With ample memory, one of 4,000,000 takes 271 MiB more than its plan.
-
-    Cause, from reading: `OverWindows` in src/skerry/ops/windows.py has no `scratch`. Its block is
-    at least as long as the window, and `_rolled` and `RollingMoment._of` hold several arrays of
-    that size. The tiling counts only the block itself.
-
-    Fix: let a kernel in a stage declare how many copies of its block it makes, and count them.
-    """
+    """The limit, for a rolling mean whose window is a quarter of it."""
 
     def work():
         windows = np.lib.stride_tricks.sliding_window_view(noise(60_000_000), 2_000_000)
@@ -340,20 +297,9 @@ def interp_copies_both_of_its_tables():
     assert_within_limit(work)
 
 
-@known_bug
 @case("promise", seconds=120, measured=True)
 def map_overlap_of_a_chunked_series_fills_the_driver():
-    """docs/architecture.md: the driver "holds metadata only". `map_overlap` of a series that has
-    chunks takes the driver five or six times the size of the whole series. A dry run of ten billion
-    elements raises `MemoryError`, or is killed. `map_blocks` does the same if the chunks are
-    uneven.
-
-    Cause, from the traceback: `_overlapping_chunks` in src/skerry/api/black_boxes.py, and `_split`
-    and `_rejoined` in src/skerry/api/blocks.py, make a NumPy index with an entry for every position
-    along the axis, and then check and upload it.
-
-    Fix: take runs, one for each chunk, as `views.picking` does, or make the index on the mesh.
-    """
+    """docs/architecture.md: the driver "holds metadata only"."""
 
     def driver(field):
         words = Path("/proc/self/status").read_text().split()
@@ -367,19 +313,10 @@ def map_overlap_of_a_chunked_series_fills_the_driver():
     assert growth < x.nbytes / 2, f"{growth // MiB} MiB for a series of {x.nbytes // MiB}"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_weighted_quantile_takes_twice_its_plan():
     """The limit. docs/memory.md: "The count includes what NumPy's FFT, LAPACK and sorts take for
-    themselves". Weighted quantiles of lines of 61 MiB are planned at 366 MiB, and take 798 under a
-    limit of 400.
-
-    Cause, from reading: `_weighted` in src/skerry/api/functions/quantiles.py goes through
-    `apply_gufunc`, so `_offer` in src/skerry/ops/blockwise.py takes it for a user's function that
-    makes one temporary. NumPy makes an argsort, two sorted copies and a running total.
-
-    Fix: give it a measured `workspace`, as `Quantiles` and `Sort` have.
-    """
+    themselves"."""
 
     def work():
         x, weights = noise((4, 8_000_000)), sk.ones(8_000_000)
@@ -453,19 +390,9 @@ def more_room_misses_the_lean_schedule():
     assert not (refused := refused_under(range(6, 26), program, 1, spill=False)), refused
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def more_room_stores_an_array_that_crowds_out_the_next():
-    """docs/memory.md: "More room should never make a program fail". With `spill=False` this runs
-    under 40 to 64 MiB, and is refused under 72 to 88. Commits ab84cc4, 01340e4 and ffa7c2c added it
-    to that page as a caveat.
-
-    Cause, as journal/planning-for-memory.md says: `_evict_unasked` and `_is_cheap` in
-    src/skerry/driver/residency.py never give up what was computed from a file, since the file may
-    have gone. Under the smaller limits the same array stays pending, and leans on that file anyway.
-
-    Fix: give it up, before refusing, if the file's stamps show that it is still the same.
-    """
+    """docs/memory.md: "More room should never make a program fail"."""
     zarr.create_array("maps", shape=(100, 400, 400), chunks=(1, 400, 400), dtype="f8")
 
     def program(mesh):
@@ -476,20 +403,10 @@ def more_room_stores_an_array_that_crowds_out_the_next():
     assert not (refused := refused_under(range(40, 130, 8), program, 2, spill=False)), refused
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_join_of_files_is_refused_for_a_chunk_of_our_own():
     """docs/memory.md: "Memory limits how fast a program runs, and not whether it can". Two files
-    with chunks of 1 MiB or less can each be summed under a limit of 4 MiB. Their `concat` is
-    refused, with spill on. With slightly larger chunks, which are not joined, it runs.
-
-    Cause, from reading: `Joined.is_worthwhile` in src/skerry/io/formats/archives.py allows a common
-    chunk of 16 MiB, or four times the files' own, whatever the limit. `Opened.read` in
-    src/skerry/driver/data/sources.py then asks for three of those as buffers, which cannot spill.
-
-    Fix: keep the join's layout, so that no bit changes, but decode it by each file's own chunks,
-    and count only those.
-    """
+    that can each be summed under a limit can be joined under it too."""
     for name, chunks in (("a", (8, 128, 128)), ("b", (8, 100, 100))):
         zarr.create_array(name, data=np.ones((48, 400, 400)), chunks=chunks)
     with sk.Mesh(2, memory_limit=4 * MiB):

@@ -17,13 +17,12 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.arguments import DType, Function
 from skerry.api.array import Array, by_rule
-from skerry.api.blocks import per_block, shared_chunks
+from skerry.api.blocks import per_block, shared_chunks, take_runs
 from skerry.api.calls import operation, publish
 from skerry.api.chunks import bounds, labels_of
 from skerry.api.functions import applying
 from skerry.api.functions.manipulation import broadcast_arrays
 from skerry.api.functions.padding import pad
-from skerry.api.functions.taking import take
 from skerry.api.wrappers import passing_on
 from skerry.driver import operations
 from skerry.ops.arguments import WithCopies
@@ -209,8 +208,8 @@ def _overlapping_chunks(
         wide[axis] = tuple(map(len, spans))
         insides[axis] = [slice(a - s.start, b - s.start) for (a, b), s in zip(chunks, spans)]
         if before or after:
-            index = np.concatenate([np.arange(s.start, s.stop) for s in spans]) + before
-            padded = [take(x, index, axis=axis) for x in padded]
+            runs = [range(s.start + before, s.stop + before) for s in spans]
+            padded = [take_runs(x, runs, axis) for x in padded]
     dims = tuple(range(len(depths)))
     operands, result = [(x, dims) for x in padded], Result(dims, function.dtypes[0])
     return per_block(Trimmed(function, insides), operands, wide, [result], grid)[0]

@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 
 _NUMBERS = frozenset({bool, int, float, complex, np.float64})
 _COMPARED = 2**14  # bytes of an argument, beyond which it is taken to be unlike any other
+_MOST_TARGETS = 1024  # Older writes are over, and have changed their files' stamps.
 _serials = itertools.count()
 next_serial = _serials.__next__
 by_serial = attrgetter("serial")
@@ -129,6 +130,9 @@ class Graph:
         self.released: deque[Node] = deque()  # filled by finalisers, from any thread
         self.waited_at = -1  # a serial; the program has waited for all that is older
         self.cancelled_at = -1  # a serial; older nodes are computed only when they are needed
+        # The places that the latest writes were about to change, each time with a serial.
+        self.targets: deque[tuple[int, tuple[str, ...]]] = deque(maxlen=_MOST_TARGETS)
+        self.libraries: set[str] = set()  # that workers have imported, and `nbytes` counts
 
     def add(
         self, step: Step, operands: tuple[Node, ...], arguments: tuple[Any, ...], site: int

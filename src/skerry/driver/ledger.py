@@ -42,7 +42,9 @@ class Ledger:
     def can_spill(self, step: Step, large: int) -> bool:
         """Whether it could run with its results on disk. Spill is no way to give every worker a
         whole `large` array."""
-        if self.disk is None or self.limit is None or step.scratch > self.limit + SLACK:
+        if self.disk is None or self.limit is None:
+            return False
+        if step.scratch_when_spilled(self.limit) > self.limit + SLACK:
             return False
         copied = (x for x in step.results if x.layout.size == x.layout.largest)
         if any(math.prod(x.layout.mesh) > 1 and x.nbytes > max(large, self.limit) for x in copied):

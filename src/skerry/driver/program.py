@@ -262,6 +262,18 @@ class Program:
         """Add one call that has results."""
         return [Value(self, node) for node in self._add(step, self._nodes(operands), arguments)]
 
+    def count_import(self, library: str, nbytes: int) -> None:
+        """Workers are about to import a large library for a step of ours. It stays for good."""
+        if library in self.graph.libraries:
+            return
+        if (limit := self.ledger.limit) is not None and nbytes > limit:
+            raise PlanError(
+                f"for this, each worker must import {library}, which needs a memory_limit of "
+                f"{format_bytes(nbytes)} or more, and it is {format_bytes(limit)}. Nothing has run"
+            )
+        self.graph.libraries.add(library)
+        self.graph.nbytes += nbytes
+
     def compute(self, values: Sequence[Value], alone: bool = False) -> None:
         """Have the workers start on these now, and keep them. If `alone`, on nothing else."""
         self._flush([x.node for x in values], [] if alone else None)

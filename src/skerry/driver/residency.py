@@ -4,7 +4,9 @@ The passes know only the batch. A stored value that it does not read can be evic
 read again, or else moved to disk.
 """
 
+import logging
 from collections.abc import Callable
+from functools import partial
 from typing import Any, TypeVar
 
 from skerry.driver import interrupts, sites
@@ -17,12 +19,15 @@ from skerry.driver.passes.rematerialisation import LONGEST_RECIPE
 from skerry.driver.passes.schedule import forget_stages, is_abandoned, schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
 from skerry.errors import PlanError
+from skerry.io.formats import blocks
 from skerry.net.threads import attended
+from skerry.worker.chunked import Read
 
 _T = TypeVar("_T")
 Look = Callable[[], object]
 
 _LONG = 256  # calls. A shorter batch is planned too quickly to be worth a thread
+_log = logging.getLogger("skerry")
 
 
 def with_resources(
@@ -90,7 +95,7 @@ def _fitted(
     else:
         (fitted, planned), idle = _watched(look, fit_without_spill, batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
-            if _evict_unasked(graph, planned.peak):
+            if _evict_unasked(graph, planned.peak, look):
                 return None
             node = nodes[planned.fullest]
             error = ledger.refusal(node.step, graph.nbytes + planned.peak, graph.nbytes)
@@ -103,35 +108,55 @@ def _fitted(
     return fitted, planned, [node for node in idle if node.name is not None]
 
 
-def _evict_unasked(graph: Graph, needed: int) -> bool:
+def _evict_unasked(graph: Graph, needed: int, look: Look) -> bool:
     """Make pending again what was stored only because there was room, and say if anything was.
 
     Under a smaller limit it might have stayed pending, and more room must never be why a batch is
     refused. But what the program has waited for stays, unless it is larger than the bytes that are
     `needed`: no limit that left it pending would have had room for more.
+
+    What comes from files goes last, and only if they can still be read as they were.
     """
     unasked = (x for x in graph.stored if x.nbytes and not (x.is_asked or x.on_disk))
     unwanted = (x for x in unasked if x.nbytes > needed * (x.serial < graph.waited_at))
-    able = (
-        x for x in unwanted if x.nbytes * NEGLIGIBLE > needed and (x.rereadable or _is_cheap(x))
-    )
-    node = max(able, key=lambda x: (x.nbytes, x.serial), default=None)
-    if node:
-        with interrupts.held_back():
-            graph.evict(node)
-    return bool(node)
+    large = (x for x in unwanted if x.nbytes * NEGLIGIBLE > needed)
+    able = {x: own for x in large if (own := [] if x.rereadable else _files_behind(x)) is not None}
+    for node in sorted(able, key=lambda x: (not able[x], x.nbytes, x.serial), reverse=True):
+        if all(attended(partial(_can_be_read_again, graph, x), look) for x in able[node]):
+            if able[node]:
+                _log.warning(
+                    "skerry: to make room, this array will be computed again from its files, so "
+                    "keep them, or persist() it:\n  %s",
+                    sites.describe(node.site),
+                )
+            with interrupts.held_back():
+                graph.evict(node)
+            return True
+    return False
 
 
-def _is_cheap(node: Node) -> bool:
-    """Whether a few local steps would make it again. A file will not do, as it may change."""
-    reached, left = {node}, [node]
+def _can_be_read_again(graph: Graph, file: Node) -> bool:
+    assert isinstance(file.step, Read)
+    written = tuple(x for serial, own in list(graph.targets) if serial > file.serial for x in own)
+    if written and not file.step.locations:
+        return False
+    is_target = any(x.startswith(written) for x in file.step.locations)
+    return not is_target and blocks.is_unchanged(*file.arguments[1:3])
+
+
+def _files_behind(node: Node) -> list[Node] | None:
+    """The reads from which a few local steps would make it again, or None if they would not. Once
+    any of those steps has been persisted, the user is free to remove the files."""
+    reached, left, files = {node}, [node], list[Node]()
     while left and len(reached) <= LONGEST_RECIPE:
         step = (next_node := left.pop()).step
-        if step.foreign or step.moved or not (step.shareable or step.may_raise):
-            return False
+        if type(step) is Read:
+            files.append(next_node)
+        elif step.foreign or step.moved or not (step.shareable or step.may_raise):
+            return None
         left += (new := {x for x in next_node.operands if x.name is None or x.is_loaded} - reached)
         reached |= new
-    return not left
+    return None if left or (files and any(x.is_asked for x in reached)) else files
 
 
 def _to_disk(

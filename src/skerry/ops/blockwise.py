@@ -36,18 +36,21 @@ def batched(
     cores: tuple[int, ...],
     results: Results,
     separable: bool = False,
+    workspace: int = 0,
 ) -> Operation:
     """linalg and gufuncs: each operand's last `cores` dimensions are whole, and the rest a batch.
 
     `results` gives each result's own last dimensions. A user's function is `separable` if it is
-    called on each place of the batch alone.
+    called on each place of the batch alone. One of our own that goes as a user's would may say what
+    `workspace` it takes; see `_offer`.
     """
     batches = [x.shape[: len(x.shape) - core] for x, core in zip(operands, cores, strict=True)]
     batch = common_shape(name, *batches)
     inputs = tuple(broadcast_labels(shape, batch) + (None,) * n for shape, n in zip(batches, cores))
     outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
     wanted = tuple(ShapeDtype(batch + shape, dtype) for shape, dtype in results)
-    return _offer(name, Blockwise(function, inputs, outputs, separable=separable), operands, wanted)
+    kernel = Blockwise(function, inputs, outputs, separable=separable)
+    return _offer(name, kernel, operands, wanted, workspace)
 
 
 @rule
@@ -84,7 +87,9 @@ def labelled(
     return _offer(name, kernel, operands, results)
 
 
-def _offer(name: str, kernel: "Blockwise", operands: Operands, results: Results) -> Operation:
+def _offer(
+    name: str, kernel: "Blockwise", operands: Operands, results: Results, workspace: int = 0
+) -> Operation:
     """A line or a matrix larger than a block is copied in and out, and the function's library has
     a workspace besides. A function says how large, in bytes an element, as its `workspace`."""
     function, arrays = kernel.function, list[Any]([*operands, *results])
@@ -92,12 +97,12 @@ def _offer(name: str, kernel: "Blockwise", operands: Operands, results: Results)
         math.prod(size for label, size in zip(labels, x.shape, strict=True) if label is None)
         for labels, x in zip((*kernel.inputs, *kernel.outputs), arrays, strict=True)
     ]
-    workspace = getattr(function, "workspace", 0)
+    workspace = getattr(function, "workspace", workspace)
     looks_up = function and not workspace and cores[-1] == 1  # in a table, which it does not copy
     if max(cores) > TILE and not looks_up:
         copies = sum(core * x.dtype.itemsize for core, x in zip(cores, arrays, strict=True))
         # A user's function is given a second copy, and is taken to make one temporary.
-        scratch = copies + workspace * max(cores) if function else 2 * copies
+        scratch = copies * (1 if function else 2) + workspace * max(cores)
         kernel = replace(kernel, scratch=scratch * max(1, _BLOCK // max(cores)))
     return Operation(f"{name}()", kernel.inputs, kernel.outputs, results, kernel, kernel.monoid)
 

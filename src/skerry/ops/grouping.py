@@ -106,6 +106,45 @@ def _in_place(
     return plan.returning(moved(ends, owned, joined, begun))
 
 
+def ends_of_groups(
+    x: np.ndarray,
+    codes: np.ndarray,
+    *,
+    reduced: int,
+    count: int,
+    last: bool,
+    skip_nan: bool,
+    least: int,
+    fill: Any,
+    dtype: np.dtype,
+) -> np.ndarray:
+    """The first or the `last` element of each group, along the last `reduced` dimensions.
+    A group with no elements, or with fewer than `least` that are not NaN, gets `fill`."""
+    kept = codes.shape[: codes.ndim - reduced]
+    batch, total = x.shape[: x.ndim - codes.ndim], count * math.prod(kept)
+    offsets = count * np.arange(math.prod(kept)).reshape(kept + (1,) * reduced)
+    flat = np.where(codes < 0, -1, codes + offsets).reshape(-1)
+    order = np.argsort(flat, stable=True)[np.count_nonzero(flat < 0) :]
+    groups, starts = np.unique(flat[order], return_index=True)
+    out, is_short = np.zeros((*batch, total), dtype), np.ones((*batch, total), bool)
+    if len(order):
+        lines = x.reshape(*batch, flat.size).take(order, -1)
+        valid, places = lines == lines, np.arange(len(order))
+        if skip_nan:  # A group of NaNs is left with a place that is outside it.
+            places = np.where(valid, places, -1 if last else len(order))
+        chosen = (np.maximum if last else np.minimum).reduceat(places, starts, -1)
+        chosen = chosen.clip(starts, np.append(starts[1:], len(order)) - 1)
+        out[..., groups] = np.take_along_axis(
+            lines, np.broadcast_to(chosen, (*batch, len(groups))), -1
+        )
+        is_short[..., groups] = np.add.reduceat(valid, starts, -1, np.intp) < least
+    if is_short.any():
+        if fill is None:
+            raise ValueError("Filling is required but fill_value is None.")
+        out[is_short] = fill
+    return out.reshape(*batch, *kept, count)
+
+
 def _group_numbers(cuts: tuple[int, ...], positions: Positions) -> np.ndarray:
     """Generates the groups that each part meets. All but the first repeat the one before them."""
     (index,) = grid(positions)

@@ -18,6 +18,7 @@ from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Local, read_contiguous, stored, writable
+from skerry.worker.spill import spill
 
 Side = Literal["left", "right"]
 _FEW = 4096  # up to this many bins, sorting a tile beats finding each value's own
@@ -177,7 +178,7 @@ class Tally(Kernel):
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         tables, rest = [stored(x) for x in shards[: self.tables]], shards[self.tables :]
         samples, earlier = rest[: self.samples], rest[self.samples :]
-        out = writable(earlier[0]) if earlier else memory.usage.count(np.zeros(*wanted[0]))
+        out = writable(earlier[0]) if earlier else memory.zeros(*wanted[0])
         for box in tiles(samples[0].shape, 2 * TILE):
             self.function(out, tables, [read_contiguous(x, box).reshape(-1) for x in samples])
         return [out]
@@ -215,7 +216,9 @@ def digitize_by(bins: np.ndarray, values: np.ndarray, right: bool) -> np.ndarray
 
 def combine_at(ufunc: np.ufunc, out: np.ndarray, places: np.ndarray, values: np.ndarray) -> None:
     """`ufunc.at`. Its quick loop needs one dimension and NumPy's own dtype, not a pickled copy."""
-    ufunc.at(out.view(out.dtype.char), places, values.view(values.dtype.char))
+    out, values = out.view(out.dtype.char), values.view(values.dtype.char)
+    for part in spill.scattered(out, [places]):
+        ufunc.at(out, places[part], values[part] if values.ndim else values)
 
 
 def _is_even(table: np.ndarray) -> bool:
@@ -236,6 +239,7 @@ class Search:
     dim: Dim  # of the tables. It is plain, and not empty.
     dtype: np.dtype
     limit: int
+    may_forget = True
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         group, x = Group(worker, self.dim.axes), shards[-1]
@@ -256,8 +260,9 @@ class Search:
             answers = np.empty(len(batch.there), self.dtype)
             for wave in waves:
                 asked = wave.forward(batch.there)
-                if len(asked):
-                    asked = self.lookup.in_part(self.dim.cuts[group.member], before, *tables, asked)
-                wave.back(asked if len(asked) else answers[:0], answers)
+                start, found = self.dim.cuts[group.member], np.empty(len(asked), self.dtype)
+                for part in spill.searching(tables[0], asked) if len(asked) else ():
+                    found[part] = self.lookup.in_part(start, before, *tables, asked[part])
+                wave.back(found, answers)
             out.reshape(-1)[batch.here] = answers
         return [out]

@@ -17,6 +17,8 @@ from skerry.ops.sorting import distinct_numbers, select, sort_kind, sorted_copy
 from skerry.plan import Draft, Offer, Operands, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
+from skerry.worker.lazy import read
+from skerry.worker.spill import spill
 
 # Hyndman and Fan's alpha and beta, for the continuous methods.
 _PLOTTING = {
@@ -155,7 +157,7 @@ class LongQuantiles:
         wanted = self.quantiles
         size = min(line.size, -(-max(4096, 32 * group.size) * line.size // length))
         drawn = np.random.default_rng(group.member).integers(max(1, line.size), size=size)
-        marks = distinct_numbers(group.concatenate(line.flat[drawn]))
+        marks = distinct_numbers(group.concatenate(_sample(line, drawn)))
         # Elements before each mark and up to it, and last of all, those that are not NaN.
         counts = np.zeros(2 * len(marks) + 1, np.int64)
         for tile in map(sorted_copy, _tiles(line)):
@@ -185,6 +187,15 @@ class LongQuantiles:
         return wanted.between(elements[: len(wanted.q)], elements[len(wanted.q) :], weight)
 
 
+def _sample(line: np.ndarray, drawn: np.ndarray) -> np.ndarray:
+    if not spill.is_crowding(line):
+        return line.flat[drawn]
+    points, sample = np.unravel_index(drawn, line.shape), np.empty(len(drawn), line.dtype)
+    for part in spill.scattered(line, points):
+        sample[part] = line.flat[drawn[part]]
+    return sample
+
+
 def _last(group: Group, line: np.ndarray) -> Any:
     """The element that sorts last in the whole of a line."""
     ends = np.array([np.sort(tile)[-1] for tile in _tiles(line)], line.dtype)
@@ -193,7 +204,7 @@ def _last(group: Group, line: np.ndarray) -> Any:
 
 def _tiles(line: np.ndarray) -> Iterator[np.ndarray]:
     line = line.transpose(np.argsort(np.abs(line.strides))[::-1])  # any order will do
-    return (line[box].reshape(-1) for box in tiles(line.shape, 2 * TILE))
+    return (read(line, box).reshape(-1) for box in tiles(line.shape, 2 * TILE))
 
 
 def _between(tile: np.ndarray, marks: np.ndarray, ranges: np.ndarray) -> list[np.ndarray]:

@@ -21,6 +21,7 @@ from skerry.plan import Policy
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read, writable
+from skerry.worker.spill import spill
 
 _PAGES_IN_ROW = 4  # the pages at a row's ends are shared, and cannot be freed with it
 _SLABS = 4
@@ -179,6 +180,7 @@ class Pull:
     route: Route
     fresh: bool  # the array here is new, and every row of it is paired
     once: bool = False  # no row there is wanted twice, so a donated one is freed once it is sent
+    may_forget = True
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         route, frees = self.route, self.once and _has_long_rows(shards[0])
@@ -189,7 +191,8 @@ class Pull:
         else:
             out = writable(shards[0])
         for slab, into in route.slabs(source, out):
-            if not frees and self._is_one_call(slab, operands):
+            is_paged = spill.is_crowding(slab) or spill.is_crowding(into)
+            if not (frees or is_paged) and self._is_one_call(slab, operands):
                 self._take(worker, slab, operands[0], into)
             else:
                 self._fetch(worker, slab, operands, into, frees)
@@ -247,6 +250,7 @@ class Push:
     route: Route
     combine: np.ufunc | None = None
     ordered: bool = False
+    may_forget = True
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         side, out = self.route.here, writable(shards[1])
@@ -317,16 +321,37 @@ class Rows:
             self._array = array
 
     def get(self, rows: np.ndarray | slice, box: Box) -> np.ndarray:
+        if spill.is_crowding(self._array):
+            out = np.empty((len(numbers(rows)), *extent(box)), self._array.dtype)
+            for part, key in self._parts(rows, box):
+                out[part] = self._array[key]
+            return out
         simple = len(self._lead) == 1 and extent(box) == self.shape
         if simple and self._array.flags.c_contiguous and not isinstance(rows, slice):
             return self._array.take(rows, 0)
         return self._array[self._key(rows, box)]
 
     def set(self, rows: np.ndarray | slice, box: Box, values: np.ndarray) -> None:
-        self._array[self._key(rows, box)] = values
+        for part, key in self._parts(rows, box):
+            self._array[key] = values[part]
 
     def combine(self, ufunc: np.ufunc, rows: np.ndarray, box: Box, values: np.ndarray) -> None:
-        key, width = self._key(rows, box), math.prod(values.shape[1:])
+        for part, key in self._parts(rows, box):
+            self._combine(ufunc, rows[part], key, box, values[part])
+
+    def _parts(self, rows: np.ndarray | slice, box: Box) -> Iterator[tuple[Any, tuple[Any, ...]]]:
+        """Some of the rows at a time if the shard is on disk, each time with their key."""
+        if not spill.is_crowding(self._array):
+            yield slice(None), self._key(rows, box)
+            return
+        points = unravel(numbers(rows), self._lead)
+        for part in spill.scattered(self._array, points, box):
+            yield part, (*(index[part] for index in points), *box)
+
+    def _combine(
+        self, ufunc: np.ufunc, rows: np.ndarray, key: Any, box: Box, values: np.ndarray
+    ) -> None:
+        width = math.prod(values.shape[1:])
         if width >= 512:
             for *place, row in zip(*key[: len(self._lead)], values):
                 into = self._array[(*place, *box)]

@@ -24,8 +24,9 @@ from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
+from skerry.worker.copying import assign
 from skerry.worker.lazy import read
-from skerry.worker.spill import pages_of, spill
+from skerry.worker.spill import failure_of, pages_of, spill
 
 _INTP = np.dtype(np.intp)
 # More rounds take less memory. An argsort's buffers are several times the size of a sort's.
@@ -58,7 +59,8 @@ def sort(
     scratch = line // min(3, rounds) + max(0, dim.longest * itemsize - result.shard_bytes)
     moved = (dim.parts > 1) * math.prod(even.mesh) * even.largest * sent
     task = SortLines(plan.layout(slot), even, axis, descending, positions, rounds)
-    yield plan.returning(plan.task(task, [slot], result, moved=moved, scratch=scratch))
+    costs = {"moved": moved, "scratch": scratch, "spills_buffers": True}
+    yield plan.returning(plan.task(task, [slot], result, **costs))
 
 
 @rule
@@ -74,7 +76,8 @@ def distinct(operands: Operands, policy: Policy) -> Plan:
     task = Distinct(axes, capacity, _rounds(policy, x.shard_bytes, _SORT_ROUNDS))
     moved = (ways > 1) * math.prod(mesh) * x.shard_bytes
     scratch = x.shard_bytes // min(3, task.rounds)  # the sorted run is given back round by round
-    first = plan.task(task, [slot], padded, counts, moved=moved, scratch=scratch)
+    costs = {"moved": moved, "scratch": scratch, "spills_buffers": True}
+    first = plan.task(task, [slot], padded, counts, **costs)
     return plan.returning(first, first + 1)
 
 
@@ -100,6 +103,11 @@ def _rounds(policy: Policy, nbytes: int, most: int) -> int:
     return max(1, min(most, nbytes // max(64, policy.floor // 2)))
 
 
+def _rounds_within_limit(rounds: int, nbytes: int) -> int:
+    """A line that is larger than the limit takes as many more rounds. That changes no element."""
+    return max(rounds, min(2 * nbytes // _PIECE, rounds * nbytes // (spill.limit or nbytes + 1)))
+
+
 @dataclass(frozen=True)
 class SortLines:
     """Along a plain dimension. The result's is cut evenly, by the same mesh axes."""
@@ -110,6 +118,7 @@ class SortLines:
     descending: bool
     positions: bool  # argsort
     rounds: int
+    may_forget = True
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         dim, way = self.source.dims[self.axis], -1 if self.descending else 1
@@ -120,10 +129,13 @@ class SortLines:
         out = memory.untouched(self.result.local_shape(worker.rank), dtype)
         spare = way == 1 and memory.reused(shards[0], (shards[0].size,), dtype) is not None
         lines, into = (np.moveaxis(x, self.axis, -1)[..., ::way] for x in (shards[0], out))
+        sent = shards[0].itemsize + _INTP.itemsize * self.positions
+        rounds = _rounds_within_limit(self.rounds, max(lengths) * sent)
         for index in np.ndindex(lines.shape[:-1]):
             line = lines[index]
             run = _sorted_run(line, spare and not self.positions)
-            buckets = Buckets(group, run, lengths, self.rounds)
+            line = run if failure_of(run) else line  # The others are then sent its zeros.
+            buckets = Buckets(group, run, lengths, rounds)
             if self.positions:
                 marks = buckets.marks(run)
                 del run
@@ -137,8 +149,14 @@ class SortLines:
 
 def _sorted_run(line: np.ndarray, is_spare: bool) -> np.ndarray:
     """One call of NumPy's would bring all of a spilled line into memory, and on a busy machine the
-    pager would be too late. So that is sorted a piece at a time, and merged."""
-    run = line if is_spare else memory.copy(line)
+    pager would be too late. So that is sorted a piece at a time, and merged.
+
+    If the disk is full it gives zeros, which are in order however often they are forgotten.
+    """
+    if failure_of(run := line if is_spare else memory.empty(line.shape, line.dtype)):
+        return run
+    if not is_spare:
+        assign(run, line)
     if not pages_of(run) or run.nbytes <= _PIECE:
         sort_in_place(run)
         return run
@@ -152,7 +170,7 @@ def _sorted_run(line: np.ndarray, is_spare: bool) -> np.ndarray:
     marks = sorted_copy(np.concatenate(samples))[:: len(pieces)]
     cuts = [_around(piece, marks) for piece in pieces]
     merged, stop = np.ndarray(run.shape, run.dtype, spill.allocate(run.nbytes)), 0
-    for k in range(2 * len(marks) + 1):
+    for k in () if failure_of(merged) else range(2 * len(marks) + 1):
         start = stop
         for piece, ends in zip(pieces, cuts, strict=True):
             part = read(piece, (slice(ends[k], ends[k + 1]),))
@@ -180,27 +198,40 @@ class Distinct:
     axes: tuple[int, ...]
     capacity: int
     rounds: int
+    may_forget = True
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         (x,), group, count = shards, Group(worker, self.axes), 0
-        run = memory.untouched((x.size,), x.dtype)
-        for box in tiles(x.shape, 2 * TILE):  # few distinct values then cost little memory
+        run, has_twins = memory.untouched((x.size,), x.dtype), False
+        # Tile by tile, few distinct values cost little memory.
+        for box in () if failure_of(run) else tiles(x.shape, 2 * TILE):
             tile = distinct_numbers(read(x, box))
             run[count : (count := count + len(tile))] = tile
             memory.usage.adjust(run, tile.nbytes)
-        run[:count].sort(kind=sort_kind(run))
-        run = _drop_repeats(run[:count])
+            has_twins = has_twins or (bool(pages_of(run)) and _has_negative_zero(tile))
+        # Of two equal elements that differ, the one that is kept must not depend on spill.
+        if pages_of(run) and not has_twins:
+            run = _drop_repeats(_sorted_run(run[:count], True))
+        else:
+            run[:count].sort(kind=sort_kind(run))
+            run = _drop_repeats(run[:count])
 
         total = group.all_reduce(np.array([len(run)]), np.add)[0]
         lengths = np.diff(np.arange(group.size + 1) * total // group.size)
         out = memory.untouched((self.capacity,), x.dtype)
         share = out[: lengths[group.member]]
         rounds = min(self.rounds, 1 + int(total) // group.size // TILE)
+        rounds = _rounds_within_limit(rounds, int(lengths.max()) * x.itemsize)
         _send_values(Buckets(group, run, lengths.tolist(), rounds), run, share)
         before = group.concatenate(share[-1:])[: np.count_nonzero(lengths[: group.member])]
         kept = _drop_repeats(share, before[-1:])
         _give_back(share[len(kept) :])
         return [out, group.concatenate(np.array([len(kept)]))]
+
+
+def _has_negative_zero(x: np.ndarray) -> bool:
+    parts = (x.real, x.imag) if x.dtype.kind == "c" else [x] * (x.dtype.kind == "f")
+    return any(np.signbit(part[part == 0]).any() for part in parts)
 
 
 def _front(layout: Layout, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
@@ -258,7 +289,7 @@ def _send_values(buckets: Buckets, run: np.ndarray, out: np.ndarray) -> None:
         memory.usage.adjust(out, bucket.nbytes)
         for stretch in buckets.going(index):
             _give_back(run[stretch])
-        if buckets.group.size > 1:
+        if buckets.group.size > 1 and not failure_of(bucket):
             sort_in_place(bucket)
         out[place] = bucket
 
@@ -269,12 +300,19 @@ def _send_positions(
     order, first, step = _grouped(line, buckets.cuts, *marks), held.start, held.step
     for index, place in buckets.places():
         keys, positions = (np.empty(len(out[place]), x.dtype) for x in (line, out))
-        buckets.exchange(index, lambda x: line[order[x]], keys)
+        buckets.exchange(index, lambda x: _taken(line, order[x]), keys)
         buckets.exchange(index, lambda x: order[x].astype(np.intp) * step + first, positions)
         out[place] = positions.take(stable_order(keys))
         memory.usage.adjust(out, positions.nbytes)
         for stretch in buckets.going(index):
             _give_back(order[stretch])
+
+
+def _taken(line: np.ndarray, places: np.ndarray) -> np.ndarray:
+    out = np.empty(len(places), line.dtype)
+    for part in spill.scattered(line, [places]):
+        out[part] = line[places[part]]
+    return out
 
 
 def _grouped(line: np.ndarray, cuts: np.ndarray, marks: np.ndarray, ties: np.ndarray) -> np.ndarray:
@@ -292,7 +330,9 @@ def _grouped(line: np.ndarray, cuts: np.ndarray, marks: np.ndarray, ties: np.nda
         ties = ties - taken
         ends = np.append(first + taken, np.full(len(cuts) - len(marks), len(tile)))
         sizes = np.diff(ends)
-        order[np.repeat(filled - ends[:-1], sizes) + np.arange(len(tile))] = ranking + side.start
+        places = np.repeat(filled - ends[:-1], sizes) + np.arange(len(tile))
+        for part in spill.scattered(order, [places]):
+            order[places[part]] = ranking[part] + side.start
         filled += sizes
     return order
 
@@ -301,6 +341,7 @@ def _drop_repeats(run: np.ndarray, before: Any = ()) -> np.ndarray:
     """Move a sorted run's distinct values to its front, leaving out one that came just `before`."""
     count = 0
     for box in tiles(run.shape, 2 * TILE):
+        spill.trim()
         tile = run[box]
         new = np.append(not len(before) or before[0] != tile[0], tile[1:] != tile[:-1])
         before, kept = tile[-1:].copy(), tile if new.all() else tile[new]

@@ -19,6 +19,7 @@ from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored, writable
+from skerry.worker.spill import spill
 
 _NARROW = 32  # columns that LAPACK is given at once
 
@@ -189,6 +190,7 @@ class Reflect(Kernel):
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         above, out = stored(shards[0]), writable(shards[1])
         for rows, place in blocks(*out.shape):
+            spill.trim()
             block, given = out[rows], np.ascontiguousarray(above[place], out.dtype)
             count = len(given)
             vectors, scales = block[:, :count], block.diagonal().copy()

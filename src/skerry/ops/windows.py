@@ -4,14 +4,14 @@ import itertools
 import math
 from abc import abstractmethod
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.defaults import spread
-from skerry.layout.tiles import TILE, Box, tiles
+from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops.creation import own_positions
 from skerry.ops.filling import Filling
 from skerry.ops.moments import are_single, scatter_from_sums
@@ -20,6 +20,7 @@ from skerry.plan import Draft, Operands, Plan, Policy, resolved, rule
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype, Strided
 from skerry.plan.steps import Generate
+from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored
 from skerry.worker.loops import trees
@@ -28,6 +29,10 @@ Windows = tuple[tuple[int, int], ...]  # each window's axis and length
 
 _PASSES = 4  # about how many passes a rolling kernel makes over its source
 _FEW_OFFSETS = 16  # of a window, which a variance may as well visit one by one
+_CELL = 4  # a block's side is at least this many times its halo, so that little work is repeated
+_OVERLAPPED = 8 * TILE  # elements that a user's function is given, if its halo is shallow
+_FEW_TILES = 8 * MiB  # of workspace, which any kernel may take without saying so
+_SHARE = 16  # a workspace of under this fraction of a shard is no reason to repeat more work
 
 
 def reach_of(windows: Windows, ndim: int) -> tuple[int, ...]:
@@ -114,16 +119,25 @@ def window_reduction(
 ) -> Plan:
     """A reduction of every sliding window, straight from the array that they are windows of."""
     plan, (x,) = Draft("rolling", operands, policy), operands
-    layout = trimmed(x, reach_of(kernel.windows, len(x.shape)), policy)
-    slot = _with_neighbours(plan, 0, layout)
-    return plan.returning(plan.compute(kernel, [slot], Spec(layout, dtype)))
+    layout = trimmed(x, reach := reach_of(kernel.windows, len(x.shape)), policy)
+    slot, result = _with_neighbours(plan, 0, layout), Spec(layout, dtype)
+    for cell in (_CELL, 2, 1):
+        nbytes = _largest_block(layout, reach, TILE, cell) * kernel.workspace(dtype)
+        if nbytes <= max(_FEW_TILES, result.shard_bytes // _SHARE):
+            break
+    kernel = replace(kernel, cell=cell, scratch=max(0, nbytes - _FEW_TILES))
+    return plan.returning(plan.compute(kernel, [slot], result))
 
 
 @rule
 def stencil(operands: Operands, policy: Policy, kernel: "Overlapped", dtype: np.dtype) -> Plan:
     """map_overlap: a user's function, on blocks of padded operands and their halos."""
     plan = Draft("stencil", operands, policy)
-    layout = trimmed(operands[0], tuple(map(sum, kernel.depths)), policy)
+    layout = trimmed(operands[0], reach := tuple(map(sum, kernel.depths)), policy)
+    # Each operand's block is gathered, and the function is given a copy of that.
+    copies = 2 * sum(x.dtype.itemsize for x in operands) + dtype.itemsize
+    nbytes = copies * _largest_block(layout, reach, _OVERLAPPED, _CELL)
+    kernel = replace(kernel, scratch=max(0, nbytes - _FEW_TILES))
     slots = [_with_neighbours(plan, slot, layout) for slot in range(len(operands))]
     for dim in layout.dims:
         index = Spec(Layout(layout.mesh, [dim]), np.dtype(np.intp))
@@ -156,7 +170,13 @@ class OverWindows(Filling):
     """One result for each window, whose bits depend on that window's elements alone."""
 
     windows: Windows
+    cell: int = field(default=_CELL, kw_only=True)  # see `_blocks`
+    scratch: int = field(default=0, kw_only=True)
     may_raise = False
+
+    @abstractmethod
+    def workspace(self, dtype: np.dtype) -> int:
+        """The bytes that `_of` takes for each element of its block, as measured."""
 
     @abstractmethod
     def _of(self, block: np.ndarray) -> Any:
@@ -167,7 +187,7 @@ class OverWindows(Filling):
         return Footprint((labels,), labels, tuple(enumerate(reach_of(self.windows, len(result)))))
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
-        for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
+        for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim), TILE, self.cell):
             out[box] = self._of(np.ascontiguousarray(read(operands[0], wider), out.dtype))
             trees.tidy(out[box])
 
@@ -177,6 +197,9 @@ class Rolling(OverWindows):
     """Reduces every window, in about log2(length) passes over each block."""
 
     combine: np.ufunc
+
+    def workspace(self, dtype: np.dtype) -> int:
+        return (4 + (self.combine in (np.fmin, np.fmax))) * dtype.itemsize
 
     def _of(self, block: np.ndarray) -> Any:
         # Of two zeros, these take one in NumPy's vector loop and the other in its scalar loop.
@@ -191,6 +214,11 @@ class RollingMoment(OverWindows):
 
     skip_nan: bool
     ddof: float | None = None
+
+    def workspace(self, dtype: np.dtype) -> int:
+        if self.ddof is not None and are_single(dtype):  # whose sums are in double precision
+            return 56
+        return 4 * dtype.itemsize + self.skip_nan * (dtype.itemsize + 2)
 
     def _of(self, block: np.ndarray) -> Any:
         terms, count = block, math.prod(length for _, length in self.windows)
@@ -228,16 +256,18 @@ class Overlapped(Filling):
     depths: tuple[tuple[int, int], ...]
     # For each dimension: 0 if the operands are padded; else its length, where the blocks stop.
     ends: tuple[int, ...]
+    scratch: int = 0
     foreign = True
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         function: Any = operands.pop()
-        arrays, positions = operands[: -out.ndim], [stored(x) for x in operands[-out.ndim :]]
-        for box, wider in _blocks(out.shape, tuple(map(sum, self.depths)), 8 * TILE):
+        arrays, positions = operands[: -out.ndim], operands[-out.ndim :]
+        for box, wider in _blocks(out.shape, tuple(map(sum, self.depths)), _OVERLAPPED, _CELL):
             given, middle = [], []
             sides = zip(box, wider, self.depths, self.ends, positions, strict=True)
             for side, wide, (before, after), end, index in sides:
-                first, last = int(index[side.start]), int(index[side.stop - 1])
+                places = (slice(side.start, side.start + 1), slice(side.stop - 1, side.stop))
+                first, last = (int(read(index, (place,))[0]) for place in places)
                 front = max(0, before - first) if end else 0
                 back = max(0, last + 1 + after - end) if end else 0
                 given.append(slice(wide.start + front, wide.stop - back))
@@ -247,6 +277,7 @@ class Overlapped(Filling):
             if result.shape != (shape := blocks[0].shape):
                 raise ValueError(f"the function returned shape {result.shape}, not {shape}")
             out[box] = result[tuple(middle)]
+            del blocks, result  # which the next block's would otherwise join
 
 
 def _rolled(combine: np.ufunc, x: np.ndarray, windows: Windows) -> Any:
@@ -268,17 +299,29 @@ def _rolled(combine: np.ufunc, x: np.ndarray, windows: Windows) -> Any:
 
 
 def _blocks(
-    shape: tuple[int, ...], reach: tuple[int, ...], limit: int = TILE
+    shape: tuple[int, ...], reach: tuple[int, ...], limit: int, cell: int
 ) -> Iterator[tuple[Box, Box]]:
-    """Boxes of the result, long enough that their halos are a small part, and what each reads."""
-    least = [min(n, max(1, 4 * extra)) for n, extra in zip(shape, reach, strict=True)]
+    """Boxes of the result, and what each reads. A box has about `limit` elements, or more if its
+    sides would not be `cell` times as long as their halos."""
+    least = [min(n, max(1, cell * extra)) for n, extra in zip(shape, reach, strict=True)]
     if not math.prod(shape):
         return
-    coarse = [n // unit for n, unit in zip(shape, least, strict=True)]
-    for cells in tiles(coarse, max(16 if not reach[-1] else 1, limit // math.prod(least))):
+    # The cell of 1 is for saving memory, so its sides may be shorter than that, and never longer.
+    coarse = [(n + (unit - 1) * (cell == 1)) // unit for n, unit in zip(shape, least, strict=True)]
+    in_a_row = 16 if not reach[-1] and cell > 1 else 1
+    for cells in tiles(coarse, max(in_a_row, limit // math.prod(least))):
         ends = zip(cells, shape, coarse, strict=True)
         box = tuple(slice(c.start * n // count, c.stop * n // count) for c, n, count in ends)
         yield box, tuple(slice(side.start, side.stop + n) for side, n in zip(box, reach))
+
+
+def _largest_block(results: Layout, reach: tuple[int, ...], limit: int, cell: int) -> int:
+    """About the most elements that one of `_blocks` reads, on any worker."""
+    shapes = itertools.product(
+        *({min(filter(None, x.lengths), default=0), x.longest} for x in results.dims)
+    )
+    first = (x for shape in shapes for x in itertools.islice(_blocks(shape, reach, limit, cell), 2))
+    return max((math.prod(extent(wider)) for _, wider in first), default=0)
 
 
 def trimmed(source: Spec, reach: tuple[int, ...], policy: Policy) -> Layout:

@@ -99,6 +99,8 @@ class Halo(Step):
 
     exchange: Exchange
 
+    may_forget = True
+
     def __post_init__(self) -> None:
         ((layout, dtype),), exchange = self.exchange.results, self.exchange
         length = exchange.most_received // dtype.itemsize
@@ -121,7 +123,7 @@ class SlabExchange(Step):
     rows: int
     lanes: int
 
-    reading = Reading.IN_ORDER
+    reading, may_forget = Reading.IN_ORDER, True
 
     def __post_init__(self) -> None:
         ((source, maps),), (result,) = self.exchange.sources, self.exchange.results

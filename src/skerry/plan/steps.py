@@ -14,6 +14,7 @@ from skerry.plan.views import Transpose
 from skerry.units import MiB
 
 _RELEASE_LAG = 6 * MiB  # results grow by blocks and huge pages, ahead of what is freed
+_SMALL_BUFFERS = 16 * MiB  # which stay in memory under any limit
 
 
 class Reading(Enum):
@@ -42,6 +43,7 @@ class Step:
     moved = 0  # sent between workers, in all
     moved_is_bound = False  # the data decides what is sent, and `moved` is only the most
     scratch = 0  # held by one worker while the step runs, results aside
+    spills_buffers = False  # if its results are on disk, so are its large buffers
     decoded = 0  # read from files or the store, in all
     costly = False  # it takes much longer than reading its result would
 
@@ -69,6 +71,7 @@ class Step:
     alone = False  # no other rank takes part, so each may abandon it without agreement
 
     # What the driver hears of it.
+    may_forget = False  # it can play its part in a collective even if its results are being lost
     may_fault = False  # it is local, so an error in it can be carried by its results
     replies = False  # the driver waits for its answer
 
@@ -85,6 +88,10 @@ class Step:
     def title(self) -> str:
         """In a printed schedule."""
         return self.name
+
+    def scratch_when_spilled(self, limit: int) -> int:
+        most = max(_SMALL_BUFFERS, limit // 2)
+        return min(self.scratch, most) if self.spills_buffers else self.scratch
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap | None:
         """None if any part of a result needs all of every operand. Use `stages.map_of`."""
@@ -241,6 +248,11 @@ class Task(Step):
     overwrites: bool = False  # its result can take the place of its first operand
     alone: bool = False
     lag: int | None = None  # it frees a donated first operand, this far behind its result
+    spills_buffers: bool = False
+
+    @property
+    def may_forget(self) -> bool:  # type: ignore[override]
+        return getattr(self.function, "may_forget", False)
 
     @property
     def name(self) -> str:

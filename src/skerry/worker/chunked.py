@@ -30,6 +30,7 @@ class Read(Task):
     grain: tuple[int, ...] = ()
     hidden: int = 1  # see `Archive`
     locations: tuple[str, ...] = ()  # see `File`; a writer must not overwrite these unawares
+    placed: int = 0  # of its scratch, the bytes that are part of its result if that is stored
 
     produces = is_file = costly = True
 
@@ -44,6 +45,9 @@ class Read(Task):
         # Most steps go along the first dimension, but a time series' chunks may span all of it.
         if slabs and slabs[0] > max(_SLAB, 4 * min(slabs)):
             self.flow = slabs.index(min(slabs))
+
+    def scratch_when_spilled(self, limit: int) -> int:
+        return self.scratch - self.placed
 
     def decoded_for(self, box: Sequence[slice]) -> int:
         count = decoded_in(tuple(p[side] for p, side in zip(self.window, box)), self.grain)

@@ -12,21 +12,23 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.errors import Cancelled, DiskAwayError, MeshError, misuse
-from skerry.plan.exchange import Exchange
+from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError, misuse
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Reading, Step
+from skerry.units import MiB
 from skerry.worker import footprints, memory
 from skerry.worker.context import Slot, Worker
 from skerry.worker.copying import assign
 from skerry.worker.handlers import prepare
 from skerry.worker.lazy import Lazy, Local, Unfailing
-from skerry.worker.spill import pages_of, spill
+from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
 _NO_RESERVE = 0x4000  # Linux's MAP_NORESERVE, which Python names only from 3.13
+_LEEWAY = 24 * MiB  # by which arrays that the disk has refused may take a worker past its limit
+_NEGLIGIBLE = 1024  # the driver never spills a value that is this many times under the limit
 _SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
 _ENTERED, _ALONE = int(Slot.ENTERED), int(Slot.ALONE)
 
@@ -47,6 +49,10 @@ class Executor:
     When work is cancelled, ranks are at different instructions. Each drops what it is doing alone,
     but goes through every collective that any rank has entered, with blanks for what it has
     skipped. Whatever it makes from then on is void, and is left out of its inventory.
+
+    An array that the disk has no room for is *stranded* in memory, since it must not be lost. The
+    driver has given its room to later results, so those go to the disk in its place, or else carry
+    the disk's error. The move is tried again with each batch.
     """
 
     def __init__(self, worker: Worker) -> None:
@@ -55,6 +61,7 @@ class Executor:
         self._values: dict[int, Any] = {}
         self._faults: dict[int, Fault] = {}
         self._void: list[int] = []
+        self._stranded: dict[int, StoreError] = {}
         # For each lazy value, the spilled parts that are read when it is.
         self._beneath: dict[int, list[list[np.ndarray]]] = {}
 
@@ -74,8 +81,9 @@ class Executor:
                 handler.ask_ahead()
         self._drop(batch.drops[0])
         spill.limit, spill.room = batch.limit, partial(memory.unused, batch.limit)
-        for name in sorted(batch.spilled & values.keys()) if batch.spilled else ():
-            self._move_to_disk(name)
+        if batch.spilled or self._stranded:
+            for name in sorted({*batch.spilled, *self._stranded} & values.keys()):
+                self._move_to_disk(name)
         # Each is let go once it has run, since a user's function may have loaded a large table.
         batch.instructions.reverse()
         while batch.instructions:
@@ -103,14 +111,21 @@ class Executor:
         shards = [values[name] for name in operands]
         read = self._look_for_damage(step, operands, arguments, donated) if spill.mapped else ()
         carried = [faults.get(name) for name in operands] if faults else []
+        is_spilled = bool(batch.spilled) and not batch.spilled.isdisjoint(names)
+        crowding = self._crowding(batch.limit, step, drops) if self._stranded else None
+        if is_spilled and self._stranded and not crowding:
+            is_spilled = not self._inherit_stranding(drops, names)
         self._drop(drops)
         if donated:
             _unlock(shards, donated)
+        lost = _first_failure([shards[place] for place in donated]) if spill.mapped else None
         run: Any = self._stage if type(handler) is StageRunner else self._whole
         if (spill.mapped or batch.spilled) and footprints.may_stride(worker, step, shards):
             run = spill.strided()(run)
-        if batch.spilled and not batch.spilled.isdisjoint(names):
-            run = partial(self._onto_disk, run)
+        if crowding and step.may_fault and step.scratch > _LEEWAY:
+            run = partial(self._failing, crowding)
+        elif crowding or lost or is_spilled:
+            run = partial(self._onto_disk, run, lost)
         elif donated:
             run = partial(_resealing, run)
         if worker.spans is not None:
@@ -139,6 +154,7 @@ class Executor:
         self._drop([k for k, x in self._faults.items() if isinstance(x.error, DiskAwayError)])
         self._drop(self._void)
         self._void, self._worker.has_abandoned = [], False
+        self._stranded.clear()  # The driver is about to learn where they are.
         gc.collect()  # the tracebacks of abandoned steps may hold shards
         names = np.fromiter(self._values, np.int64)
         in_memory = [getattr(x, "size", 1) and not pages_of(x) for x in self._values.values()]
@@ -234,12 +250,51 @@ class Executor:
             worker.reply = fault
         return [fault] * len(names)
 
-    def _onto_disk(
-        self, run: Any, step: Step, handler: Any, shards: list[Any], *rest: Any
-    ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
+    def _crowding(self, limit: int, step: Step, drops: list[int]) -> StoreError | None:
+        """Why the room that the driver has counted on for this step is not there, if it is not.
+
+        Results may replace the operands that the step `drops`, even if both are there for a moment.
+        Otherwise `x += 1` would cost the program its `x`.
+        """
+        if not step.results or step.borrows or (type(step) is Stage and step.lazy):
+            return None
+        given_up = [x for name in drops if type(x := self._values.get(name)) is np.ndarray]
+        added = sum(self._sizes(step)) - sum(x.nbytes for x in given_up if not pages_of(x))
+        is_large = added * _NEGLIGIBLE > limit or step.scratch > _LEEWAY
+        is_over = memory.usage.held + max(0, added) + step.scratch > limit + _LEEWAY
+        return next(iter(self._stranded.values())) if is_large and is_over else None
+
+    def _inherit_stranding(self, drops: list[int], names: list[int]) -> bool:
+        """Results that replace a stranded operand stay in memory as it did. Says if these do."""
+        error = next(filter(None, map(self._stranded.get, drops)), None)
+        if error:
+            self._stranded |= dict.fromkeys(names, error)
+        return bool(error)
+
+    def _sizes(self, step: Step) -> list[int]:
         rank = self._worker.rank
-        sizes = [math.prod(x.layout.local_shape(rank)) * x.dtype.itemsize for x in step.results]
-        with spill.results_of(sizes, step.may_fault or type(step) is Exchange):
+        return [math.prod(x.layout.local_shape(rank)) * x.dtype.itemsize for x in step.results]
+
+    def _failing(
+        self, error: StoreError, step: Step, *_: Any
+    ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
+        """For a step whose own buffers have no room."""
+        fault = Fault(self._worker.sequence, self._worker.board[_SITE], error)
+        if step.replies:
+            self._worker.reply = fault
+        return self._blanks(step), [fault] * len(step.results)
+
+    def _onto_disk(
+        self,
+        run: Any,
+        lost: StoreError | None,
+        step: Step,
+        handler: Any,
+        shards: list[Any],
+        *rest: Any,
+    ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
+        may_forget = step.may_fault or step.may_forget
+        with spill.results_of(self._sizes(step), may_forget, lost, step.spills_buffers):
             results, spoilt = run(step, handler, shards, *rest)
             results = list(map(_sealed, results))
             if spill.error:
@@ -248,11 +303,13 @@ class Executor:
         return results, spoilt
 
     def _move_to_disk(self, name: int) -> None:
+        self._stranded.pop(name, None)
         if pages_of(old := self._values[name]):
             return  # It stayed there through a cancellation, and its checksums still hold.
         with spill.results_of([old.nbytes], True):
             new = _sealed(old)
-            if spill.error:  # going over the limit is better than losing a finished array
+            if spill.error:
+                self._stranded[name] = spill.error
                 return
         self._values |= {
             other: new.reshape(value.shape)  # it may have been borrowed
@@ -282,6 +339,7 @@ class Executor:
             self._values.pop(name, None)
             self._faults.pop(name, None)
             self._beneath.pop(name, None)
+            self._stranded.pop(name, None)
 
     def _blanks(self, step: Step) -> list[Any]:
         """Stand-ins, so that this rank keeps its place in later collectives."""
@@ -325,13 +383,17 @@ def _sealed(result: np.ndarray) -> np.ndarray:
     """A finished result, on disk. A step that made it by other means has it copied there."""
     if result.size and not pages_of(result):
         out = memory.empty(result.shape, result.dtype)
-        for part in spill.parts(out):
+        for part in () if failure_of(out) else spill.parts(out):
             assign(out[part], result[part])
             spill.finish(out[part])
         result = _kept(out)
     spill.seal(result)
-    spill.nbytes += result.nbytes
+    spill.nbytes += 0 if failure_of(result) else result.nbytes
     return result
+
+
+def _first_failure(shards: list[Any]) -> StoreError | None:
+    return next(filter(None, map(failure_of, shards)), None)
 
 
 def _resealing(run: Any, *given: Any) -> tuple[Sequence[Any], Sequence[Fault | None]]:

@@ -20,7 +20,7 @@ from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
 from skerry.worker.rechecking import check_same, recording
-from skerry.worker.spill import spill
+from skerry.worker.spill import failure_of, spill
 from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
 
@@ -76,6 +76,9 @@ def _allocate(step: steps.Allocate, worker: Worker) -> Handler:
 @prepare.register
 def _upload(step: steps.Upload, worker: Worker) -> Handler:
     def run(shards: list[Any], _: tuple[Any, ...]) -> Sequence[Local]:
+        if failure_of(shards[0]):  # It would be kept in memory, though nobody can read it.
+            worker.reply = True
+            return ()
         shards[0].flags.writeable = True
         for box, data in worker.payloads:
             if type(data) is not Slot:

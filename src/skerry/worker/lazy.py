@@ -24,6 +24,7 @@ class Lazy(ABC):
     def store(self) -> np.ndarray:
         out = memory.empty(self.shape, self.dtype)
         for box in tiles(self.shape):
+            spill.trim()
             out[box] = self.read(box)
         return out
 

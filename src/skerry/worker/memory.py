@@ -156,6 +156,11 @@ def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
         raise MemoryError(f"could not allocate {nbytes} bytes: {error}") from None
 
 
+def zeros(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
+    is_spilled = spill.takes(math.prod(shape) * dtype.itemsize)  # A new file reads as zeros.
+    return empty(shape, dtype) if is_spilled else usage.count(np.zeros(shape, dtype))
+
+
 def poisoned(array: np.ndarray) -> np.ndarray:
     """Under test, fill a contiguous array with huge numbers, which `nanmean` would not skip."""
     if _POISON and not array.dtype.hasobject:

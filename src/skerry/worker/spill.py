@@ -49,6 +49,8 @@ class _Void(mmap.mmap):
     """Takes the place of a file that could not be made, and forgets what is written to it. The
     worker can then play its part in a collective, whose result carries the error."""
 
+    error: StoreError
+
 
 class Spill:
     def __init__(self) -> None:
@@ -59,6 +61,7 @@ class Spill:
         self.error: StoreError | None = None  # of the running instruction
         self.mapped: dict[int, weakref.ref[mmap.mmap]] = {}
         self._sizes: Collection[int] = ()
+        self._least = 0  # bytes of any other array that the running step makes on disk
         self._may_forget = self._is_strided = False
         self._wanted = threading.Event()
         self._status = -1  # the file that tells how much is resident
@@ -76,12 +79,23 @@ class Spill:
             return 0
 
     @contextlib.contextmanager
-    def results_of(self, sizes: Collection[int], may_forget: bool) -> Iterator[None]:
+    def results_of(
+        self,
+        sizes: Collection[int],
+        may_forget: bool,
+        error: StoreError | None = None,
+        with_buffers: bool = False,
+    ) -> Iterator[None]:
         """Within it, arrays of these sizes are made on disk, as are any others nearly as large.
+        `with_buffers` adds those that would take a good part of the limit.
 
         If the disk is full, a step that `may_forget` can lose what it has written and still end.
+        It starts with an `error` if it is to write over an array that the disk had no room for.
         """
-        self._sizes, self._may_forget = sizes, may_forget
+        self._sizes, self._may_forget, self.error = sizes, may_forget, error
+        self._least = max(MiB, max(sizes, default=0) // 2)
+        if with_buffers:
+            self._least = min(self._least, max(_FEW // 2, self.limit // 8))
         try:
             yield
         finally:
@@ -113,7 +127,7 @@ class Spill:
 
     def takes(self, nbytes: int) -> bool:
         sizes = self._sizes
-        return bool(sizes and nbytes) and (nbytes in sizes or nbytes >= max(MiB, max(sizes) // 2))
+        return bool(sizes and nbytes) and (nbytes in sizes or nbytes >= self._least)
 
     def allocate(self, nbytes: int) -> mmap.mmap:
         if not self._others:
@@ -135,6 +149,7 @@ class Spill:
                 f"Free some of that disk, or open the mesh with spill= on another"
             )
             pages = _Void(-1, nbytes, flags=mmap.MAP_PRIVATE | _MAP_NORESERVE)
+            pages.error = self.error
         key, mapped = id(pages), self.mapped
         mapped[key] = weakref.ref(pages, lambda _: mapped.pop(key))
         self._wanted.set()
@@ -242,6 +257,41 @@ class Spill:
             yield (*[slice(None)] * dim, slice(start, start + step))
         self._map_singly(file, self._is_strided)
 
+    def is_crowding(self, array: np.ndarray) -> bool:
+        """Whether it is on disk, and mapping all of it would take more than may be held."""
+        is_large = bool(self.mapped and pages_of(array)) and _span(array) > _FEW
+        return is_large and _span(array) > self._allowance() // 2
+
+    def scattered(
+        self, array: np.ndarray, key: Sequence[np.ndarray], box: Sequence[slice] = ()
+    ) -> Iterator[Any]:
+        """Parts of the points `key`, such that each part of `array[*key, *box]` is on few spilled
+        pages. Each page is visited about once, and equal points stay together and in order."""
+        if not (len(key[0]) and self.is_crowding(array)):
+            yield slice(None)
+            return
+        first: Any = (*[0] * len(key), *box, ...)
+        row = array[first]
+        stretches = math.prod(n for _, n in _stretches(row, _RUN)[1])
+        steps = zip(key, array.shape, array.strides)
+        offsets: Any = sum(x.astype(np.intp) % length * abs(stride) for x, length, stride in steps)
+        yield from self.in_turn(offsets // max(_RUN, _FEW // stretches))
+
+    def in_turn(self, regions: np.ndarray) -> Iterator[np.ndarray]:
+        """The places that have each of these numbers, in order, with a trim between them."""
+        order = np.argsort(regions.astype(np.min_scalar_type(regions.max())), stable=True)
+        for part in np.split(order, np.flatnonzero(np.diff(regions[order])) + 1):
+            self.trim()
+            yield part
+
+    def searching(self, table: np.ndarray, values: np.ndarray) -> Iterator[Any]:
+        """Parts of `values`, each of which falls among few spilled pages of a sorted table."""
+        if not (len(values) and self.is_crowding(table)):
+            yield slice(None)
+            return
+        marks = self.gathered(table[:: _FEW // table.itemsize])
+        yield from self.in_turn(marks.searchsorted(values))
+
     def _allowance(self) -> int:
         """The spilled bytes that may be resident. Other libraries' code and buffers take from the
         same margin over the limit. If they have taken it all, thrashing would not win it back."""
@@ -282,6 +332,11 @@ def pages_of(array: object) -> mmap.mmap | None:
     while (base := getattr(array, "base", None)) is not None:
         array = base
     return array if isinstance(array, (_File, _Void)) else None
+
+
+def failure_of(array: object) -> StoreError | None:
+    """Why an array that should be on disk is nowhere, if that is so."""
+    return pages.error if isinstance(pages := pages_of(array), _Void) else None
 
 
 def _prepare(descriptor: int, nbytes: int) -> None:
@@ -329,6 +384,11 @@ def _stretches(view: np.ndarray, gap: int) -> tuple[int, list[tuple[int, int]]]:
         else:
             repeats.append((stride, length))
     return reach, repeats
+
+
+def _span(view: np.ndarray) -> int:
+    low, high = byte_bounds(view)
+    return high - low
 
 
 def _paged(view: np.ndarray) -> int:

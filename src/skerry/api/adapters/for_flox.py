@@ -18,8 +18,15 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from skerry.api import times
 from skerry.api.adapters.wrapping import Function, mesh_of, sk, wraps
 from skerry.api.array import Array
+from skerry.api.calls import operation
 from skerry.api.grouping import STATISTICS, reduce_groups
+from skerry.ops.grouping import ends_of_groups
 from skerry.ops.quantiles import Quantiles
+from skerry.units import MiB
+
+# A worker that unpickles any function of this module imports flox, pandas, SciPy and Numba. That
+# takes about 170 MiB, of which the rest fits in the margin by which it may pass its limit.
+_IMPORT = 128 * MiB
 
 
 @wraps("flox.core:groupby_reduce")
@@ -103,12 +110,18 @@ def _codes(labels: Any, groups: Any) -> Any:
     if isinstance(labels, Array):
         if (codes := _codes_by_search(labels, groups)) is not None:
             return codes
+        _count_import(labels)
         lookup = functools.partial(_codes, groups=groups)
         return times.apply_gufunc(lookup, "()->()", labels, output_dtypes=np.intp)
     if labels.dtype.kind in "iu" and groups.equals(pd.RangeIndex(len(groups))):
         return np.where((labels >= 0) & (labels < len(groups)), labels.astype(np.intp), -1)
     flat = labels.astype(np.intp if labels.dtype == bool != groups.dtype else labels.dtype).ravel()
     return np.where(pd.isnull(flat), -1, groups.get_indexer(flat)).reshape(labels.shape)
+
+
+@operation
+def _count_import(x: Array) -> None:
+    x._program.count_import("flox", _IMPORT)
 
 
 def _codes_by_search(labels: Array, groups: Any) -> Any:
@@ -210,7 +223,10 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
         groups = pd.RangeIndex(1 if options.get("fill_value") is None else 2)
         trial = given | {"expected_groups": groups}
         dtype = call(np.ones(few, x.dtype), np.zeros(few, np.intp), options=trial).dtype
-    call = _quantiles_of_groups(x, codes, count, func, options, dtype) or call
+    own = _quantiles_of_groups(x, codes, count, func, options, dtype)
+    if not (own := own or _ends(x, reduced, count, func, options, dtype)):
+        _count_import(x)
+    call = own or call
     inputs = [f"n{d}" for d in range(codes.ndim)]
     outputs = [*inputs[: codes.ndim - reduced], "groups", *["q"] * len(quantiles)]
     signature = "({0}),({0})->({1})".format(",".join(inputs), ",".join(outputs))
@@ -219,11 +235,24 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
     return sk.moveaxis(result, -1, 0) if quantiles else result
 
 
+def _ends(x: Array, reduced: int, count: int, func: Any, options: Any, dtype: np.dtype) -> Any:
+    """A function of lines for the first or the last of each group, which needs no flox."""
+    if func not in ("first", "last", "nanfirst", "nanlast") or x.dtype.kind not in "biuf":
+        return None
+    _, empty, all_nan = _special_results(x.dtype, func, options)
+    least = options["min_count"]
+    if not (least or all_nan is None or all_nan != all_nan):
+        return None
+    about = {"reduced": reduced, "count": count, "least": least, "fill": empty, "dtype": dtype}
+    way = {"last": func.endswith("last"), "skip_nan": func.startswith("nan")}
+    return functools.partial(ends_of_groups, **about, **way)
+
+
 def _quantiles_of_groups(
     x: Array, codes: Any, count: int, func: Any, options: Any, dtype: np.dtype
 ) -> Any:
     """A function of lines for the usual quantiles and medians, where no group needs a fill value.
-    Importing flox would cost each worker 200 MiB, which no plan counts."""
+    It spares the workers importing flox."""
     name, more = str(func).removeprefix("nan"), options.get("finalize_kwargs") or {}
     if name not in ("median", "quantile") or x.dtype.kind != "f" or more.keys() - {"q"}:
         return None
@@ -260,5 +289,6 @@ def _scan(original: Function, array: Any, *by: Any, axis: Any = -1, **options: A
     call: Any = functools.partial(flox.groupby_scan, axis=axis - x.ndim, **options)
     dtype = call(np.ones((2,) * x.ndim, x.dtype), np.zeros((2,) * codes.ndim, np.intp)).dtype
     whole = max(codes.ndim, x.ndim - axis)
+    _count_import(x)
     ours, theirs = (",".join(f"n{d}" for d in range(n, 0, -1)) for n in (whole, codes.ndim))
     return times.apply_gufunc(call, f"({ours}),({theirs})->({ours})", x, codes, output_dtypes=dtype)

@@ -111,10 +111,11 @@ def batched(
     wanted: Results,
     looped: bool = False,
     separable: bool = False,
+    workspace: int = 0,
 ) -> list[Array]:
     """The function is an argument: plans and steps are remembered, and a closure may be large."""
     argument = Looped(function, cores, wanted) if looped else function
-    params = function.function.name, None, cores, wanted, looped or separable
+    params = function.function.name, None, cores, wanted, looped or separable, workspace
     values = [x._get() for x in arrays]
     results = operations.apply(blockwise.batched, values, *params, arguments=(argument,))
     return [batch_result(x, arrays, cores, len(shape)) for x, (shape, _) in zip(results, wanted)]

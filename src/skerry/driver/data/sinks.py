@@ -9,7 +9,7 @@ import cloudpickle
 
 from skerry.driver import looks, operations
 from skerry.driver.data import transfers
-from skerry.driver.graph import Node, Value, ancestors
+from skerry.driver.graph import Node, Value, ancestors, next_serial
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import Cancelled, MeshError, PlanError, StoreError
 from skerry.io.formats import writers
@@ -85,6 +85,8 @@ def is_read_from(value: Value, locations: Sequence[str], or_was: bool = True) ->
     def is_kept(node: Node) -> bool:
         return node.name is not None and not node.rereadable
 
+    # The write will rely on the answer, so nothing that was made from there may be given up now.
+    value.program.graph.targets.append((next_serial(), tuple(locations)))
     needed = (x for x in ancestors([value.node], is_kept) if or_was or not is_kept(x))
     sources = (source for x in needed for source in getattr(x.step, "locations", ()))
     return any(source.startswith(tuple(locations)) for source in sources)

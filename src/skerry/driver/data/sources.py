@@ -63,9 +63,11 @@ class Opened:
         self.decoded += self.count(window) * (window != self.everything)
         chunk = file.hidden * math.prod(file.grain) * self.dtype.itemsize
         # A block is there three times over: compressed, decoded and in its place.
-        scratch = 3 * min(max(chunk, BLOCK), self.count(window) * chunk)
+        # That of a join is put together from smaller ones.
+        most, piece = self.count(window) * chunk, file.piece * self.dtype.itemsize
+        scratch = (placed := min(max(chunk, BLOCK), most)) + 2 * min(max(piece, BLOCK), most)
         about: Any = {"grain": file.grain, "hidden": file.hidden, "locations": file.locations}
-        step = Read(blocks.read_shard, (spec,), 0, scratch, window=window, **about)
+        step = Read(blocks.read_shard, (spec,), 0, scratch, window=window, placed=placed, **about)
         pickled = pickle.dumps(file.narrowed(window))
         return self.program.emit(step, (), (spec, pickled, window, step.flow))[0]
 

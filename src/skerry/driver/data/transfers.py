@@ -4,6 +4,7 @@ import _thread
 import contextlib
 import itertools
 import math
+import mmap
 import pickle
 import threading
 import warnings
@@ -14,6 +15,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.cluster.local import machine_memory
 from skerry.cluster.session import Payload
 from skerry.driver import hooks, operations, progress, sites
 from skerry.driver.deferred import Formula
@@ -288,5 +290,9 @@ def _download(spec: Spec) -> Download:
 
 
 def _driver_room() -> int:
+    """Under Slurm or in a container, the driver may use far less than its machine has free."""
     fields = Path("/proc/meminfo").read_text().split()
-    return int(0.8 * int(fields[fields.index("MemAvailable:") + 1]) * KiB)
+    available = int(fields[fields.index("MemAvailable:") + 1]) * KiB
+    resident, of_files = map(int, Path("/proc/self/statm").read_text().split()[1:3])
+    left = machine_memory() - (resident - of_files) * mmap.PAGESIZE
+    return int(0.8 * max(0, min(available, left)))

@@ -119,6 +119,17 @@ class Account:
             if x not in self._on_disk
         }
 
+    def beside_unread(self, room: int) -> list[Term]:
+        """The results of each step that passes `room` and has another result, which nobody reads.
+        That one has no live range to be chosen by, and goes to disk only together with these."""
+        return [
+            x
+            for unit, height in zip(self._units, self.heights, strict=True)
+            if height > room and not unit.is_stage and self._on_disk.isdisjoint(unit.results)
+            if len(unit.members[-1].results) > len(unit.results)
+            for x in unit.results
+        ]
+
     def schedule(self, cheap: set[Term]) -> Schedule:
         calls, units, slot = self._calls, self._units, self._slot
         computed = {x for unit in units for x in unit.computed}
@@ -250,7 +261,9 @@ class Account:
         added = 0 if step.borrows else sum(x.shard_bytes for x in step.results)
         added -= step.reuses([None if x in lazy else x.spec for x in term.operands], freed)
         ends = tuple(operands), tuple(results), tuple(freed), tuple(drops)
-        return Scheduled(step, (term.call,), *ends, 0), added, scratch + step.scratch
+        is_spilled = not self._on_disk.isdisjoint(unit.results)
+        scratch += step.scratch_when_spilled(self._batch.limit) if is_spilled else step.scratch
+        return Scheduled(step, (term.call,), *ends, 0), added, scratch
 
     def _set_up(self, term: Term, group: Group, tiles: Tiling, slot: int) -> int:
         """Emit a lazy operand, and give its scratch."""

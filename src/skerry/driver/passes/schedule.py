@@ -67,6 +67,7 @@ def _planned(batch: Batch) -> Schedule:
         # What is spilled changes what can be written over, so the count is made again.
         while more := set(
             spilling.choose([x - room for x in account.heights], account.lives, batch.limit)
+            or account.beside_unread(room)
         ):
             on_disk.update(more, *(x.results for x in units if not more.isdisjoint(x.results)))
             account = Account(batch, calls, units, on_disk)

@@ -19,6 +19,7 @@ from skerry.io.formats.base import EMPTY, File, Key, opening, oriented, span
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
 from skerry.units import MiB
+from skerry.worker.chunked import blocks
 
 _COARSER, _SMALL = 4, 16 * MiB  # how much larger than the files' chunks those of their join may be
 _DEEPEST = 8  # joins within joins. A loop that appends would otherwise nest them without end
@@ -43,6 +44,15 @@ class Archive(ABC):
 
     @abstractmethod
     def close(self) -> None: ...
+
+    @abstractmethod
+    def verify(self, window: Window) -> None:
+        """Raise `StoreError` if any of these elements may have changed."""
+
+    @property
+    def piece(self) -> int:
+        """The elements that are decoded at once, however few are wanted."""
+        return self.hidden * math.prod(self.grain)
 
     def narrowed(self, window: Window) -> "Archive":
         """One that is cheaper to send, and from which only `window` may be read."""
@@ -78,7 +88,7 @@ class Watched(Archive):
             return self._read(key, out)
 
     def _read(self, key: Key, out: np.ndarray | None) -> np.ndarray:
-        file, window = self.file, tuple(range(side.start, side.stop, side.step) for side in key)
+        file, window = self.file, _window_of(key)
         try:
             block = out if out is not None and file.read_into(key, out) else file.read(key)
             for decoder in file.decoders:
@@ -130,6 +140,13 @@ class Cut(Archive):
         sides = dict(zip(self._kept, key, strict=True))
         return [positions[sides.get(d, slice(None))] for d, positions in enumerate(self._window)]
 
+    @property
+    def piece(self) -> int:
+        return min(super().piece, self._whole.piece)
+
+    def verify(self, window: Window) -> None:
+        self._whole.verify(tuple(self._inner(tuple(map(span, window)))))
+
     def read_ahead(self, key: Key) -> None:
         self._whole.read_ahead(tuple(map(span, self._inner(key))))
 
@@ -177,16 +194,27 @@ class Joined(Archive):
         most = max(_COARSER * largest, _SMALL // self.dtype.itemsize)
         return math.prod(self.grain) <= most and self.depth <= _DEEPEST
 
+    @property
+    def piece(self) -> int:
+        return max(file.piece for file in self._files)
+
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
-        blocks = []
+        """It goes by each file's own chunks, which may be much smaller than those of the join."""
+        out = np.empty(list(map(len, _window_of(key))), self.dtype) if out is None else out
+        rest = out
         for file, inner in self._pieces(key):
             if file is not self._open:
                 self.close()
                 self._open = file
-            blocks.append(file.read(inner))
-        if len(blocks) == 1:
-            return blocks[0].astype(self.dtype, copy=False)
-        return np.concatenate(blocks, self._axis, dtype=self.dtype)
+            window = _window_of(inner)
+            into, rest = np.split(rest, [len(window[self._axis])], self._axis)
+            for box in blocks(window, file.grain, self.dtype.itemsize):
+                into[box] = file.read(tuple(span(p[side]) for p, side in zip(window, box)))
+        return out
+
+    def verify(self, window: Window) -> None:
+        for file, inner in self._pieces(tuple(map(span, window))):
+            file.verify(_window_of(inner))
 
     def read_ahead(self, key: Key) -> None:
         for file, inner in self._pieces(key):
@@ -204,3 +232,7 @@ class Joined(Archive):
 
     def close(self) -> None:
         self._open.close()
+
+
+def _window_of(key: Key) -> tuple[range, ...]:
+    return tuple(range(side.start, side.stop, side.step) for side in key)

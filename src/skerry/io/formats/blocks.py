@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats.archives import Archive
 from skerry.io.formats.base import Key, oriented, span
 from skerry.layout import Spec
@@ -17,6 +18,7 @@ from skerry.worker import memory
 from skerry.worker.chunked import Chunked, blocks
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Local
+from skerry.worker.spill import spill
 
 _MOST_AHEAD = 16  # chunks
 
@@ -40,6 +42,7 @@ class Unread(Chunked):
             if self._worker.is_cancelled():
                 self._worker.cancellation_point()
                 break
+            spill.trim()
             self._block(tuple(p[s] for p, s in zip(window, own)), inside(out, own))
 
     def _block(self, window: Window, out: np.ndarray) -> None:
@@ -76,6 +79,18 @@ def _chunks_along(window: Window, grain: Sequence[int], flow: int) -> Iterator[K
 
 # Stages that are running side by side share their decoded chunks.
 _open: weakref.WeakValueDictionary[object, Unread] = weakref.WeakValueDictionary()
+
+
+def is_unchanged(file: bytes, window: Window) -> bool:
+    """Whether a worker could still read it, as far as the driver can see."""
+    archive: Archive = pickle.loads(file)
+    try:
+        archive.verify(window)
+    except (OSError, StoreError):
+        return False
+    finally:
+        archive.close()
+    return True
 
 
 def read_shard(

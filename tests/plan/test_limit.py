@@ -1,0 +1,285 @@
+"""The memory limit is real: by the kernel's count, with a late pager, and with a full disk."""
+
+import contextlib
+import resource
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import flox
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import skerry as sk
+from skerry.driver import hooks
+from skerry.driver.data import transfers
+from skerry.plan.operation import RULES
+from skerry.plan.steps import Task
+from skerry.units import GiB, MiB
+from tests.support.workloads import WORKLOADS, noise, scope_for, stop_the_pager
+
+MARGIN = 64 * MiB
+UNDECLARED = 24 * MiB  # a few tiles, huge pages, and what libraries take at their first use
+
+
+def status(mesh, field):
+    found = (Path(f"/proc/{worker.pid}/status").read_text().split() for worker in mesh.workers)
+    return np.array([1024 * int(words[words.index(f"{field}:") + 1]) for words in found])
+
+
+def restart_peak(mesh):
+    """Gives each worker's present memory."""
+    mesh.stats()  # which also frees its spare buffers
+    for worker in mesh.workers:
+        Path(f"/proc/{worker.pid}/clear_refs").write_text("5")
+    return status(mesh, "VmRSS")
+
+
+def grown(mesh, base):
+    return int((status(mesh, "VmHWM") - base).max())
+
+
+def prepared(workload):
+    scope = scope_for(workload)
+    keep(*scope.values())
+    return scope
+
+
+def keep(*values):
+    for x in values:
+        if isinstance(x, tuple):
+            keep(*x)
+        elif isinstance(x, sk.Array):
+            x.persist()
+
+
+@pytest.fixture(scope="module")
+def ample():
+    with sk.Mesh(2, memory_limit=4 * GiB) as mesh:
+        yield mesh
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize("workload", WORKLOADS)
+def test_no_step_takes_memory_that_it_has_not_declared(ample, workload):
+    with ample.as_default():
+        base, scope = restart_peak(ample), prepared(workload)
+        restart_peak(ample)
+        ample._program.ledger.peak = 0
+        keep(eval(workload, scope))
+        ample.wait()
+    assert grown(ample, base) <= ample._program.ledger.peak + UNDECLARED
+
+
+def test_the_workloads_reach_every_rule():
+    """A new rule must be measured too. Those that are left out only plan an exchange."""
+    reached = {"readable", "slab_alignment", "spreading"}
+
+    def note(plan, _):
+        reached.update(decision.rule for decision in plan.decisions)
+
+    with (
+        sk.Mesh(2, dry_run=True),
+        hooks.setting(hooks.on_plan, note),
+        pytest.warns(sk.UpperBoundWarning),
+    ):
+        for workload in WORKLOADS:
+            with contextlib.suppress(sk.PlanError):  # A few need values.
+                eval(workload, scope_for(workload))
+    own = {name for name, rule in RULES.items() if rule.__module__.startswith("skerry.")}
+    assert own - reached == set()
+
+
+def scattered(n, count=100_000):
+    return np.random.default_rng(0).integers(0, n, count)
+
+
+def assigned(x, places):
+    x[places] = -1
+    return x[places]
+
+
+def added(x, places):
+    np.add.at(x, places, 1)
+    return x[places] - 1
+
+
+LONG = 2**25  # which gives each worker 128 MiB
+SCATTERINGS = {
+    "assignment": (assigned, lambda places: places * 0 - 1),
+    "add.at": (added, lambda places: places + np.bincount(places)[places] - 1),
+    "searchsorted": (sk.searchsorted, lambda places: places),
+    "interp": (lambda x, places: sk.interp(places, x, x), lambda places: places),
+    "median": (lambda x, _: sk.median(x), lambda _: (LONG - 1) / 2),
+    "unique": (lambda x, places: sk.unique(x[::-1] * 1)[places], lambda places: places),
+    "argsort": (lambda x, places: sk.argsort(-x)[places], lambda places: LONG - 1 - places),
+    "bincount": (lambda _, places: sk.bincount(places, minlength=LONG).sum(), len),
+}
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize("name", SCATTERINGS)
+def test_work_on_sixteen_times_the_limit_needs_no_pager(name):
+    (work, expected), places = SCATTERINGS[name], scattered(LONG)
+    with sk.Mesh(2, memory_limit=8 * MiB) as mesh:
+        mesh._program.tell(Task(stop_the_pager))
+        base = restart_peak(mesh)
+        got = work(sk.arange(float(LONG)).persist(), sk.asarray(places)).to_numpy()
+        assert grown(mesh, base) <= 8 * MiB + MARGIN
+    np.testing.assert_array_equal(got, expected(places))
+
+
+def test_scattered_rows_of_spill_are_taken_and_written_in_order():
+    rng = np.random.default_rng(0)
+    data, columns = rng.random((30, 300, 1000)), rng.integers(-1000, 1000, 700)
+    rows, values = rng.integers(0, 300, (2, 5000)), rng.random((30, 5000))
+    with sk.Mesh(2, memory_limit=4 * MiB):
+        x = sk.asarray(data)
+        assert (x[..., columns].to_numpy() == data[..., columns]).all()
+        x[:, rows[0], rows[1]] = data[:, rows[0], rows[1]] = values
+        for array in (x, data):
+            np.add.at(array, (slice(None), rows[1], rows[0]), values)
+        assert (x.to_numpy() == data).all()
+
+
+@pytest.mark.parametrize("zeros", [[0.0], [0.0, -0.0]])
+def test_spill_changes_no_bit_of_the_distinct_values(ample, zeros):
+    rng = np.random.default_rng(0)
+    data = np.where(rng.random(2**22) < 0.01, rng.choice(zeros, 2**22), rng.normal(size=2**22))
+    with sk.Mesh(2, memory_limit=MiB) as tight:
+        first, second = (sk.unique(sk.asarray(data, device=x)).to_numpy() for x in (ample, tight))
+    assert first.tobytes() == second.tobytes()
+
+
+def fill_disk(mesh, is_full=True):
+    """A limit on the size of a file stands in for that."""
+    most = MiB if is_full else resource.RLIM_INFINITY
+    for worker in mesh.workers:
+        resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (most, resource.RLIM_INFINITY))
+
+
+ON_A_FULL_DISK = {
+    "upload": lambda x: sk.asarray(np.broadcast_to(1.0, x.shape)),
+    "in place": lambda x: sk.cumsum(x).persist() * 2,
+    "sort": sk.sort,
+    "argsort": sk.argsort,
+    "unique": sk.unique,
+    "mask": lambda x: x[x > 0],
+    "gather": lambda x: x[x.astype(int)],
+    "exchange": lambda x: x.reshape(4096, -1).redistribute([sk.Shard(1)]),
+}
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize("name", ON_A_FULL_DISK)
+def test_a_result_that_the_disk_refuses_is_not_made_in_memory(name, tmp_path):
+    with sk.Mesh(2, memory_limit=8 * MiB, spill=tmp_path) as mesh:
+        base, x = restart_peak(mesh), sk.arange(float(LONG)).persist()
+        fill_disk(mesh)
+        with pytest.raises(sk.StoreError, match="could not be spilled"):
+            ON_A_FULL_DISK[name](x).persist().max().item()
+        assert grown(mesh, base) <= 8 * MiB + MARGIN
+        assert float(x.max()) == LONG - 1
+
+
+def test_stranded_arrays_stay_usable_and_move_once_the_disk_has_room(tmp_path):
+    with sk.Mesh(2, memory_limit=40 * MiB, spill=tmp_path) as mesh:
+        fill_disk(mesh)
+        arrays = [sk.asarray(np.full((1024, 6144), float(k))) for k in range(3)]  # 24 MiB each
+        with pytest.raises(sk.StoreError, match="could not be spilled"):
+            float(arrays.pop().max())
+        arrays[0] += 5
+        assert [float(x.min()) for x in arrays] == [5, 1]
+        assert mesh.stats().bytes_spilled == 0
+        fill_disk(mesh, False)
+        arrays.append(sk.asarray(np.full((1024, 6144), 2.0)))
+        assert [float(x.min()) for x in arrays] == [5, 1, 2]
+        assert mesh.stats().held_bytes <= 40 * MiB
+
+
+@pytest.fixture
+def crowded(tmp_path):
+    """A mesh with an array from a file, which leaves too little room for 32 MiB more."""
+    zarr.create_array(tmp_path / "maps", data=np.ones((100, 400, 400)), chunks=(1, 400, 400))
+    with sk.Mesh(2, memory_limit=80 * MiB, spill=False) as mesh:
+        doubled = sk.open_zarr(tmp_path / "maps") * 2
+        mesh.wait()
+        yield doubled
+
+
+def test_an_array_from_a_file_makes_way_and_says_so(crowded, caplog):
+    other = noise(4000, 2000).persist()
+    assert "keep them, or persist() it" in caplog.text
+    assert float(crowded.min()) == 2 > float(other.max())
+
+
+@pytest.mark.parametrize("why", ["gone", "changed", "persisted"])
+def test_it_stays_if_that_could_lose_it(crowded, tmp_path, why):
+    if why == "gone":
+        shutil.rmtree(tmp_path / "maps")
+    elif why == "changed":
+        zarr.open_array(tmp_path / "maps")[70] = 5
+    else:
+        crowded.persist()
+    with pytest.raises(sk.PlanError):
+        noise(4000, 2000).persist()
+    assert float(crowded.max()) == 2
+
+
+def test_it_stays_while_its_own_file_is_being_written(crowded, tmp_path):
+    with contextlib.suppress(sk.PlanError):
+        sk.to_zarr(noise(100, 400, 400).T, tmp_path / "maps", chunks=(400, 400, 1), overwrite=True)
+    assert float(crowded.min()) == 2
+
+
+@pytest.mark.parametrize("func", ["first", "last", "nanfirst", "nanlast"])
+@pytest.mark.parametrize("min_count", [None, 2])
+def test_the_ends_of_groups_are_floxs_and_workers_need_no_flox(ample, func, min_count):
+    rng = np.random.default_rng(0)
+    data, labels = rng.random((3, 4, 9)), rng.integers(0, 5, (4, 9))
+    data[data < 0.5] = np.nan
+    xr.DataArray(x := sk.asarray(data, device=ample))  # which wraps flox's functions
+    for axis in (-1, (-2, -1)):
+        options = {"expected_groups": np.arange(6), "fill_value": -7, "min_count": min_count}
+        got = flox.groupby_reduce(x, labels, func=func, axis=axis, **options)[0]
+        want = flox.groupby_reduce(data, labels, func=func, axis=axis, engine="numpy", **options)[0]
+        np.testing.assert_array_equal(got.to_numpy(), want, strict=True)
+    assert "pandas" not in Path(f"/proc/{ample.workers[0].pid}/maps").read_text()
+
+
+@pytest.mark.measured
+def test_a_library_that_workers_must_import_counts_against_the_limit():
+    data, labels = np.random.default_rng(0).random((40, 30)), np.arange(30) % 7
+
+    def positions():
+        xr.DataArray(x := sk.asarray(data))
+        return flox.groupby_reduce(x, labels, func="argmax")[0].to_numpy()
+
+    with sk.Mesh(2, memory_limit=32 * MiB), pytest.raises(sk.PlanError, match="import flox"):
+        positions()
+    with sk.Mesh(2, memory_limit=200 * MiB) as mesh:
+        base = restart_peak(mesh)
+        assert (positions() == flox.groupby_reduce(data, labels, func="argmax")[0]).all()
+        arrays = [noise(2**23, seed=k).persist() for k in range(6)]
+        assert grown(mesh, base) <= 200 * MiB + MARGIN + 16 * MiB
+        assert float(arrays[0].max()) < 1
+
+
+@pytest.mark.parametrize("chunks", [(700_000,), (400_000, 300_001, 450_000, 349_999)])
+def test_long_series_in_chunks_give_each_chunk_its_halos(ample, chunks):
+    data = np.random.default_rng(0).random(1_500_000)
+    x = sk.asarray(data, device=ample).rechunk(chunks[0] if len(chunks) == 1 else (chunks,))
+    got = sk.map_overlap(lambda a: np.roll(a, 2) - len(a), x, depth=2, boundary="wrap", dtype=float)
+    lengths = np.repeat(x.chunks[0], x.chunks[0]) + 4
+    assert (got.to_numpy() == np.roll(data, 2) - lengths).all()
+
+
+def test_a_read_must_fit_the_drivers_control_group(ample):
+    x = sk.zeros(2**27, device=ample)
+    with (
+        mock.patch.object(transfers, "machine_memory", lambda: GiB),
+        pytest.raises(sk.PlanError, match="on the driver"),
+    ):
+        x.to_numpy()
