@@ -321,7 +321,7 @@ def excuse(history: History, call: Call) -> str | None:
 
 def _is_beyond_any_schedule(refusal: Event) -> bool:
     """A transform's workspace cannot be spilled, and docs/memory.md says when that is refused."""
-    return "fft" in refusal["program"] and refusal["needed"] > refusal["limit"] + _WORKSPACE
+    return refusal["is_transform"] and refusal["needed"] > refusal["limit"] + _WORKSPACE
 
 
 def _spares(fault: Event, call: Call) -> bool:

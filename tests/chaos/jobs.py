@@ -17,6 +17,7 @@ import reanalysis
 
 import skerry as sk
 from tests.support import programs
+from tests.support.programs.conditions import is_transform, refusals
 
 Found = dict[str, Any]
 PLACEMENTS = sk.Shard(0), sk.Shard(1), sk.Replicate()
@@ -51,7 +52,8 @@ def random_program(mesh: sk.Mesh, found: Found, seed: int, big: bool | None = No
     """
     program = programs.generate(seed, big=big)._replace(policy=programs.writing.POLICIES[0])
     try:
-        found["want"] = digest(programs.check(program, mesh))
+        with refusals() as refused:
+            found["want"] = digest(programs.check(program, mesh))
         found["got"] = digest(programs.run(program, mesh))
     except AssertionError as error:
         found["mismatch"] = f"with NumPy: {error}"[:1000]
@@ -62,6 +64,7 @@ def random_program(mesh: sk.Mesh, found: Found, seed: int, big: bool | None = No
         limit = mesh.memory_limit
         found["refusal"] = {"needed": int(needed[1]), "limit": limit, "program": str(program)}
         found["refusal"]["message"] = str(error)
+        found["refusal"]["is_transform"] = bool(refused) and is_transform(refused[-1][0])
 
 
 def partials(mesh: sk.Mesh, found: Found, seed: int) -> None:

@@ -7,7 +7,7 @@ from tests.chaos import checker
 MiB = 2**20
 _BITS = {"same_as": "the job", "got": "aa", "error": 1e-15, "tolerance": 1e-10}
 _MEMORY = {"added": 10 * MiB, "source": 100 * MiB, "shard": 100 * MiB, "kept": False}
-_REFUSAL = {"needed": 29 * MiB, "limit": 4 * MiB, "program": "b = xp.fft.fft(a)"}
+_REFUSAL = {"needed": 29 * MiB, "limit": 4 * MiB, "is_transform": True}
 _FOILED = {"worked": False, "is_allowed": False}
 _UNSPILLED = {"raised": "StoreError", "message": "1 MiB could not be spilled to /scratch"}
 _NO_ROOM = {"raised": "PlanError", "message": "spill to a disk with more than 0 B for each"}
@@ -132,7 +132,7 @@ PLANTS = [
     ("right", "too large", {"mismatch": "with NumPy"}),
     ("saved", "verified", {"whole": ["y"]}),
     ("no_false_alarm", "too large", {"refusal": _REFUSAL | {"needed": 28 * MiB}}),
-    ("no_false_alarm", "too large", {"refusal": _REFUSAL | {"program": "b = a + 1"}}),
+    ("no_false_alarm", "too large", {"refusal": _REFUSAL | {"is_transform": False}}),
     ("no_false_alarm", "too large", {"raised": "PlanError", "message": "memory_limit"}),
     ("right", "selection", {"got": "34"}),
     ("saved", "selection", {"token": 1}),

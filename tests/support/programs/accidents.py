@@ -1,7 +1,6 @@
 """Lines in which something may go wrong. Each checks its own outcome, and changes no array."""
 
 import contextlib
-import math
 import os
 import random
 import signal
@@ -20,13 +19,6 @@ import skerry as sk
 from skerry.api.files import write_into
 
 _OLD = 0.5  # which no array of whole numbers holds
-_LARGEST_CHUNK = 300_000  # decoding a larger one could pass a limit by more than is allowed
-
-
-def capped(chunks: list[int]) -> tuple[int, ...]:
-    while math.prod(chunks) > _LARGEST_CHUNK:
-        chunks[chunks.index(max(chunks))] //= 2
-    return tuple(chunks)
 
 
 def failed_write(folder: str, x: sk.Array, seed: int) -> None:
@@ -38,7 +30,7 @@ def failed_write(folder: str, x: sk.Array, seed: int) -> None:
         return block
 
     everything = (slice(None),) * x.ndim
-    chunks = capped([-(-len(x) // 4), *x.shape[1:]])
+    chunks = (-(-len(x) // 4), *x.shape[1:])
     with tempfile.TemporaryDirectory(dir=folder) as path:
         source, target = (
             zarr.create_array(f"{path}/{k}", data=np.full(x.shape, _OLD), chunks=chunks)

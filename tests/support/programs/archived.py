@@ -15,9 +15,6 @@ from tests.support.programs.archives import numpy_helpers, runnable
 from tests.support.programs.writing import NUMPY_ERRORS, Draw, Line, NoFit, Program
 
 _EXACT = 2**24  # the product of two such numbers is exact, and so is the sum of any array of them
-_LONGEST_LINE = (
-    60_000  # a library's workspace for a longer one may be refused, as the documents say
-)
 
 
 class Archive(Draw):
@@ -137,7 +134,7 @@ class Archive(Draw):
             f"{x}[{at}{runs}]",
             f"overlapped({x}, {axis})",
             f"xp.take_along_axis({x}, {self.source(along)}, axis={axis})",
-            f"registered({x}, {axis})" if n <= _LONGEST_LINE else f"-{x}",
+            f"registered({x}, {axis})",
             f"xp.unique({x})",
             f"xp.searchsorted(xp.asarray([-5.0, 0.0, 2.0]), {x})",
             f"xp.histogram({x}, 8, (-8, 8))[0]",
@@ -184,9 +181,9 @@ class Archive(Draw):
     def reading(self, x: str) -> Line:
         """Nothing is computed from a reading, so it is free to round."""
         axis, shape = self.randrange(len(self.shape_of(x))), self.shape_of(x)
-        size = min(math.prod(shape), _LONGEST_LINE)
+        size = math.prod(shape)
         tall = f"{x}.reshape(-1)[:{size // 3 * 3}].reshape(-1, 3)"
-        line = f"{x}.reshape(-1)[:{self.choice([60, 4096, _LONGEST_LINE])}]"
+        line = f"{x}.reshape(-1)[:{self.choice([60, 4096, size])}]"
         reshaped = [
             f"xp.fft.fft({line}).real",
             f"xp.matmul(*xp.linalg.qr({tall}))",

@@ -19,7 +19,7 @@ import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.driver.data import saving
 from skerry.plan.policy import Policy
-from tests.support.programs.accidents import ACCIDENTS, capped
+from tests.support.programs.accidents import ACCIDENTS
 from tests.support.programs.writing import NUMPY_ERRORS, Line, Program, execute, numpy_scope
 
 SINKS = ("read", "to_zarr", "to_store")
@@ -232,4 +232,4 @@ def _chunks(seed: int, shape: tuple[int, ...]) -> tuple[int, ...]:
     cuts = [rng.choice([1, 1, 2, 3]) for _ in shape]
     if shape:
         cuts[rng.randrange(len(shape))] = rng.choice([1, 4, 7])
-    return capped([max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True)])
+    return tuple(max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True))

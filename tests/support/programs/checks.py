@@ -61,7 +61,7 @@ def examine_general(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> None:
 def examine_archived(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> None:
     """NumPy's answers from whole arrays, and then the same bits from only the slices that are read.
 
-    Spill is on and no operation's buffers are large, so a refusal is a failure.
+    Spill is on, so a refusal is a failure, but for those of `unless_indivisible`.
     """
 
     def rerun(between: Between) -> Bits:
@@ -82,7 +82,8 @@ def _beside_a_dry_run(
     assertion: Callable[[Trial, sk.Mesh], None], _: sk.Mesh, fused: sk.Mesh, program: Program
 ) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        assertion(Trial(predictions.foreseeable(program), folder), fused)
+        exactly = assertion is predictions.assert_as_predicted
+        assertion(Trial(predictions.foreseeable(program, exactly), folder), fused)
 
 
 KINDS = {

@@ -1,6 +1,7 @@
 """What must change no bit: compiling, threads, a lack of memory, and the loss of a worker."""
 
 import contextlib
+import gc
 import os
 import random
 import signal
@@ -9,12 +10,18 @@ from typing import Any, NamedTuple
 from unittest import mock
 
 import skerry as sk
+from skerry.driver.ledger import Ledger
+from skerry.driver.passes.spilling import SLACK
+from skerry.io.formats.writers import Write
 from skerry.plan.policy import Policy
+from skerry.plan.steps import Step
+from skerry.worker.chunked import Read
 from tests.support.loops import compiled_loops, threads
 from tests.support.programs.running import Bits, assert_same_bits
 from tests.support.programs.writing import Program
 
 Between = Callable[[Any], None]  # is called after each line
+_SPOIL_FILES = ("failed_write", "swapped_file")
 
 
 class Conditions(NamedTuple):
@@ -44,9 +51,13 @@ def assert_unmoved(
     def between(_: Any) -> None:
         if next(lines_run) == under.kill_after and mesh.workers:
             os.kill(mesh.workers[program.seed % mesh.size].pid, signal.SIGKILL)
+            # An accident spoils a file on purpose, and a recovery would rightly refuse to read it.
+            later = program.lines[under.kill_after + 1 :]
+            if any(name in line.text for line in later for name in _SPOIL_FILES):
+                mesh.wait()
 
     try:
-        with contextlib.ExitStack() as stack:
+        with unless_indivisible(), contextlib.ExitStack() as stack:
             if under.compiled is not None:
                 stack.enter_context(
                     compiled_loops(mesh, under.compiled, program.policy != Policy())
@@ -55,10 +66,45 @@ def assert_unmoved(
             stack.enter_context(limited(mesh, under.limit))
             got = run(between)
             mesh.wait()  # which notices a kill after the last read
-        assert_same_bits(want, got, nan_payloads=True)
+            assert_same_bits(want, got, nan_payloads=True)
     except Exception as error:
         error.add_note(f"under {under}")
         raise
+
+
+@contextlib.contextmanager
+def unless_indivisible() -> Iterator[None]:
+    """Excuses one kind of refusal, which docs/memory.md describes: that of a step which must have a
+    whole chunk or a whole line in memory, if that alone is too far over the limit."""
+    with refusals() as refused:
+        try:
+            yield
+        except sk.PlanError:
+            if not refused:
+                raise
+            step, limit = refused[-1]
+            is_whole = is_transform(step) or step.foreign or type(step) in (Read, Write)
+            if not (is_whole and step.scratch_when_spilled(limit) > limit + SLACK):
+                raise
+    if refused:
+        gc.collect()  # the error's frames hold the program's arrays
+
+
+def is_transform(step: Step) -> bool:
+    return "fft" in repr(getattr(getattr(step, "kernel", None), "function", None))
+
+
+@contextlib.contextmanager
+def refusals() -> Iterator[list[tuple[Step, int]]]:
+    """Gives a list, which gains each step that is refused for memory, with the limit."""
+    refusal, refused = Ledger.refusal, []
+
+    def noted(ledger: Ledger, step: Step, *sizes: int) -> sk.PlanError:
+        refused.append((step, ledger.limit))
+        return refusal(ledger, step, *sizes)
+
+    with mock.patch.object(Ledger, "refusal", noted):
+        yield refused
 
 
 @contextlib.contextmanager

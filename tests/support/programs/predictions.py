@@ -6,13 +6,16 @@ import math
 import operator
 import random
 import re
+import warnings
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
 
 import skerry as sk
 from skerry.driver.passes.spilling import SLACK
 from skerry.driver.program import Program as MeshProgram
+from skerry.errors import UpperBoundWarning
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Task
 from skerry.units import MiB
@@ -20,12 +23,14 @@ from skerry.worker import memory
 from skerry.worker.stages.running import _Run
 from tests.support.programs.accidents import ACCIDENTS
 from tests.support.programs.archives import Trial
-from tests.support.programs.conditions import limited
+from tests.support.programs.conditions import limited, unless_indivisible
 from tests.support.programs.writing import Line, Program
 
 LIMITS = (0.1, 0.6, 1.2, 1.7, 2.2, 2.7, 3.3, 4.5, 6, 9, 14)  # in shards of the first array
 # A dry run has no values, so it only bounds these lines' shapes, or cannot run them at all.
-_UNFORESEEABLE = re.compile("|".join([r"> \d\](?! = )", "unique", "nonzero", *ACCIDENTS]))
+_BOUNDED = re.compile(r"> \d\](?! = )|unique|nonzero")
+_ACCIDENT = re.compile("|".join(ACCIDENTS))
+_MARGIN = 64 * MiB  # by which a worker's real memory may pass its limit
 _start_run, _run_tiles = _Run.__init__, _Run.run
 
 
@@ -36,6 +41,7 @@ class Counts(NamedTuple):
     computed: float  # bytes: each stage counts as its largest member, once for each pass over it
     peak: int
     is_bound: bool = False
+    resident: int = 0  # how far the real memory of a worker rose, by the kernel's count
 
 
 class Mispredicted(AssertionError):
@@ -44,13 +50,15 @@ class Mispredicted(AssertionError):
         self.sort = sort  # which a campaign counts failures by
 
 
-def foreseeable(program: Program) -> Program:
-    """A name that loses its line is deleted, or later lines would take an older array for it."""
+def foreseeable(program: Program, exactly: bool) -> Program:
+    """A line whose shape is only bounded is planned too, unless counts must agree `exactly`. But
+    its name is deleted, as later lines would not fit it, or would take an older array for it."""
     lines = []
-    for line in program.lines:
-        if not _UNFORESEEABLE.search(line.text):
-            lines.append(line)
-        elif made := re.match(r"(v\d+) = ", line.text):
+    for line in (x for x in program.lines if not _ACCIDENT.search(x.text)):
+        is_bounded = bool(_BOUNDED.search(line.text))
+        lines += [line] * (not (is_bounded and exactly))
+        if is_bounded and (made := re.match(r"(v\d+) = ", line.text)):
+            lines += [Line("wait()")] * (not exactly)
             lines.append(Line(f"del {made[1]}"))
     return program._replace(lines=tuple(lines))
 
@@ -74,9 +82,10 @@ def assert_room_helps(trial: Trial, mesh: sk.Mesh) -> None:
 
 
 def assert_never_refused(trial: Trial, mesh: sk.Mesh) -> None:
-    """With spill, memory limits how fast a program runs. No operation here has large buffers."""
+    """With spill, memory limits how fast a program runs."""
     for limit in limits_for(trial, mesh):
-        predict(trial, mesh, limit, spill=True)
+        with unless_indivisible():
+            predict(trial, mesh, limit, spill=True)
 
 
 def assert_as_predicted(trial: Trial, mesh: sk.Mesh) -> None:
@@ -99,6 +108,7 @@ def assert_as_predicted(trial: Trial, mesh: sk.Mesh) -> None:
         agree = operator.le if dry.is_bound else operator.eq
         holds = {
             "limit": real.peak <= limit + spill * SLACK + 4 * memory.PAGE,
+            "resident": real.resident <= limit + _MARGIN,
             "computed": real.computed <= 2 * dry.computed + MiB,
             "peak": real.peak <= dry.peak + 4 * memory.PAGE,
             "moved": agree(real.moved, dry.moved),
@@ -118,6 +128,7 @@ def predict(trial: Trial, like: sk.Mesh, limit: int, spill: bool) -> Counts:
     with (
         sk.Mesh(like.shape, dry_run=True, memory_limit=limit, spill=spill) as mesh,
         mock.patch.object(MeshProgram, "counted", counted),
+        warnings.catch_warnings(action="ignore", category=UpperBoundWarning),
     ):
         trial.run(mesh, sink="to_zarr")
         stats = mesh.stats()
@@ -131,8 +142,9 @@ def measure(trial: Trial, mesh: sk.Mesh, limit: int, spill: bool) -> Counts:
         before = _counts(mesh.stats(), 0, 0)
         trial.assert_like_numpy(trial.run(mesh, sink="to_zarr"))
         after = mesh.stats()
-    computed, peaks = zip(*ranks, strict=True)
-    return Counts(*(b - a for a, b in zip(before, _counts(after, sum(computed), max(peaks)))))
+    computed, peaks, resident = zip(*ranks, strict=True)
+    counts = _counts(after, sum(computed), max(peaks))._replace(resident=max(resident))
+    return Counts(*(b - a for a, b in zip(before, counts)))
 
 
 def _counts(stats: Any, computed: float, peak: int) -> Counts:
@@ -144,9 +156,10 @@ def _weight(stage: Stage) -> int:
 
 
 @contextlib.contextmanager
-def _counting(mesh: sk.Mesh) -> Iterator[list[tuple[float, int]]]:
-    """Gives a list, which ends up with what each worker computed, and the most that it held."""
-    ranks: list[tuple[float, int]] = []
+def _counting(mesh: sk.Mesh) -> Iterator[list[tuple[float, int, int]]]:
+    """Gives a list, which ends up with what each worker computed, the most that it held, and how
+    far its real memory rose above what it has kept, such as the libraries that read files."""
+    ranks: list[tuple[float, int, int]] = []
     mesh.wait()
     mesh._program.ask(_COUNT, (), (True,))
     try:
@@ -165,7 +178,10 @@ def _count(worker: Any, _: object, is_on: bool) -> None:
         run.computed += self.tile_weight * len(frames)
         _run_tiles(self, frames)
 
-    worker.reply = math.ceil(getattr(_Run.run, "computed", 0)), memory.usage.peak
+    status = Path("/proc/self/status").read_text().split()
+    most, now = (1024 * int(status[status.index(key) + 1]) for key in ("VmHWM:", "VmRSS:"))
+    Path("/proc/self/clear_refs").write_text("5")
+    worker.reply = math.ceil(getattr(_Run.run, "computed", 0)), memory.usage.peak, most - now
     run.computed, memory.usage.peak = 0.0, memory.usage.held
     _Run.__init__, _Run.run = (start, run) if is_on else (_start_run, _run_tiles)
 
