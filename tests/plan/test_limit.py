@@ -16,7 +16,6 @@ import skerry as sk
 from skerry.driver import hooks
 from skerry.driver.data import transfers
 from skerry.plan.operation import RULES
-from skerry.plan.steps import Task
 from skerry.units import GiB, MiB
 from tests.support.workloads import WORKLOADS, noise, scope_for, stop_the_pager
 
@@ -124,11 +123,24 @@ SCATTERINGS = {
 def test_work_on_sixteen_times_the_limit_needs_no_pager(name):
     (work, expected), places = SCATTERINGS[name], scattered(LONG)
     with sk.Mesh(2, memory_limit=8 * MiB) as mesh:
-        mesh._program.tell(Task(stop_the_pager))
+        stop_the_pager(mesh)
         base = restart_peak(mesh)
         got = work(sk.arange(float(LONG)).persist(), sk.asarray(places)).to_numpy()
         assert grown(mesh, base) <= 8 * MiB + MARGIN
     np.testing.assert_array_equal(got, expected(places))
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize("source", ["store", "zarr"])
+def test_reading_into_spill_needs_no_pager(source, tmp_path):
+    with sk.Mesh(2, memory_limit=8 * MiB, store=f"file://{tmp_path}") as mesh:
+        stop_the_pager(mesh)
+        write, read = (sk.save, sk.load) if source == "store" else (sk.to_zarr, sk.open_zarr)
+        name = "ones" if source == "store" else tmp_path / "ones.zarr"
+        write(sk.ones(LONG), name)
+        base = restart_peak(mesh)
+        assert float(read(name).persist().min()) == 1
+        assert grown(mesh, base) <= 8 * MiB + MARGIN
 
 
 def test_scattered_rows_of_spill_are_taken_and_written_in_order():
@@ -274,6 +286,21 @@ def test_long_series_in_chunks_give_each_chunk_its_halos(ample, chunks):
     got = sk.map_overlap(lambda a: np.roll(a, 2) - len(a), x, depth=2, boundary="wrap", dtype=float)
     lengths = np.repeat(x.chunks[0], x.chunks[0]) + 4
     assert (got.to_numpy() == np.roll(data, 2) - lengths).all()
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        *(f"{name}(n)" for name in ("bartlett", "blackman", "hamming", "hanning")),
+        *("kaiser(n, 14)", "geomspace(3, 1e9, n)", "geomspace(-7.5, -0.1, n, endpoint=False)"),
+    ],
+)
+def test_long_tapers_are_made_by_the_workers_with_numpys_bits(ample, call):
+    with sk.Mesh((16, 32), dry_run=True):
+        assert eval(f"sk.{call}", {"sk": sk, "n": 10**11}).shape == (10**11,)
+    with ample.as_default():
+        got, want = (eval(f"xp.{call}", {"xp": xp, "n": 2**20 + 3}) for xp in (sk, np))
+    assert got.to_numpy().tobytes() == want.tobytes()
 
 
 def test_a_read_must_fit_the_drivers_control_group(ample):

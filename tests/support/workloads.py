@@ -8,9 +8,11 @@ import re
 from typing import Any
 
 import numpy as np
+import xarray as xr
 
 import skerry as sk
 from skerry.api.grouping import reduce_groups
+from skerry.plan.steps import Task
 from skerry.worker.spill import Spill
 
 N = 2**24
@@ -152,6 +154,15 @@ sk.random.default_rng(0).choice(N, N // 2, p=series / series.sum())
 sk.linspace(0, 1, N)
 sk.unwrap(series)
 sk.trapezoid(series, rising)
+labelled(gappy).ffill("t").data
+labelled(gappy.astype("f4")).bfill("t", 1000).data
+labelled(gappy).interp(t=np.arange(N // 8) * 1.5).data
+labelled(gappy).groupby("g").first().data
+labelled(gappy.astype("f4")).groupby("g").last().data
+labelled(gappy).groupby("g").median().data
+labelled(gappy).groupby("g").mean().data
+labelled(gappy).coarsen(t=4).mean().data
+xr.corr(labelled(gappy), labelled(other), "y").data
 """.strip().splitlines()
 
 
@@ -165,13 +176,23 @@ def added_at(x: sk.Array, key: Any, values: Any) -> sk.Array:
     return x
 
 
+def labelled(x: sk.Array) -> xr.DataArray:
+    """Four long series, with groups."""
+    steps = np.arange(N // 4)
+    return xr.DataArray(x.reshape(4, -1), {"t": steps, "g": ("t", steps % 3)}, ("y", "t"))
+
+
 def doubled_lines(x: sk.Array) -> sk.Array:
     return sk.register_rule("in->in", whole="n")(lambda a: a * 2)(x)
 
 
-def stop_the_pager(worker: Any, shards: Any) -> None:
-    """A task. On a busy machine, that thread may not run during one long call of NumPy's."""
-    Spill._page_out = lambda *_: None
+def stop_the_pager(mesh: sk.Mesh) -> None:
+    """On a busy machine, that thread may not run during one long call of NumPy's."""
+
+    def stop(*_: object) -> None:  # It is sent by value, so workers import nothing for it.
+        Spill._page_out = lambda *_: None
+
+    mesh._program.tell(Task(stop))
 
 
 def scope_for(workload: str) -> dict[str, Any]:

@@ -117,6 +117,29 @@ def evenly_spaced(
     return np.floor(samples) if floor else samples
 
 
+def tapered(positions: Positions, name: str, length: int, beta: float = 0) -> Any:
+    """NumPy's window of that name, with two or more points."""
+    index, gaps = grid(positions)[0].astype(float), length - 1
+    if name == "kaiser":
+        return np.i0(beta * np.sqrt(1 - ((index - gaps / 2) / (gaps / 2)) ** 2)) / np.i0(beta)
+    offset = 2 * index - gaps
+    if name == "bartlett":
+        return 1 - abs(offset) / gaps
+    first, second = {"hanning": (0.5, 0.5), "hamming": (0.54, 0.46), "blackman": (0.42, 0.5)}[name]
+    taper = first + second * np.cos(np.pi * offset / gaps)
+    return taper + 0.08 * np.cos(2 * np.pi * offset / gaps) if name == "blackman" else taper
+
+
+def geometric(positions: Positions, ends: np.ndarray, num: int, endpoint: bool) -> Any:
+    """`geomspace`, between two real numbers of one sign."""
+    (index,) = grid(positions)
+    terms = np.power(10.0, evenly_spaced(positions, np.log10(abs(ends)), num, endpoint, False))
+    terms *= np.sign(ends[0])
+    terms[index == 0] = ends[0]
+    terms[(index == num - 1) & endpoint] = ends[1]
+    return terms
+
+
 def band(positions: Positions, low: float, high: float) -> Any:
     """Whether each element is on one of the diagonals from `low` to `high`."""
     rows, columns = grid(positions[-2:])

@@ -125,10 +125,13 @@ def ends_of_groups(
     offsets = count * np.arange(math.prod(kept)).reshape(kept + (1,) * reduced)
     flat = np.where(codes < 0, -1, codes + offsets).reshape(-1)
     order = np.argsort(flat, stable=True)[np.count_nonzero(flat < 0) :]
-    groups, starts = np.unique(flat[order], return_index=True)
+    sizes = np.bincount(flat + 1, minlength=total + 1)[1:]
+    groups = np.flatnonzero(sizes)
+    del flat
+    starts = (sizes.cumsum() - sizes)[groups]
     out, is_short = np.zeros((*batch, total), dtype), np.ones((*batch, total), bool)
     if len(order):
-        lines = x.reshape(*batch, flat.size).take(order, -1)
+        lines = x.reshape(*batch, codes.size).take(order, -1)
         valid, places = lines == lines, np.arange(len(order))
         if skip_nan:  # A group of NaNs is left with a place that is outside it.
             places = np.where(valid, places, -1 if last else len(order))

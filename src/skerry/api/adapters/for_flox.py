@@ -27,6 +27,7 @@ from skerry.units import MiB
 # A worker that unpickles any function of this module imports flox, pandas, SciPy and Numba. That
 # takes about 170 MiB, of which the rest fits in the margin by which it may pass its limit.
 _IMPORT = 128 * MiB
+_WORKSPACE = 32  # bytes for each element of a line, for sorting it into its groups
 
 
 @wraps("flox.core:groupby_reduce")
@@ -231,7 +232,8 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
     outputs = [*inputs[: codes.ndim - reduced], "groups", *["q"] * len(quantiles)]
     signature = "({0}),({0})->({1})".format(",".join(inputs), ",".join(outputs))
     sizes = {"groups": count, **dict(zip("q", quantiles))}
-    result = times.apply_gufunc(call, signature, x, codes, output_dtypes=dtype, output_sizes=sizes)
+    stated: Any = {"output_dtypes": dtype, "output_sizes": sizes, "workspace": _WORKSPACE}
+    result = times.apply_gufunc(call, signature, x, codes, **stated)
     return sk.moveaxis(result, -1, 0) if quantiles else result
 
 
@@ -291,4 +293,6 @@ def _scan(original: Function, array: Any, *by: Any, axis: Any = -1, **options: A
     whole = max(codes.ndim, x.ndim - axis)
     _count_import(x)
     ours, theirs = (",".join(f"n{d}" for d in range(n, 0, -1)) for n in (whole, codes.ndim))
-    return times.apply_gufunc(call, f"({ours}),({theirs})->({ours})", x, codes, output_dtypes=dtype)
+    return times.apply_gufunc(
+        call, f"({ours}),({theirs})->({ours})", x, codes, output_dtypes=dtype, workspace=_WORKSPACE
+    )

@@ -236,7 +236,9 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
         latest = np.take_along_axis(lines, last, -1)
         return latest if n is None else np.where(steps - last <= n, latest, lines)
 
-    filled: Array = times.apply_gufunc(fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype)
+    filled: Array = times.apply_gufunc(
+        fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype, workspace=max(0, 28 - 3 * x.itemsize)
+    )
     return set_labels(filled, labels_of(x))
 
 
@@ -423,5 +425,5 @@ def _fit(
     dtype = np.result_type(design.dtype, x.dtype)
     results: Any = {"output_dtypes": [dtype, dtype], "output_sizes": {"k": order}}
     return times.apply_gufunc(
-        fit, "(n)->(k),()", x, axes=[0, 0, ()], runner=place_by_place, **results
+        fit, "(n)->(k),()", x, axes=[0, 0, ()], runner=place_by_place, workspace=24, **results
     )

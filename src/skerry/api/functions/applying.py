@@ -52,9 +52,15 @@ def apply_gufunc(
     vectorize: bool = False,
     casting: Casting = "stated",
     runner: Runner | None = None,
+    workspace: int = 0,
 ) -> Array | Any:
     """`sk.apply_gufunc` for a function that is known to treat each place in the batch alone, so
-    that the batch may be cut anywhere. A `runner` cuts it in another way."""
+    that the batch may be cut anywhere. A `runner` cuts it in another way.
+
+    A function of our own must give its `workspace`, if it makes more than one temporary: the
+    further bytes that it takes for each element of its longest line, as `tests/plan/test_limit.py`
+    measures them.
+    """
     cores = _Cores(signature, len(args))
     places, given = cores.places(axes, axis, keepdims), [time_dtype(x) for x in args]
     arrays = [_to_end(as_array(ticks_of(x)), dims) for x, dims in zip(args, places)]
@@ -76,6 +82,7 @@ def apply_gufunc(
     shapes = [tuple(sizes[name] for name in core) for core in outputs]
     wanted = tuple(map(ShapeDtype, shapes, map(held_as, dtypes)))
     run = runner or functools.partial(batched, looped=vectorize)
+    run = functools.partial(run, workspace=workspace) if workspace else run  # type: ignore[call-arg]
     ticks = run(Guarded(captured, dtypes, casting, operands), arrays, counts, wanted)
     results = map(functools.partial(_from_end, keepdims=keepdims), ticks, places[len(args) :])
     return one_or_all(map(with_dtype, results, dtypes))

@@ -1,9 +1,10 @@
 """NumPy's other ways to make an array: copies, grids of indices, joins and tapers."""
 
 import functools
+import inspect
 import math
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,8 @@ from skerry.api.functions.manipulation import atleast_1d, concat, stack, with_nd
 from skerry.api.placing import Placements
 from skerry.driver.mesh import Mesh
 from skerry.ops import creation
+
+_LONGEST_ON_DRIVER = 2**20
 
 
 @operation
@@ -108,16 +111,38 @@ def diag_indices_from(arr: Array) -> tuple[Array, ...]:
 
 
 def _small(function: Callable[..., Any]) -> Callable[..., Array]:
-    """A line that is too short to be worth sharing out, so NumPy makes it on the driver."""
+    """A line that NumPy makes on the driver, unless it is long."""
 
     @functools.wraps(function, assigned=("__name__", "__qualname__"), updated=())
     def made(
         *args: Any, device: Mesh | None = None, placements: Placements = None, **kwargs: Any
     ) -> Array:
-        line = function(*map(_number, args), **{key: _number(x) for key, x in kwargs.items()})
-        return asarray(line, device=device, placements=placements)
+        args, kwargs = tuple(map(_number, args)), {key: _number(x) for key, x in kwargs.items()}
+        if recipe := _if_long(
+            function, inspect.signature(function).bind(*args, **kwargs).arguments
+        ):
+            length, *generator = recipe
+            return generated((length,), np.dtype(float), device, placements, *generator)
+        return asarray(function(*args, **kwargs), device=device, placements=placements)
 
     return operation(made)
+
+
+def _if_long(function: Callable[..., Any], given: Mapping[str, Any]) -> tuple[Any, ...]:
+    """The length of a long line of doubles, and how workers can make it with NumPy's bits."""
+    length = given.get("M", given.get("num"))
+    if not isinstance(length, int | np.integer) or length <= _LONGEST_ON_DRIVER:
+        return ()
+    numbers = [given[name] for name in ("beta", "start", "stop") if name in given]
+    if not all(isinstance(x, int | float | np.integer) for x in numbers):
+        return ()
+    length, values = int(length), np.array(numbers, float)
+    if function is not np.geomspace:
+        return length, creation.tapered, function.__name__, length, *values.tolist()
+    is_plain = np.dtype(given.get("dtype")) == float and given.get("axis", 0) in (0, -1)
+    if not (is_plain and np.sign(values).prod() > 0):
+        return ()
+    return length, creation.geometric, values, length, bool(given.get("endpoint", True))
 
 
 def _number(x: Any) -> Any:

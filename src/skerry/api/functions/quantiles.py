@@ -11,7 +11,7 @@ from skerry.api import chunks, memory_order
 from skerry.api.arguments import Axis
 from skerry.api.array import Array, as_array
 from skerry.api.calls import named, operation, publish
-from skerry.api.functions.applying import apply_gufunc, batched
+from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.averages import aligned_weights
 from skerry.api.functions.creation import full
 from skerry.api.functions.keys import rearranged
@@ -74,7 +74,7 @@ def _weighted(
         axes=[axes, axes, (0,)],
         output_dtypes=dtype,
         output_sizes={"q": np.size(q)},
-        runner=partial(batched, workspace=_WEIGHTED),
+        workspace=_WEIGHTED,
     )
     kept = [1 if d in axes else n for d, n in enumerate(x.shape)] if keepdims else result.shape[1:]
     return Array(operations.reshape(result._get(), (*np.shape(q), *kept)))

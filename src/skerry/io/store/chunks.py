@@ -23,6 +23,7 @@ from skerry.net.threads import in_parallel
 from skerry.worker import lazy, memory
 from skerry.worker.chunked import Chunked
 from skerry.worker.context import Slot, Worker
+from skerry.worker.spill import spill
 from skerry.worker.tree import Tree
 
 THREADS = 2  # chunks that one worker has in hand, so that it works while a disk does
@@ -219,6 +220,7 @@ def _scatter(
 
     def get(index: Index) -> None:
         place = saved.box(index)
+        spill.trim(is_running=True)
         with reader.sound_copy(index) as (_, chunk):
             for box, array in targets:
                 if (both := intersect(place, box)) is not None:
