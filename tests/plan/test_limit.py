@@ -211,6 +211,31 @@ def test_stranded_arrays_stay_usable_and_move_once_the_disk_has_room(tmp_path):
         assert mesh.stats().held_bytes <= 40 * MiB
 
 
+@pytest.mark.parametrize("full", [[0], [0, 1]])
+def test_work_beside_stranded_arrays_is_right_or_raises(tmp_path, full):
+    """The disk may be full on only some machines, and the others must not be left waiting."""
+    data = np.random.default_rng(0).random((2048, 3072))
+    works = [
+        lambda xp, x: xp.sort(x, axis=0),
+        lambda xp, x: xp.sort(x.reshape(-1)),
+        lambda xp, x: xp.argsort(x.reshape(-1)[::3], stable=True),
+        lambda xp, x: xp.unique(x),
+        lambda xp, x: x[x > 0.1],
+        lambda xp, x: x.T.copy() * 2,
+        lambda xp, x: xp.roll(x, 1000, 0) - x,
+        lambda xp, x: x.max(axis=0),
+    ]
+    with sk.Mesh(2, memory_limit=40 * MiB, spill=tmp_path) as mesh:
+        for rank in full:
+            most = (MiB, resource.RLIM_INFINITY)
+            resource.prlimit(mesh.workers[rank].pid, resource.RLIMIT_FSIZE, most)
+        arrays = [sk.asarray(data), sk.asarray(data + 1)]
+        for work in works:
+            with contextlib.suppress(sk.StoreError):
+                assert np.array_equal(work(sk, arrays[0]).to_numpy(), work(np, data))
+        assert all(np.array_equal(x.to_numpy(), data + k) for k, x in enumerate(arrays))
+
+
 @pytest.fixture
 def crowded(tmp_path):
     """A mesh with an array from a file, which leaves too little room for 32 MiB more."""

@@ -111,23 +111,12 @@ class Executor:
         shards = [values[name] for name in operands]
         read = self._look_for_damage(step, operands, arguments, donated) if spill.mapped else ()
         carried = [faults.get(name) for name in operands] if faults else []
-        is_spilled = bool(batch.spilled) and not batch.spilled.isdisjoint(names)
-        crowding = self._crowding(batch.limit, step, drops) if self._stranded else None
-        if is_spilled and self._stranded and not crowding:
-            is_spilled = not self._inherit_stranding(drops, names)
+        run: Any = self._stage if type(handler) is StageRunner else self._whole
+        if spill.mapped or batch.spilled or self._stranded:
+            run = self._with_spill(run, batch, instruction, shards)
         self._drop(drops)
         if donated:
             _unlock(shards, donated)
-        lost = _first_failure([shards[place] for place in donated]) if spill.mapped else None
-        run: Any = self._stage if type(handler) is StageRunner else self._whole
-        if (spill.mapped or batch.spilled) and footprints.may_stride(worker, step, shards):
-            run = spill.strided()(run)
-        if crowding and step.may_fault and step.scratch > _LEEWAY:
-            run = partial(self._failing, crowding)
-        elif crowding or lost or is_spilled:
-            run = partial(self._onto_disk, run, lost)
-        elif donated:
-            run = partial(_resealing, run)
         if worker.spans is not None:
             run = timed(worker, step.name, run)
         try:
@@ -249,6 +238,24 @@ class Executor:
         if step.replies:
             worker.reply = fault
         return [fault] * len(names)
+
+    def _with_spill(
+        self, run: Any, batch: Batch, instruction: Instruction, shards: list[Any]
+    ) -> Any:
+        """`run`, made to put the step's results where they belong."""
+        key, _, names, _, _, donated, drops = instruction
+        step, is_spilled = self._steps[key].step, not batch.spilled.isdisjoint(names)
+        crowding = self._crowding(batch.limit, step, drops) if self._stranded else None
+        if crowding and step.alone and step.scratch > _LEEWAY:
+            return partial(self._failing, crowding)
+        if is_spilled and not crowding and self._inherit_stranding(drops, names):
+            is_spilled = False
+        if footprints.may_stride(self._worker, step, shards):
+            run = spill.strided()(run)
+        lost = next(filter(None, (failure_of(shards[place]) for place in donated)), None)
+        if crowding or lost or is_spilled:
+            return partial(self._onto_disk, run, lost)
+        return partial(_resealing, run) if donated else run
 
     def _crowding(self, limit: int, step: Step, drops: list[int]) -> StoreError | None:
         """Why the room that the driver has counted on for this step is not there, if it is not.
@@ -390,10 +397,6 @@ def _sealed(result: np.ndarray) -> np.ndarray:
     spill.seal(result)
     spill.nbytes += 0 if failure_of(result) else result.nbytes
     return result
-
-
-def _first_failure(shards: list[Any]) -> StoreError | None:
-    return next(filter(None, map(failure_of, shards)), None)
 
 
 def _resealing(run: Any, *given: Any) -> tuple[Sequence[Any], Sequence[Fault | None]]:
