@@ -1,4 +1,4 @@
-# Three operations take memory that no plan counts
+# Some operations took memory that no plan counts
 
 Kind: promise. State: fixed.
 
@@ -12,12 +12,12 @@ A kernel that declares no workspace passes for one that needs none.
 
 ## Fix
 
-A test now runs about 120 workloads, on long series, long windows and large tables, and sets each worker's `VmHWM` beside the plan's peak. Another
+A test now runs about 125 workloads, on long series, long windows and large tables, and sets each worker's `VmHWM` beside the plan's peak. Another
 demands that they reach every rule. They caught the three known steps, every other rolling reduction, and `map_overlap` of a series, which also stored an index
-as long as its shard.
+as long as its shard. So too our own functions of whole lines for xarray: `ffill`, `interp`, and medians and ends of groups.
 
 Rolling kernels declare a measured workspace, and take smaller blocks when it is large, which changes no bit. `map_overlap` declares its blocks, and keeps
-their sizes, since a user's function might round otherwise on others. Weighted quantiles declare what NumPy takes.
+their sizes, since a user's function might round otherwise on others. Weighted quantiles and those functions of lines declare what they take.
 
 ## Cost
 

@@ -85,6 +85,7 @@ def _fitted(
     # A step on its own needs the least scratch that there is, whatever the limit. So that is the
     # last resort, and what spills under one limit is not refused under a larger.
     wishes = [batch, least := only_required(batch), least._replace(fuse=False)]
+    closest: tuple[Schedule, int] | None = None  # that spills, and what it leaves held beforehand
     for wished in dict.fromkeys(wishes) if batch.may_spill else ():
         fitted, planned = _watched(look, fit, wished, room, rereadable)
         idle = _to_disk(graph, nodes, planned, planned.peak - room, batch.limit)
@@ -92,13 +93,17 @@ def _fitted(
         on_disk = graph.disk_bytes + planned.disk + moved
         if planned.peak - room - moved <= SLACK and on_disk <= (ledger.disk or 0):
             break
+        closest = (planned, batch.limit - room - moved) if on_disk <= (ledger.disk or 0) else None
     else:
         (fitted, planned), idle = _watched(look, fit_without_spill, batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
             if _evict_unasked(graph, planned.peak, look):
                 return None
+            # Where spill comes closer, the step that is to blame is the one that it cannot help.
+            ways = [(planned, graph.nbytes), *filter(None, [closest])]
+            planned, held = min(ways, key=lambda way: way[0].peak + way[1])
             node = nodes[planned.fullest]
-            error = ledger.refusal(node.step, graph.nbytes + planned.peak, graph.nbytes)
+            error = ledger.refusal(node.step, held + planned.peak, held)
             raise PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
     limit = batch.limit + sum(node.nbytes for node in idle)
     for node in sorted(spare, key=lambda node: -node.nbytes):

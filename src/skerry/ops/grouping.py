@@ -23,6 +23,7 @@ from skerry.plan.steps import Generate
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
 from skerry.worker.loops import trees
+from skerry.worker.spill import spill
 
 Starts = tuple[int, ...]  # of each group, or none if they are not consecutive stretches
 
@@ -207,7 +208,8 @@ class GroupReduce(Kernel):
         return _Totals(self, shapes[1], is_fresh=True)
 
     def _emptied(self, out: np.ndarray) -> np.ndarray:
-        out[...] = MONOIDS[self.monoid].of_nothing(out.dtype)
+        for part in spill.parts(out):
+            out[part] = MONOIDS[self.monoid].of_nothing(out.dtype)
         return out
 
 
@@ -243,7 +245,8 @@ class _Totals:
                 else:
                     out[...] = self._trees.pop(tuple(place)).total()
         if stop == self._rows and out.dtype.kind in "fc":
-            trees.tidy(out)
+            for part in spill.parts(out):
+                trees.tidy(out[part])
 
     def _add(self, out: np.ndarray, x: np.ndarray, codes: np.ndarray) -> None:
         kernel = self._kernel
