@@ -236,6 +236,27 @@ def test_work_beside_stranded_arrays_is_right_or_raises(tmp_path, full):
         assert all(np.array_equal(x.to_numpy(), data + k) for k, x in enumerate(arrays))
 
 
+@pytest.mark.parametrize("sort", [sk.sort, sk.argsort])
+def test_no_part_of_a_sort_gets_out_if_one_disk_was_full(tmp_path, sort):
+    """That worker has sent zeros, so what lies on the other is wrong too."""
+    with sk.Mesh(2, memory_limit=4 * MiB, spill=tmp_path, store=f"file://{tmp_path}") as mesh:
+        x, most = noise(2**22).persist(), (MiB * 8, resource.RLIM_INFINITY)
+        resource.prlimit(mesh.workers[1].pid, resource.RLIMIT_FSIZE, most)
+        elsewhere = sort(x)[:1000]
+        reads = [
+            elsewhere.to_numpy,
+            elsewhere.sum().item,
+            lambda: sk.save(elsewhere, "part"),
+            lambda: sk.to_zarr(elsewhere, tmp_path / "part.zarr"),
+        ]
+        for read in reads:
+            with pytest.raises(sk.StoreError, match="could not be spilled"):
+                read()
+        with pytest.raises(sk.StoreError):
+            sk.load("part")
+        assert not (tmp_path / "part.zarr").exists()
+
+
 @pytest.fixture
 def crowded(tmp_path):
     """A mesh with an array from a file, which leaves too little room for 32 MiB more."""

@@ -18,6 +18,7 @@ from skerry.plan.stages import Stage
 from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
 from skerry.worker import footprints, memory
+from skerry.worker.agreement import Origins, disagreement
 from skerry.worker.context import Slot, Worker
 from skerry.worker.copying import assign
 from skerry.worker.handlers import prepare
@@ -29,6 +30,7 @@ from skerry.worker.timeline import timed
 _NO_RESERVE = 0x4000  # Linux's MAP_NORESERVE, which Python names only from 3.13
 _LEEWAY = 24 * MiB  # by which arrays that the disk has refused may take a worker past its limit
 _NEGLIGIBLE = 1024  # the driver never spills a value that is this many times under the limit
+_NO_ORIGINS = frozenset[bytes]()
 _SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
 _ENTERED, _ALONE = int(Slot.ENTERED), int(Slot.ALONE)
 
@@ -62,6 +64,7 @@ class Executor:
         self._faults: dict[int, Fault] = {}
         self._void: list[int] = []
         self._stranded: dict[int, StoreError] = {}
+        self._origins = Origins()
         # For each lazy value, the spilled parts that are read when it is.
         self._beneath: dict[int, list[list[np.ndarray]]] = {}
 
@@ -110,6 +113,7 @@ class Executor:
         step, handler, _ = self._steps[key]
         shards = [values[name] for name in operands]
         read = self._look_for_damage(step, operands, arguments, donated) if spill.mapped else ()
+        origins = self._origins_of(operands) if self._origins else _NO_ORIGINS
         carried = [faults.get(name) for name in operands] if faults else []
         run: Any = self._stage if type(handler) is StageRunner else self._whole
         if spill.mapped or batch.spilled or self._stranded:
@@ -129,6 +133,7 @@ class Executor:
         board[_ALONE] = 0
         if read:
             spoilt = self._look_again(step, read, names, spoilt)
+        self._origins.note(names, origins, step.replies)
         values.update(zip(names, results, strict=True))
         if worker.has_abandoned:
             self._void += names
@@ -137,6 +142,12 @@ class Executor:
         if batch.digests and not worker.has_abandoned:
             for name in filter(batch.digests.__contains__, names):
                 self._check(name, batch.digests[name])
+
+    def _origins_of(self, operands: list[int]) -> frozenset[bytes]:
+        for name in self._origins.disputed(operands):
+            fault = Fault(self._worker.sequence, self._worker.board[_SITE], disagreement())
+            self._faults.setdefault(name, fault)
+        return self._origins.of(operands)
 
     def inventory(self) -> Inventory:
         """End a cancellation. What was spoilt by a disk's silence goes too, to be tried again."""
@@ -331,7 +342,7 @@ class Executor:
             DIGEST.pack(zlib.crc32(self._values[name].reshape(-1).view(np.uint8))),
             self._worker,
         )
-        is_spoilt = name in self._faults and isinstance(self._faults[name].error, DiskAwayError)
+        is_spoilt = name in self._faults and isinstance(self._faults[name].error, StoreError)
         if digests is None:  # Nobody can read a value that has a fault, so it may yet change.
             worker.digests[name] = b"" if name in self._faults else digest
         elif not is_spoilt and not digests.startswith(digest, worker.rank * DIGEST.size):
@@ -347,6 +358,7 @@ class Executor:
             self._faults.pop(name, None)
             self._beneath.pop(name, None)
             self._stranded.pop(name, None)
+            self._origins.pop(name, None)
 
     def _blanks(self, step: Step) -> list[Any]:
         """Stand-ins, so that this rank keeps its place in later collectives."""
