@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 MiB = 2**20
 

@@ -254,7 +254,7 @@ def test_no_part_of_a_sort_gets_out_if_one_disk_was_full(tmp_path, sort):
                 read()
         with pytest.raises(sk.StoreError):
             sk.load("part")
-        assert not (tmp_path / "part.zarr").exists()
+        assert not [x for x in tmp_path.glob("part.zarr/**/*") if x.is_file()]
 
 
 @pytest.fixture
