@@ -92,7 +92,9 @@ def _variant(stage: Stage, rank: int, rng: random.Random) -> Stage:
         alike = [k for k in places if stage.inputs[k] == result]
         over.append(rng.choice(alike) if alike and rng.random() < 0.8 else None)
         places = [k for k in places if k != over[-1]]
-    return dataclasses.replace(stage, sinks=sinks, extents=extents, over=tuple(over))
+    # The driver never has a stage release an input that a result is written over.
+    uses = {"over": tuple(over), "released": tuple(k for k in stage.released if k not in over)}
+    return dataclasses.replace(stage, sinks=sinks, extents=extents, **uses)
 
 
 _RECUT = Task(_recut, replies=True)
