@@ -1,26 +1,37 @@
-# A write to an object store that had stopped answering took 103 s to raise
+# A write to a store or a file system that had stopped answering was late to raise, or never did
 
-Kind: hang. State: partly fixed.
+Kind: hang. State: fixed.
 
 ## How it showed
 
-The mesh failed at 16 s, and the driver then cleared up in the same store.
+With a silent object store, the mesh failed at 16 s, and the driver then cleared up in the same store, for 103 s in all.
+On a frozen file system the write waited for the thaw, and so did Ctrl-C in `to_netcdf`.
 
 ## Cause
 
-The driver's waits for a user's store had no deadline.
+The driver's waits for a user's store had no deadline. No call to a file system can be cancelled, and a thread that was
+simply given up would publish at the thaw, after its write had raised.
 
 ## Fix
 
-Its requests to an object store have one of 20 s. After an error, it waits for clearing up only until that has made no
-progress for 5 s. A write to a frozen file system still has no deadline: it waits for the thaw. No call to such a file
-system can be cancelled, and a thread that was given up would go on publishing after its write had raised, so that was not tried.
+Requests to an object store have a deadline of 20 s. After an error, the driver waits for clearing up only until that has made
+no progress for 5 s.
+
+Each step that changes a Zarr store, and the whole of a NetCDF write, is an *errand* on a thread (`io/formats/errands.py`).
+It is given up if the file system has not answered a trivial call for 20 s, and the thread is idle. So a long sync is not
+taken for a hang. An errand that has been given up cannot begin to publish. One that had begun keeps its claim, and finishes at the
+thaw, which the error says. Clearing up waits for it. That also replaces the holding back of signals, which land on no such thread.
+
+It does not cover a library that keeps Python's lock while it hangs, as h5py may. Nor does it cover one file that hangs while its folder
+answers, though Ctrl-C then works unless publishing has begun.
 
 ## Cost
 
-Litter may stay in a store that was silent.
+A thread for each step. Litter may stay in a store that was silent. A NetCDF write that was left behind keeps HDF5's lock
+until the thaw.
 
 ## Tests
 
 `tests/io/formats/cases_files.py`: `a_write_to_a_silent_object_store_raises_within_30_s`. `tests/io/cases_disks.py`:
-`a_write_to_a_frozen_file_system_raises_within_30_s`, which is expected to fail.
+`a_write_to_a_frozen_file_system_raises_within_30_s`, `ctrl_c_ends_a_netcdf_write_to_a_frozen_file_system`,
+`a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new`.

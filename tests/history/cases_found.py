@@ -44,20 +44,24 @@ def signal_on_a_busy_machine_leaves_no_netcdf_lock_held():
         time.sleep(0.1)
 
     def strike(frame, event, _):
-        if event == "call" and frame.f_code.co_qualname == "CombinedLock.release":
+        if event == "call" and frame.f_code.co_qualname == "CombinedLock.release" and not struck:
             sys.setprofile(None)
+            threading.setprofile(None)
             struck.append(True)
             with mock.patch.object(threading.Thread, "start", start_and_lose_the_core):
-                signal.raise_signal(signal.SIGINT)
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+                time.sleep(0.2)
 
     signal.signal(signal.SIGINT, signal.default_int_handler)
     with sk.Mesh(2):
         dataset = xr.Dataset({"sst": (DIMS, sk.ones((40, 50)))})
         with contextlib.suppress(KeyboardInterrupt):
             sys.setprofile(strike)
+            threading.setprofile(strike)
             dataset.to_netcdf("first.nc")
             sys.setprofile(None)
             time.sleep(5 * len(struck))  # The signal may have been put off until now.
+        assert struck, "the case was not set up"
         dataset.to_netcdf("second.nc")
     assert (xr.load_dataset("second.nc").sst == 1).all()
 

@@ -6,11 +6,13 @@ Each case asserts what is right. The power cuts need root, a loop device and mkf
 import contextlib
 import fcntl
 import gc
+import itertools
 import os
 import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 import warnings
@@ -23,6 +25,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.io.formats import errands
 from tests.support.cases import Skipped, case, known_bug, main
 
 warnings.simplefilter("ignore")
@@ -442,14 +445,9 @@ def spill_that_is_damaged_during_the_scan_of_one_long_line_is_noticed():
             assert least == 1, f"the least of numbers from 1 up is {least}"
 
 
-@known_bug
 @case("hang", seconds=120)
 def a_write_to_a_frozen_file_system_raises_within_30_s():
-    """As one to a silent object store does.
-
-    Cause: the driver makes its drafts and publishes them in the caller's thread, with no deadline.
-    A thread that was given up would go on publishing at the thaw, after its write had raised.
-    """
+    """As one to a silent object store does."""
     with drive(), sk.Mesh((1,)), ThreadPoolExecutor() as threads:
         x = sk.ones(9)
         subprocess.run(["fsfreeze", "--freeze", "drive"], check=True)
@@ -460,6 +458,80 @@ def a_write_to_a_frozen_file_system_raises_within_30_s():
             raise AssertionError("the write had neither returned nor raised after 32 s") from None
         finally:
             subprocess.run(["fsfreeze", "--unfreeze", "drive"], check=True)
+
+
+@contextlib.contextmanager
+def thawed_at_the_end():
+    """It gives a function that freezes the drive."""
+    try:
+        yield lambda: subprocess.run(["fsfreeze", "--freeze", "drive"], check=True)
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", "drive"])
+        until(lambda: not any(Path("drive").rglob("*skerry*")))
+
+
+def holding(value, kind=np):
+    return xr.Dataset({"sst": ("x", kind.full(8, float(value)))})
+
+
+WRITES = {
+    "w.zarr": lambda path: holding(2, sk).to_zarr(path, mode="w"),
+    "r+.zarr": lambda path: holding(2, sk).to_zarr(path, mode="r+"),
+    "w.nc": lambda path: holding(2, sk).to_netcdf(path),
+    "a.nc": lambda path: holding(2, sk).to_netcdf(path, mode="a"),
+}
+
+
+@case("hang", seconds=240)
+def a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new():
+    """It freezes just before the write would be published, or just after that has begun. The write
+    raises, and says truly what will be there after the thaw."""
+    errands.PATIENCE, begin = 1.0, errands.begin_publishing
+    with drive(), sk.Mesh((1,)):
+        for (name, write), is_late in itertools.product(WRITES.items(), (False, True)):
+            path = f"drive/{is_late}-{name}"
+            holding(1).to_zarr(path) if name.endswith("zarr") else holding(1).to_netcdf(path)
+            with thawed_at_the_end() as freeze:
+
+                def frozen(is_late=is_late, freeze=freeze):
+                    if is_late:
+                        begin()
+                    freeze()
+                    errands.probe("drive")  # it stands for any call that changes a file
+                    begin()
+
+                with mock.patch.object(errands, "begin_publishing", frozen):
+                    try:
+                        write(path)
+                        raise AssertionError("the write returned")
+                    except sk.StoreError as error:
+                        assert ("will be finished" if is_late else "given up") in str(error)
+            assert xr.load_dataset(path).equals(holding(1 + is_late)), path
+
+
+@case("hang", seconds=120, measured=True)
+def ctrl_c_ends_a_netcdf_write_to_a_frozen_file_system():
+    """It freezes while xarray itself is using the file. The mesh can be used at once."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    store, pressed = xr.backends.NetCDF4DataStore.store, []
+    with drive(), sk.Mesh((1,)):
+        holding(1).to_netcdf("drive/a.nc")
+        with thawed_at_the_end() as freeze:
+
+            def frozen(*arguments, **options):
+                freeze()
+                threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+                (thaw := threading.Timer(20, os.system, ["fsfreeze -u drive"])).daemon = True
+                thaw.start()
+                pressed.append(time.monotonic())
+                store(*arguments, **options)
+
+            patch = mock.patch.object(xr.backends.NetCDF4DataStore, "store", frozen)
+            with patch, contextlib.suppress(KeyboardInterrupt):
+                holding(2, sk).to_netcdf("drive/a.nc")
+            assert float(sk.ones(3).sum()) == 3
+            assert (seconds := time.monotonic() - pressed[0]) < 15, f"it took {seconds:.0f} s"
+        assert xr.load_dataset("drive/a.nc").equals(holding(1))
 
 
 if __name__ == "__main__":

@@ -16,12 +16,13 @@ from skerry.api.time_array import ticks_of, time_dtype
 from skerry.driver import hooks, interrupts, looks, operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
-from skerry.io.formats import groups, netcdf, plain, zarrs
+from skerry.io.formats import errands, groups, netcdf, plain, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import ANYWHERE, File, opening, span
 from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
+from skerry.net.threads import attended
 from skerry.units import MiB
 
 _THROUGH_DRIVER = 64 * MiB  # at a time, for a target that only the driver can write
@@ -116,6 +117,8 @@ def to_zarr(
     where, store = store, zarrs.store_at(store, storage_options, read_only=False)
     if not zarrs.is_shared(store):
         raise TypeError(f"workers cannot write to {store!r}; use a path or a URL")
+    if running().session:
+        errands.check_answers(zarrs.local_root(store))
     chunks = chunks or options.get("shards") or chunks_to_write(x)
     # Looking for chunks that hold only the fill value takes longer than writing them.
     options = {"config": {"write_empty_chunks": True}, **options}
@@ -151,7 +154,7 @@ def to_zarr(
         attempt.commit(new.draft.path)
         check_again = partial(check, place)
         finish = partial(metadata_last.make_parents, place, model.metadata.zarr_format)
-        new.swap_in(check_again, finish, interrupts.held_back)
+        new.swap_in(check_again, finish)
 
 
 @operation
@@ -205,6 +208,7 @@ def compute_together(arrays: Sequence[Array]) -> None:
 def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequence[Box]) -> None:
     """`target[region] = x` for each. The workers write the Zarr arrays that they can reach."""
     looks.check_write(running())
+    errands.check_is_wanted()
     jobs, left = [], []
     for given, target, region in zip(arrays, targets, regions, strict=True):
         ranges = ranges_of(region, given.shape, target)
@@ -229,6 +233,8 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
         return
     from skerry.io.formats.metadata_last import MetadataLast
 
+    for root in {zarrs.local_root(target.store) for _, target, _ in jobs}:
+        errands.check_answers(root)
     own: dict[int, MetadataLast] = {}  # by the identities of their stores
     staged, locations = [], [zarrs.location(target.store_path) for _, target, _ in jobs]
     with contextlib.ExitStack() as stack:
@@ -247,11 +253,12 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
             staged.append(sinks.Job(value, target_there, ranges))
         sinks.write(*staged)
         for attempt in own.values():
-            attempt.commit(uninterrupted=interrupts.held_back)
+            attempt.commit()
 
 
 @operation
 def write_by_workers(x: Array, target: Target, ranges: tuple[range, ...]) -> list[Any]:
+    errands.check_is_wanted()
     return sinks.write(sinks.Job(x._get(), target, ranges))
 
 
@@ -302,8 +309,14 @@ def _is_read_from(x: Array, location: str) -> bool:
 def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> None:
     x = Array(operations.resolve(x._get()))
     for box in tiles(x.shape, _THROUGH_DRIVER // x.itemsize) if x.size else ():
+        errands.check_is_wanted()
         place = tuple(span(positions[side]) for positions, side in zip(ranges, box, strict=True))
-        target[place or ...] = x[(*box, ...)].to_numpy()
+        put = partial(target.__setitem__, place or ..., x[(*box, ...)].to_numpy())
+        if errands.is_under_way():  # it may hang, and must not keep the mesh's lock if it does
+            attended(put, errands.check_is_wanted)
+        else:
+            put()
+        del put  # so that two blocks are never in memory at once
 
 
 _INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file is_unread

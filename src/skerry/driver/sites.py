@@ -5,6 +5,7 @@ import linecache
 import os
 import sys
 import sysconfig
+from contextvars import ContextVar
 from functools import lru_cache
 from pathlib import Path
 from types import FrameType
@@ -15,6 +16,8 @@ _LIBRARIES = (
     "<frozen ",
     *(sysconfig.get_path(name) + os.sep for name in ("purelib", "platlib", "stdlib")),
 )
+# The user's own, on a thread that works for it.
+frame_that_waits = ContextVar[FrameType | None]("frame_that_waits", default=None)
 _numbers: dict[tuple[str, int], int] = {}
 _places: dict[int, tuple[str, int]] = {}
 
@@ -24,7 +27,7 @@ def site_of(frame: FrameType) -> int:
     caller: FrameType | None = frame
     while caller is not None and is_library(caller.f_code.co_filename):
         caller = caller.f_back
-    caller = caller or frame
+    caller = caller or frame_that_waits.get() or frame
     place = caller.f_code.co_filename, caller.f_lineno
     if (number := _numbers.get(place)) is None:
         number = _numbers.setdefault(place, id(place))

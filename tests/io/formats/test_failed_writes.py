@@ -612,7 +612,8 @@ def test_ctrl_c_as_xarray_lets_go_of_its_lock_does_not_hang(tmp_path):
     def interrupt(frame, *_):
         if frame.f_code is release and not sent:
             sent.append(True)
-            signal.raise_signal(signal.SIGINT)
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            time.sleep(0.1)
 
     earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
     with sk.Mesh(2):
@@ -620,10 +621,12 @@ def test_ctrl_c_as_xarray_lets_go_of_its_lock_does_not_hang(tmp_path):
         try:
             with pytest.raises(KeyboardInterrupt):
                 sys.settrace(interrupt)
+                threading.settrace(interrupt)
                 dataset.to_netcdf(tmp_path / "first.nc", engine="netcdf4")
                 time.sleep(30)  # the signal may come only once all has been written
         finally:
             sys.settrace(None)
+            threading.settrace(None)
             signal.signal(signal.SIGINT, earlier)
         dataset.to_netcdf(tmp_path / "second.nc", engine="netcdf4")
 

@@ -22,7 +22,7 @@ from fsspec.implementations.local import LocalFileSystem
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import folders, trees
+from skerry.io.formats import errands, folders, trees
 from skerry.io.formats.metadata_last import MetadataLast
 from skerry.io.formats.targets import ZarrTarget
 from tests.io.formats.test_failed_writes import SKERRY, overlapping
@@ -323,9 +323,10 @@ def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
     target, waits = archive(tmp_path / "out"), []
 
     def interrupt(*_):
-        waits.append(None)
-        signal.raise_signal(signal.SIGINT)
-        return True
+        if threading.current_thread() not in waits:
+            waits.append(threading.current_thread())
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        return False
 
     monkeypatch.setattr(folders.Silence, "is_too_long", interrupt)
     earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -339,6 +340,7 @@ def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
     finally:
         signal.signal(signal.SIGINT, earlier)
     assert len(waits) == len(KINDS)
+    assert not list(target.rglob(".skerry-draft-*"))
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD))
 
 
@@ -347,7 +349,10 @@ def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
 def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, monkeypatch, kind):
     """The handler raises as one for a time limit does."""
 
+    has_rung = threading.Semaphore(0)
+
     def ring(*_):
+        has_rung.release()
         raise TimeoutError
 
     (write, right), earlier = KINDS[kind], signal.signal(signal.SIGUSR1, ring)
@@ -356,8 +361,9 @@ def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, mo
             target, steps = archive(tmp_path / str(moment)), itertools.count()
 
             def strike(steps=steps, moment=moment):
-                if threading.current_thread() is threading.main_thread() and next(steps) == moment:
-                    signal.raise_signal(signal.SIGUSR1)
+                if errands.is_under_way() and next(steps) == moment:
+                    signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+                    assert has_rung.acquire(timeout=60)
 
             with before_each_step(monkeypatch, strike), contextlib.suppress(OSError):
                 write(target)

@@ -5,20 +5,22 @@ import importlib
 import os
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextvars import ContextVar
+from functools import partial
 from types import FrameType
-from typing import Any
+from typing import Any, TypeVar
 
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, write_by_workers, write_into
-from skerry.driver import looks
-from skerry.io.formats import file_drafts, netcdf
+from skerry.driver import looks, sites
+from skerry.io.formats import errands, file_drafts, netcdf, working_folder
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
 from skerry.units import MiB
 
 Box = tuple[slice, ...]
+_T = TypeVar("_T")
 
 
 def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **kwargs: Any) -> Any:
@@ -43,7 +45,32 @@ def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **k
     if kwargs.get("compute", True):
         return write_all()
     write = _filling(targets[0], write_all) if targets else write_all
+    write = partial(as_errand, path_behind(targets[0]) if targets else None, sources, write)
     return importlib.import_module("dask").delayed(DelayedWrite(write), "store", pure=False)()
+
+
+def as_errand(path: Any, arrays: Sequence[Array], write: Callable[[], _T]) -> _T:
+    """Write a NetCDF file from `arrays`. The libraries do that in the thread that calls them, so
+    all of it is an errand. A signal that ends our wait cancels the mesh's part."""
+    programs = {x._program for x in arrays}
+    for program in programs:
+        program.refuse_handlers()
+    is_locked = any(program.lock._is_owned() for program in programs)  # type: ignore[attr-defined]
+    if is_locked or not file_drafts.is_local(path):
+        return write()
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    users = next((x for x in frames if not sites.is_library(x.f_code.co_filename)), None)
+
+    def work() -> _T:
+        sites.frame_that_waits.set(users or sites.frame_that_waits.get())
+        return write()
+
+    def stop() -> None:
+        for program in programs:
+            program.cancel()
+
+    path = os.path.join(working_folder.current(), os.path.expanduser(path))
+    return errands.Errand(path).run(work, stop)
 
 
 def _filling(target: Any, write: Callable[[], None]) -> Callable[[], None]:

@@ -20,15 +20,14 @@ from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
+from skerry.api.adapters.writing import as_errand
 from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
 from skerry.driver import interrupts
 from skerry.driver.data import sinks
-from skerry.io.formats import file_drafts, groups, zarrs
+from skerry.io.formats import errands, file_drafts, groups, zarrs
 from skerry.io.formats.base import location_of_file
 
 _WRITERS = "xarray.backends.writers"
-# A Ctrl-C that lands as xarray lets go of a NetCDF lock leaves it held, and closing then hangs.
-_past_locks = partial(interrupts.held_back, only_in="xarray/backends/")
 
 
 def _by_name(function: Function, *args: Any, **kwargs: Any) -> dict[str, Any]:
@@ -76,6 +75,7 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
     where = call["store"]
     if isinstance(where, (str, os.PathLike)):
         where = _normalize_path(where)
+    errands.check_answers(_folder_of(where))
     how: Any = mode if mode == "r+" and isinstance(where, str) else None  # which makes no folder
     place = zarrs.sync(make_store_path(where, mode=how, storage_options=call["storage_options"]))
     if not zarrs.is_shared(place.store):
@@ -97,8 +97,16 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
         )
         for overwritten in [] if call["compute"] else store.overwritten():
             refuse_a_template_over_a_source(arrays, overwritten)
-        store.commit(uninterrupted=interrupts.held_back)
+        store.commit()
     return result
+
+
+def _folder_of(store: Any) -> str | None:
+    from zarr.storage import StorePath
+
+    if not isinstance(store, str):
+        return zarrs.local_root(store.store if isinstance(store, StorePath) else store)
+    return path if file_drafts.is_local(path := store.removeprefix("file://")) else None
 
 
 def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: Any) -> Any:
@@ -125,7 +133,7 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
         if consolidates and is_root:
             zarr.consolidate_metadata(draft, zarr_format=version)
         store.commit(draft.path)
-        new.swap_in(lambda: None, finish, interrupts.held_back)
+        new.swap_in(lambda: None, finish)
     if not call["compute"]:
         return result
     return type(result)(zarr.Group.open(target, version), close_store_on_close=False)
@@ -141,15 +149,17 @@ class _StagingWriter:
     def __init__(self, writer: Any) -> None:
         self._writer = writer
 
-    def add(self, source: Any, target: Any, region: Any = None) -> None:
+    def add(self, source: Any, target: Any, region: Any = None) -> Any:
         if array_in([source]) is not None:
             pass  # `write_into` stages it, as it comes to write
         elif is_chunked_array(source) and target.store.is_template:
             target = target.store.settled(target)  # Dask fills it later, in its own way
         else:
             sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
-            target = target.store.stage(target, tuple(range(size)[side] for size, side in sides))
-        self._writer.add(source, target, region)
+            attempt, ranges = target.store, tuple(range(size)[side] for size, side in sides)
+            staged = attempt.stage(target, ranges)
+            return attempt.tree.attend(partial(self._writer.add, source, staged, region))
+        return self._writer.add(source, target, region)
 
 
 def staging_writer(store: Any, writer: Any) -> Any:
@@ -167,14 +177,18 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
     if not file_drafts.is_local(call[name]) or call[name] in file_drafts.drafts:
         return original(**call)
     path = call[name] = _normalize_path(call[name])
-    if not call["compute"]:
-        _check_template(arrays, path)
-        with file_drafts.template_at(path, _adds_to_a_file(call["mode"])):
-            return original(**call)
-    if call.get("multifile"):
+    if call["compute"] and call.get("multifile"):
         return (postponed := _Postponed(original, call)), postponed
-    with _draft_of(path, call["mode"], [data]) as draft, _past_locks():
-        return original(**call | {name: draft})
+
+    def write() -> Any:
+        if not call["compute"]:
+            _check_template(arrays, path)
+            with file_drafts.template_at(path, _adds_to_a_file(call["mode"])):
+                return original(**call)
+        with _draft_of(path, call["mode"], [data]) as draft:
+            return original(**call | {name: draft})
+
+    return as_errand(path, arrays, write)
 
 
 def _check_template(arrays: list[Any], path: str) -> None:
@@ -210,9 +224,14 @@ class _Postponed:
         batch = [file for ref in vars(self._threads).pop("waiting", []) if (file := ref())]
         paths = [file._call["path_or_file"] for file in batch]
         datasets = [file._call["dataset"] for file in batch]
-        with _drafts_of(paths, self._call["mode"], datasets) as drafts:
-            for file, draft in zip(batch, drafts, strict=True):
-                file._original(**file._call | {"path_or_file": draft, "multifile": False})
+
+        def write() -> None:
+            with _drafts_of(paths, self._call["mode"], datasets) as drafts:
+                for file, draft in zip(batch, drafts, strict=True):
+                    file._original(**file._call | {"path_or_file": draft, "multifile": False})
+
+        if batch:
+            as_errand(paths[0], [x for data in datasets for x in _arrays_of(data)], write)
 
     def close(self) -> None:
         pass
@@ -222,7 +241,7 @@ class _Postponed:
 def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
     """No file is replaced until all are whole. One that is named twice has one draft."""
     names = [os.path.realpath(_normalize_path(x)) if file_drafts.is_local(x) else x for x in paths]
-    with contextlib.ExitStack() as stack, _past_locks():
+    with contextlib.ExitStack() as stack:
         drafts = {
             name: stack.enter_context(_draft_of(path, mode, datasets))
             for name, path in dict(zip(names, paths, strict=True)).items()
@@ -234,10 +253,8 @@ def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
 @unless_looking
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = _by_name(original, datasets, paths, *args, **kwargs)
+    arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)]
     if not call["compute"]:
-        arrays = [
-            x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)
-        ]
         local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
         for path in local:  # one may be the source of another
             _check_template(arrays, path)
@@ -245,5 +262,9 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
         for path in local:
             file_drafts.note_template(path)
         return delayed
-    with _drafts_of(paths, call["mode"], datasets) as drafts:
-        return original(**call | {"paths": drafts})
+
+    def write() -> Any:
+        with _drafts_of(paths, call["mode"], datasets) as drafts:
+            return original(**call | {"paths": drafts})
+
+    return as_errand(next(iter(paths), None), arrays, write)

@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from skerry.errors import StoreError
-from skerry.io.formats import folders, working_folder
+from skerry.io.formats import errands, folders, working_folder
 from skerry.io.formats.folders import OLD, closing
 from skerry.io.store.disks import rights
 from skerry.linux import allow_many_files
@@ -73,6 +73,7 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
             if copy and _version(parent, name) != before:
                 raise StoreError(f"{path} was changed by another program meanwhile; append again")
             _copy_permissions(parent, name, new)
+            errands.begin_publishing()
             os.replace(own, name, src_dir_fd=folder, dst_dir_fd=parent)
         with contextlib.suppress(PermissionError):  # a folder that we may write in, but not list
             folders.sync_path(".", parent)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from skerry.errors import StoreError
+from skerry.io.formats import errands
 from skerry.io.store.disks import beneath, rights
 
 OURS = ".skerry-"  # how the names of our temporary files and folders start
@@ -177,6 +178,7 @@ def claimed(folder: int, name: str = CLAIM) -> Iterator[None]:
 def _take_claim(folder: int, name: str) -> int:
     silence, flags = Silence(), os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK
     while True:
+        errands.check_is_wanted()
         with contextlib.ExitStack() as stack:
             try:
                 claim, is_new = os.open(name, flags | os.O_CREAT | os.O_EXCL, dir_fd=folder), True

@@ -12,6 +12,7 @@ import operator
 import posixpath
 import warnings
 from collections.abc import AsyncIterator, Callable, Container, Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import zarr
@@ -19,7 +20,7 @@ from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath, WrapperStore
 
 from skerry.errors import StoreError
-from skerry.io.formats import discretion, groups, staging, trees, zarrs
+from skerry.io.formats import discretion, errands, groups, staging, trees, zarrs
 from skerry.io.formats.folders import UNDO, planted_link
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, join
@@ -27,7 +28,6 @@ from skerry.io.formats.zarrs import METADATA
 
 _OF_ARRAYS = ".zarray", "zarr.json"
 _COPIES = "consolidated_metadata"
-Guard = Callable[[], contextlib.AbstractContextManager[object]]
 Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, by key
 
 
@@ -77,7 +77,8 @@ class MetadataLast(WrapperStore[Any]):
             if key not in self._seen:
                 self._seen[key] = self.tree.read(key)
                 _check_is_current(self.tree, array, self._seen[key])
-            self._drafts[array.path] = ChunkDraft(self.tree, array, _shape(key, self._seen[key]))
+            begin = partial(ChunkDraft, self.tree, array, _shape(key, self._seen[key]))
+            self.tree.attend(lambda: self._drafts.setdefault(array.path, begin()))
         return self._drafts[array.path].stage(array, region)
 
     def overwritten(self) -> list[str]:
@@ -172,11 +173,14 @@ class MetadataLast(WrapperStore[Any]):
         held = self._held.items()
         return {key: x for key, x in held if x is not None and key.startswith(join(prefix, ""))}
 
-    def commit(self, prefix: str = "", uninterrupted: Guard = contextlib.nullcontext) -> None:
-        """Publish all. Given the draft of a whole node, it only completes that draft.
+    def commit(self, prefix: str = "") -> None:
+        """Publish all. Given the draft of a whole node, it only completes that draft."""
+        self.tree.attend(partial(self._commit, prefix))
+        self._held.clear()
+        self.is_holding = False
+        self._discard_drafts()
 
-        `uninterrupted` keeps signals out of the part that changes what readers see.
-        """
+    def _commit(self, prefix: str) -> None:
         if prefix:
             held = self._held_under(prefix)
             for key in metadata_in_order(held):
@@ -187,12 +191,9 @@ class MetadataLast(WrapperStore[Any]):
             # Down to the arrays' own group, which another job may have as the root of its store.
             with trees.claimed(self.tree, [*self._drafts] or nodes, groups.outside(self._store)):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
-                self._publish(uninterrupted)
-        self._held.clear()
-        self.is_holding = False
-        self._discard_drafts()
+                self._publish()
 
-    def _publish(self, uninterrupted: Guard) -> None:
+    def _publish(self) -> None:
         self._is_publishing = True
         for folder, draft in self._drafts.items():
             self.tree.check_is_untouched(draft.key)
@@ -208,8 +209,8 @@ class MetadataLast(WrapperStore[Any]):
         with _prepared(self.tree, changes, any(x is not None for x in grown.values())) as write:
             for draft in drafts:
                 draft.check_is_whole()
-            with uninterrupted():
-                self._move_in(drafts, write, grown)
+            errands.begin_publishing()
+            self._move_in(drafts, write, grown)
 
     def _move_in(
         self, drafts: list[ChunkDraft], write_metadata: Callable[[], None], grown: dict[str, Any]
@@ -336,9 +337,8 @@ class MetadataLast(WrapperStore[Any]):
             raise
 
     def _discard_drafts(self) -> None:
-        drafts, self._drafts = self._drafts, {}
-
         def discard() -> None:
+            drafts, self._drafts = self._drafts, {}
             if self._replacement:
                 self._replacement[2].abandon()
             for draft in drafts.values():

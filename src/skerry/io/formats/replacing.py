@@ -23,9 +23,9 @@ import zarr
 from zarr.storage import StorePath
 
 from skerry.errors import StoreError
-from skerry.io.formats import exchanging, folders, groups, metadata_last, trees
+from skerry.io.formats import errands, exchanging, folders, groups, metadata_last, trees
 from skerry.io.formats.folders import CLAIM, NEW, OLD, closing
-from skerry.io.formats.metadata_last import Guard, metadata_in_order
+from skerry.io.formats.metadata_last import metadata_in_order
 from skerry.io.formats.trees import DRAFT, LEASES, UNTOUCHED, Disk, Tree, is_ours, join
 
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
@@ -54,11 +54,11 @@ class Replacement:
         self.has_replaced = False
         self.lobby: exchanging.Lobby | None = None
 
-    def swap_in(
-        self, check: Callable[[], None], finish: Callable[[], None], uninterrupted: Guard
-    ) -> None:
-        """`check` may refuse to replace what is there now. `finish` completes the groups above.
-        `uninterrupted` keeps signals out of the swap itself."""
+    def swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
+        """`check` may refuse to replace what is there now. `finish` completes the groups above."""
+        self.tree.attend(lambda: self._swap_in(check, finish))
+
+    def _swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
         tree, place = self.tree, self.place
         tree.check_is_untouched(self.draft.path)
         outer = [group for group in self.parents if group.store is not place.store]
@@ -66,12 +66,22 @@ class Replacement:
             tree.check_is_untouched(self.draft.path)
             check()
             self._refresh()  # if it cannot be done, this is the time to find out
-            with uninterrupted():
-                if self.held is None:
-                    self._copy_in(finish)
-                else:
-                    self._swap_on_disk(self.held, finish)
-                self.has_replaced = True
+            errands.begin_publishing()
+            if self.held is None:
+                self._copy_in(finish)
+            else:
+                self._swap_on_disk(self.held, finish)
+            self.has_replaced = True
+
+    def remove_litter(self) -> None:
+        tree, folder = self.tree, self.place.path
+        for name in self.litter:
+            with contextlib.suppress(OSError):
+                tree.remove(join(folder, name), wholly=self.has_replaced)
+        if self.lobby:
+            self.lobby.clear(tree, self.has_replaced)
+        if folder:
+            tree.remove_if_empty(folder)
 
     def _refresh(self, is_absent: bool = False) -> None:
         _refresh(self.parents, self.place, is_absent)
@@ -194,31 +204,32 @@ def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
     """The block makes a whole array or group in the draft, and then swaps it in."""
     tree = trees.tree_of(place.store)
     place.store._check_writable()
-    groups.refuse_to_disclose(place, parents)
-    with contextlib.ExitStack() as stack:
+    made = contextlib.ExitStack()
+
+    def begin() -> Replacement:
+        groups.refuse_to_disclose(place, parents)
         held = None
         if isinstance(tree, Disk):
-            held = stack.enter_context(tree.opened(place.path, make=True))
+            held = made.enter_context(tree.opened(place.path, make=True))
             _refuse_a_link_to_other_files(join(tree.root, place.path).rstrip("/"), held)
         replacement = Replacement(tree, place, parents, tree.begin_draft(place.path, True))
         replacement.held = held
+        made.callback(replacement.remove_litter)
+        return replacement
 
-        def remove_litter() -> None:
-            for name in replacement.litter:
-                with contextlib.suppress(OSError):
-                    tree.remove(join(place.path, name), wholly=replacement.has_replaced)
-            if replacement.lobby:
-                replacement.lobby.clear(tree, replacement.has_replaced)
-            if place.path:
-                tree.remove_if_empty(place.path)
-
-        stack.callback(tree.clear_up, remove_litter)
-        yield replacement
+    try:
+        yield tree.attend(begin)
+    finally:
+        tree.clear_up(made.close)
 
 
 def recover(place: Any, parents: Sequence[Any] = ()) -> None:
     """Undo what a writer that died as it published has left half done, at `place` or above it."""
     tree = trees.tree_of(place.store)
+    tree.attend(lambda: _recover(tree, place, parents))
+
+
+def _recover(tree: Tree, place: Any, parents: Sequence[Any]) -> None:
     for folder in trees.chain_to(place.path):
         names = tree.names(folder) if isinstance(tree, Disk) else []
         if any(map(exchanging.is_lobby, names)):  # a member may be missing from the groups' lists

@@ -20,10 +20,10 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import PurePosixPath
-from typing import Any
+from typing import Any, TypeVar
 
 from skerry.errors import StoreError
-from skerry.io.formats import folders, zarrs
+from skerry.io.formats import errands, folders, zarrs
 from skerry.io.formats.folders import CLAIM, NEW, OLD, OURS, PATIENCE, UNDO, closing
 from skerry.io.formats.zarrs import answered
 from skerry.io.store.disks import rights
@@ -36,6 +36,8 @@ _AT_ONCE = 32
 _AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itself have taken 20
 _LARGEST_COPY = 4 * GiB  # S3 copies no object of over 5 GB in one request
 _SLOWEST = 10 * MiB  # bytes a second, for a copy within an object store
+
+_T = TypeVar("_T")
 
 join = posixpath.join
 
@@ -64,6 +66,14 @@ def tree_of(store: Any) -> "Tree":
 class Tree(ABC):
     def __init__(self, store: Any) -> None:
         self.store, self._progress, self._is_silent = store, 0, False
+        self._errand: errands.Errand | None = None  # the latest
+
+    def attend(self, step: Callable[[], _T]) -> _T:
+        """Take a step that changes the store, as an errand."""
+        if errands.is_under_way():
+            return step()
+        self._errand = errands.Errand(zarrs.local_root(self.store))
+        return self._errand.run(step)
 
     def name_of(self, key: str) -> str:
         return join(str(self.store).removeprefix("file://"), key).rstrip("/")
@@ -100,9 +110,14 @@ class Tree(ABC):
             )
 
     def clear_up(self, work: Callable[[], None]) -> None:
-        """Wait for `work` only while it makes progress. It must touch only names of our own."""
+        """Wait for `work` only while it makes progress. It must touch only names of our own.
+        It begins only once our errand has ended, which may be publishing what it would remove."""
+        errand = None if errands.is_under_way() else self._errand
+        self._is_silent |= bool(errand and errand.is_silent)
 
         def quietly() -> None:
+            if errand:
+                errand.outlast()
             with contextlib.suppress(Exception):
                 work()
 
@@ -474,6 +489,7 @@ class Objects(Tree):
         silences: dict[str, folders.Silence] = defaultdict(folders.Silence)
         key, is_next = join(claims, own), True
         while True:
+            errands.check_is_wanted()
             began = _now()
             if is_next:
                 self._write_lease(key)
