@@ -22,4 +22,5 @@ One more task on zarr's event loop for each chunk.
 
 ## Tests
 
-`tests/io/formats/test_failed_writes.py`: `test_a_chunk_whose_write_is_cancelled_lands_in_no_other_folder`.
+`tests/io/formats/test_failed_writes.py`: `test_a_chunk_whose_write_is_cancelled_lands_in_no_other_folder`,
+`test_no_chunk_lands_elsewhere_when_its_neighbour_fails`.

@@ -19,6 +19,8 @@ The first lease by name stays, and the others wait without one. Only a lease tha
 file says which machine made it, and another machine takes it over only after 20 s of silence. Claims reach down to the
 group of the arrays that are written. A writer that takes a claim over puts its own machine's name there, or the next
 writer on the dead one's machine would find the lock free and go in beside it. It cannot if it may not write that file.
+A writer that woke after that went on publishing over the other's work, and then removed the other's claim. It now looks
+before each move whether the claim is still its own, if it has not for a second. Only a move that it had already decided on can land.
 
 ## Cost
 
@@ -31,3 +33,4 @@ writer that is paused for longer than that loses its claim. Those 100 jobs now p
 `test_a_lease_that_had_only_been_withdrawn_is_not_deleted_as_it_comes_back`,
 `test_a_claim_holds_where_locks_reach_no_other_machine`, `test_a_group_is_claimed_by_whichever_root_it_is_reached`,
 `test_a_claim_that_is_taken_over_names_its_new_machine`, `test_a_file_that_was_linked_in_as_a_claim_is_not_written`.
+`tests/io/formats/test_leases.py`: `test_a_writer_whose_claim_on_a_disk_was_taken_over_goes_no_further`.

@@ -29,8 +29,13 @@ That is refused for NetCDF 3, where two delayed appends each laid the file out i
 variables, as they do with Dask, and could turn the old ones to garbage.
 
 NetCDF 3 has no lock, so an append took the file from under its writer, even the script's own delayed write. The append
-now looks in `/proc` for a process that has the file open for writing. One on another machine cannot be seen, and loses
-what it writes after our rename. Appending in place would spare it, but would lose the old variables at any failure.
+now asks the kernel for a lease, which it grants only if no process has the file open for writing, in any container or
+account. Where it will not say, as on NFS, the append looks in `/proc`. It asks again just before the rename, and for NetCDF 4 too,
+whose lock is often turned off.
+
+A writer on another client of a file server still cannot be seen, and loses what it writes after our rename. To append in
+place would not spare it: a new variable moves the old ones, so it would then write over the wrong bytes, as it does without
+Skerry. Only to refuse every such append would, and that would stop all those that are sound.
 
 ## Cost
 
@@ -44,6 +49,7 @@ A sync for each file. An append to a file that is open for writing is refused. A
 `a_power_cut_after_a_netcdf_append_spares_the_old_variables`, `netcdf_write_goes_where_xarray_reads`.
 `tests/io/formats/test_crossed_writes.py`: `test_a_delayed_netcdf_append_that_fails_leaves_the_old_file`,
 `test_an_append_takes_no_netcdf_3_template_from_its_delayed_write`,
-`test_delayed_appends_to_netcdf_3_must_take_turns`. `cases_files.py`:
-`netcdf_3_append_takes_no_file_from_a_writer_on_this_machine`, and
-`netcdf_3_append_takes_no_file_from_a_writer_on_another_machine`, which is expected to fail.
+`test_delayed_appends_to_netcdf_3_must_take_turns`, `test_an_append_takes_no_file_that_was_opened_while_it_ran`. `cases_files.py`:
+`netcdf_3_append_takes_no_file_from_a_writer_on_this_machine`,
+`netcdf_3_append_takes_no_file_from_a_writer_on_another_machine`, whose writer is only in another container, and
+`netcdf_3_append_takes_no_file_from_a_writer_that_its_kernel_cannot_see`, which is expected to fail.

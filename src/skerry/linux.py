@@ -104,6 +104,23 @@ def is_in_memory(folder: str) -> bool:
     return not _libc.statfs(os.fsencode(folder), status) and status[0] in (0x01021994, 0x858458F6)
 
 
+def has_writers(file: int) -> bool | None:
+    """Whether any process has a file open for writing, or None if the kernel will not say.
+
+    It grants a lease only if none has. NFS and SMB also refuse one for reasons of their own.
+    """
+    status = (ctypes.c_long * 32)()
+    if _libc.fstatfs(file, status) or status[0] in (0x6969, 0xFF534D42, 0xFE534D42):
+        return None
+    try:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGWINCH)  # or a writer that came would kill us
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except OSError as error:
+        return error.errno == errno.EAGAIN or None
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    return False
+
+
 def sleep_until_used(clock: int) -> None:
     """Wait until the thread that has this processor clock runs again."""
     _libc.clock_nanosleep(clock, 0, _Vector(0, 1), None)

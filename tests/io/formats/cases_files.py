@@ -767,14 +767,9 @@ def netcdf_3_append_takes_no_file_from_a_writer_on_this_machine():
     append_beside_a_netcdf_3_writer()
 
 
-@known_bug
 @case("lost", seconds=90)
 def netcdf_3_append_takes_no_file_from_a_writer_on_another_machine():
-    """Nor does one whose process we cannot see.
-
-    Cause: io/formats/file_drafts.py renames a copy over the file, and nothing tells it of that
-    writer. Appending in place would lose the old variables whenever the append failed.
-    """
+    """Nor does one whose process we cannot see."""
     elsewhere = ["unshare", "--pid", "--fork", "--mount-proc"]
     if subprocess.run([*elsewhere, "true"]).returncode:
         raise Skipped("it needs a namespace of its own for processes")
@@ -783,12 +778,25 @@ def netcdf_3_append_takes_no_file_from_a_writer_on_another_machine():
 
 @known_bug
 @case("lost", seconds=90)
-def a_copy_that_was_sent_before_a_pause_spoils_no_later_write():
-    """A script that is paused as it publishes to S3 changes nothing once its lease has lapsed.
+def netcdf_3_append_takes_no_file_from_a_writer_that_its_kernel_cannot_see():
+    """Nor does one on another client of a file server. An overlay stands in for our mount of it.
 
-    Cause: io/formats/trees.py `Objects._each` checks the lease before each request, and cannot
-    recall one. It would take a copy that is conditional on its target, which obstore lacks.
+    Cause: NetCDF 3 takes no lock, so nothing tells the server's other clients of that writer.
     """
+    for folder in "lower", "work", "ours", "server":
+        os.mkdir(folder)
+    os.chdir("server")
+    mount = "mount -t overlay -o lowerdir=../lower,upperdir=.,workdir=../work x ../ours"
+    elsewhere = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c"]
+    elsewhere += [f'{mount} && cd ../ours && exec "$@"', "sh"]
+    if subprocess.run([*elsewhere, "true"]).returncode:
+        raise Skipped("it needs namespaces of its own, and an overlay")
+    append_beside_a_netcdf_3_writer(*elsewhere)
+
+
+@case("lost", seconds=90)
+def a_copy_that_was_sent_before_a_pause_spoils_no_later_write():
+    """A script that is paused as it publishes to S3 changes nothing once its lease has lapsed."""
     import obstore
 
     from skerry.io.formats import folders, trees

@@ -1,5 +1,6 @@
 """Writes at which two things cross: other jobs, other machines, templates and odd stores."""
 
+import contextlib
 import fcntl
 import os
 import resource
@@ -21,6 +22,7 @@ from fsspec.implementations.local import LocalFileSystem
 from numpy.testing import assert_array_equal
 
 import skerry as sk
+from skerry.api.adapters import writing
 from skerry.io.formats import folders, trees
 from tests.io.formats.test_failed_writes import MAPS, SKERRY, damaged, overlapping  # noqa: F401
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
@@ -295,11 +297,31 @@ def test_of_two_writes_that_both_found_no_store_one_is_refused(mesh, tmp_path, m
 
 
 def test_a_claim_that_is_taken_over_names_its_new_machine(tmp_path, monkeypatch):
-    """Where locks reach no other machine, the dead writer's would otherwise find it free."""
-    (claim := tmp_path / folders.CLAIM).write_text("another machine")
+    """Where locks reach no other machine, the next writer on the dead one's would otherwise find it
+    free, and go in beside us."""
+    (claim := tmp_path / folders.CLAIM).write_bytes(there := b"another machine")
+    order, has_waited = [], threading.Event()
+
+    def next_writer():
+        try:
+            with folders.claimed(folder):
+                order.append("next")
+        finally:
+            has_waited.set()
+
+    monkeypatch.setattr(fcntl, "flock", lambda *_: None)
     monkeypatch.setattr(folders, "PATIENCE", 0.1)
-    with folders.closing(os.open(tmp_path, os.O_RDONLY)) as folder, folders.claimed(folder):
-        assert claim.read_bytes() == folders._kernel()
+    with folders.closing(os.open(tmp_path, os.O_RDONLY)) as folder, ThreadPoolExecutor(1) as thread:
+        with folders.claimed(folder):
+            assert claim.read_bytes() == folders._kernel()
+            monkeypatch.setattr(folders, "_kernel", lambda: there)
+            monkeypatch.setattr(folders, "PATIENCE", 60)
+            monkeypatch.setattr(time, "sleep", lambda _: has_waited.set())
+            second = thread.submit(next_writer)
+            assert has_waited.wait(60)
+            order.append("ours")
+        second.result()
+    assert order == ["ours", "next"]
 
 
 def test_a_file_that_was_linked_in_as_a_claim_is_not_written(tmp_path, monkeypatch):
@@ -323,3 +345,33 @@ def test_delayed_appends_to_netcdf_3_must_take_turns(mesh, tmp_path, engine):
     other.to_netcdf(path, "a", compute=False, **how).compute()
     whole = dataset(OLD).assign(u=dataset(OLD).sst)
     xr.testing.assert_equal(xr.load_dataset(path, engine=engine), whole)
+
+
+@pytest.mark.parametrize("versions", [(2, 3), (3, 2)])
+def test_two_writes_do_not_make_one_store_in_two_versions(mesh, tmp_path, monkeypatch, versions):
+    """They share no file, and readers would see only one of them."""
+    target = tmp_path / "out"
+    with overlapping(monkeypatch) as start:
+        first, second = (start(dataset(OLD + k), target, mode="a", zarr_format=k) for k in versions)
+        assert first() is None
+        assert "another program" in str(second())
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + versions[0]))
+
+
+@pytest.mark.parametrize("format", ["NETCDF3_64BIT", "NETCDF4"])
+def test_an_append_takes_no_file_that_was_opened_while_it_ran(mesh, tmp_path, monkeypatch, format):
+    """The other program takes no lock, and has yet to write."""
+    dataset(OLD)[["sst"]].to_netcdf(path := tmp_path / "a.nc", format=format)
+    script, write_into = "with open('a.nc', 'r+b'): input('open\\n')", writing.write_into
+    with contextlib.ExitStack() as stack:
+
+        def opened_meanwhile(*arguments):
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "cwd": tmp_path}
+            other = stack.enter_context(subprocess.Popen([sys.executable, "-c", script], **pipes))
+            stack.callback(other.communicate, b"\n")
+            other.stdout.readline()
+            write_into(*arguments)
+
+        monkeypatch.setattr(writing, "write_into", opened_meanwhile)
+        with pytest.raises(sk.StoreError, match="open for writing"):
+            ours(OLD)[["salt"]].to_netcdf(path, mode="a", format=format)

@@ -422,6 +422,49 @@ def test_a_chunk_whose_write_is_cancelled_lands_in_no_other_folder(tmp_path, mon
     assert list(tmp_path.rglob("0.0")) == [draft / "0.0"]
 
 
+def test_no_chunk_lands_elsewhere_when_its_neighbour_fails(tmp_path, monkeypatch):
+    """A worker's block has several chunks. The disk refuses one while another is on its way, and
+    the rest are cancelled, as zarr 3.5 does. The next folder that is opened is the array's own."""
+    options = {"shape": (2,), "chunks": (1,), "dtype": "i8", "zarr_format": 2}
+    zarr.create_array(tmp_path, **options)[...] = 7
+    attempt = MetadataLast(LocalStore(tmp_path))
+    staged = attempt.stage(zarr.open_array(tmp_path, mode="r+"), (range(2),))
+    began, may_go_on, ended = (threading.Event() for _ in range(3))
+    put = zarr.storage._local._put
+
+    def faulty_put(path, *args, **kwargs):
+        if path.name == "0":
+            began.wait()
+            raise OSError("the disk is full")
+        began.set()
+        may_go_on.wait()
+        try:
+            return put(path, *args, **kwargs)
+        finally:
+            ended.set()
+
+    async def write_block():
+        async with asyncio.TaskGroup() as chunks:
+            for k in range(2):
+                chunks.create_task(staged._async_array.setitem(slice(k, k + 1), 1))
+
+    monkeypatch.setattr(zarr.storage._local, "_put", faulty_put)
+    with (
+        contextlib.ExitStack() as stack,
+        pytest.raises(ExceptionGroup),
+        attempt.abandoned_on_error(),
+    ):
+        try:
+            zarr.core.sync.sync(write_block())
+        finally:
+            for _ in range(16):
+                stack.callback(os.close, os.open(tmp_path, os.O_DIRECTORY))
+            may_go_on.set()
+            assert ended.wait(60)
+    assert zarr.open_array(tmp_path)[...].tolist() == [7, 7]
+    assert not list(tmp_path.rglob("*skerry*"))
+
+
 def test_object_stores_through_xarray(damaged, s3):
     config = {name.lower(): value for name, value in s3.items()}
     bucket = obstore.store.S3Store("ocean", config=config, client_options={"allow_http": True})

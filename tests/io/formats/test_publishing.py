@@ -303,6 +303,10 @@ def test_an_object_too_large_to_copy_is_sent_again(mesh, objects, monkeypatch):
     for values in OLD, OLD + 1:
         sk.to_zarr(sk.asarray(values), objects, overwrite=True)
     assert_array_equal(zarr.open_array(objects)[...], OLD + 1)
+    several_parts = np.arange(2_500_000)
+    options = {"chunks": several_parts.shape, "compressors": None, "overwrite": True}
+    sk.to_zarr(sk.asarray(several_parts), objects, **options)
+    assert_array_equal(zarr.open_array(objects)[...], several_parts)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root, to make another person's link")

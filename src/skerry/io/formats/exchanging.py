@@ -13,8 +13,8 @@ import zlib
 
 from skerry import linux
 from skerry.io.formats import folders
-from skerry.io.formats.folders import OURS, closing
-from skerry.io.formats.trees import UNTOUCHED, Disk, Tree
+from skerry.io.formats.folders import OURS, UNTOUCHED, closing
+from skerry.io.formats.trees import Disk, Tree
 
 _LOBBY, _GUEST = f"{OURS}swap-", f"{OURS}node"
 _FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -60,6 +60,7 @@ class Lobby:
 
     def exchange(self) -> None:
         """A colleague may have put another folder at either name, which is not ours to delete."""
+        folders.check_claims()
         linux.exchange(self._folder, _GUEST, self._parent, self._place)
         found = os.lstat(_GUEST, dir_fd=self._folder), os.lstat(self._place, dir_fd=self._parent)
         if not all(map(os.path.samestat, found, self._pair)):

@@ -22,7 +22,8 @@ from skerry.errors import StoreError
 from skerry.io.formats import errands, folders, working_folder
 from skerry.io.formats.folders import OLD, closing
 from skerry.io.store.disks import rights
-from skerry.linux import allow_many_files
+from skerry.linux import allow_many_files, has_writers
+from skerry.net.watchdog import comes_true
 
 _POSIX_LIST, _NFS_LIST = "system.posix_acl_access", "system.nfs4_acl"
 _MOST_LINKS = 40
@@ -72,8 +73,11 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
         with folders.claimed(parent, f"{folders.CLAIM}-{zlib.crc32(os.fsencode(name)):08x}"):
             if copy and _version(parent, name) != before:
                 raise StoreError(f"{path} was changed by another program meanwhile; append again")
+            if copy and before:  # another program may have opened it since
+                _refuse_if_written(old, path)
             _copy_permissions(parent, name, new)
             errands.begin_publishing()
+            folders.check_claims()
             os.replace(own, name, src_dir_fd=folder, dst_dir_fd=parent)
         with contextlib.suppress(PermissionError):  # a folder that we may write in, but not list
             folders.sync_path(".", parent)
@@ -262,17 +266,24 @@ def _closed_folder(parent: int, name: str) -> Iterator[int]:
 
 @contextlib.contextmanager
 def _kept_from_writers(parent: int, name: str, path: Any) -> Iterator[int]:
-    """A writer would go on in a file that had no name. HDF5 locks a file that it writes, and
-    NetCDF 3 does not, so its writers are looked for among this machine's processes."""
     with closing(os.open(name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=parent)) as old:
-        processes = "[0-9]*" if os.pread(old, 3, 0) == b"CDF" else "self"
-        final = os.readlink(f"/proc/self/fd/{old}")
-        if folders.try_lock(old, fcntl.LOCK_SH) is False or _is_written_by(processes, final):
-            raise StoreError(f"{path} is open for writing elsewhere; close it, and append again")
+        _refuse_if_written(old, path)
         try:
             yield old
         finally:
             folders.try_lock(old, fcntl.LOCK_UN)
+
+
+def _refuse_if_written(old: int, path: Any) -> None:
+    """A writer would go on in a file that had no name. HDF5 locks a file that it writes, unless it
+    is told not to, and NetCDF 3 never does. So this machine's kernel is asked too."""
+    # A child that another thread is starting has all our files open for a moment.
+    is_written = not comes_true(lambda: not has_writers(old), within=0.5, pause=0.05)
+    if not is_written and has_writers(old) is None:
+        processes = "[0-9]*" if os.pread(old, 3, 0) == b"CDF" else "self"
+        is_written = _is_written_by(processes, os.readlink(f"/proc/self/fd/{old}"))
+    if is_written or folders.try_lock(old, fcntl.LOCK_SH) is False:
+        raise StoreError(f"{path} is open for writing elsewhere; close it, and append again")
 
 
 def _version(parent: int, name: str) -> tuple[int, ...] | None:

@@ -8,6 +8,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from pathlib import Path
 
 from skerry.errors import StoreError
@@ -16,6 +17,9 @@ from skerry.io.store.disks import beneath, rights
 
 OURS = ".skerry-"  # how the names of our temporary files and folders start
 CLAIM = f"{OURS}claim"
+DRAFT = f"{OURS}draft-"
+UNTOUCHED = f"{OURS}untouched"  # a file that goes with its draft, if another writer removes that
+WHOLE = "whole"  # a file in a draft of chunks, which says that publishing has begun
 # These may be the only copy of some values, so they are not named as litter is.
 NEW, OLD, UNDO = "skerry-new-", "skerry-old-", "skerry-undo"
 PATIENCE = 20.0  # seconds that a store, or the holder of a claim, may be silent
@@ -165,14 +169,54 @@ def claimed(folder: int, name: str = CLAIM) -> Iterator[None]:
     """Only one writer at a time runs the block. The claim is a lock on a file in `folder`, so it
     ends with its holder's process, and is never taken from one that is only paused. On some mounts
     a lock does not reach other machines, so the file also says which machine holds it."""
-    with closing(_take_claim(folder, name)) as claim:
+    with closing(_take_claim(folder, name)) as file:
+        claim, before = _Claim(folder, name, file), _claims.get()
         try:
+            _claims.set((*before, claim))
             with renewing(lambda: os.utime(name, dir_fd=folder, follow_symlinks=False)):
                 yield
         finally:
+            _claims.set(before)
             with contextlib.suppress(OSError):
-                os.unlink(name, dir_fd=folder)
-            try_lock(claim, fcntl.LOCK_UN)  # a child that was forked meanwhile shares the lock
+                if claim.is_ours():
+                    os.unlink(name, dir_fd=folder)
+            try_lock(file, fcntl.LOCK_UN)  # a child that was forked meanwhile shares the lock
+
+
+class _Claim:
+    def __init__(self, folder: int, name: str, file: int) -> None:
+        self._folder, self._name, self._looked = folder, name, now()
+        self._mark = os.fstat(file).st_ino, os.pread(file, 64, 0)
+
+    def is_ours(self) -> bool:
+        """The file is opened again, since NFS may otherwise answer from its cache."""
+        flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+        try:
+            with closing(os.open(self._name, flags, dir_fd=self._folder)) as file:
+                return (os.fstat(file).st_ino, os.pread(file, 64, 0)) == self._mark
+        except FileNotFoundError:
+            return False
+
+    def check(self) -> None:
+        if (began := now()) - self._looked > PATIENCE / 20:
+            if not self.is_ours():
+                raise StoreError("another program has taken our claim over while we were paused")
+            self._looked = began
+
+
+_claims = ContextVar[tuple[_Claim, ...]]("claims", default=())
+
+
+def check_claims() -> None:
+    """For before each change that readers can see. Where locks reach no other machine, a writer
+    that was paused may have lost its claim, and must not go on."""
+    for claim in _claims.get():
+        claim.check()
+
+
+def now() -> float:
+    """This clock also counts the time for which the machine was suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def _take_claim(folder: int, name: str) -> int:

@@ -24,9 +24,10 @@ from skerry.io.formats import discretion, errands, groups, staging, trees, zarrs
 from skerry.io.formats.folders import UNDO, planted_link
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, join
-from skerry.io.formats.zarrs import METADATA
+from skerry.io.formats.zarrs import METADATA, metadata_in_order
 
 _OF_ARRAYS = ".zarray", "zarr.json"
+_OF_NODES = *_OF_ARRAYS, ".zgroup"
 _COPIES = "consolidated_metadata"
 Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, by key
 
@@ -259,6 +260,8 @@ class MetadataLast(WrapperStore[Any]):
         for key, ours in self._held_under("").items():
             folder, name = posixpath.split(key)
             before, now = self._seen[key], self.tree.read(key)
+            if before is None and name in _OF_NODES:
+                self._refuse_another_kind(folder, name)
             if (shape := _shape(key, ours)) is not None and shape != _shape(key, now):
                 grown[folder] = _shape(key, now)
                 if now is None:
@@ -278,6 +281,12 @@ class MetadataLast(WrapperStore[Any]):
                 raise _overtaken(self.tree, folder)  # our new arrays would be too short
             draft.merge(_shape(key, now))
         return grown
+
+    def _refuse_another_kind(self, folder: str, name: str) -> None:
+        """One that was made meanwhile in Zarr's other version would hide ours, or be hidden."""
+        for key in (join(folder, other) for other in _OF_NODES if other != name):
+            if self._seen.get(key) is None and self.tree.version(key) is not None:
+                raise _overtaken(self.tree, folder)
 
     def _merged(self, key: str, before: bytes | None, now: bytes | None, ours: bytes) -> bytes:
         """Of our attributes, it has those that we have changed and nobody else has."""
@@ -345,12 +354,6 @@ class MetadataLast(WrapperStore[Any]):
                 draft.discard()
 
         self.tree.clear_up(discard)
-
-
-def metadata_in_order(keys: Iterable[str]) -> list[str]:
-    """For writing: a group comes after its members, and a node after its attributes."""
-    names = {key: name for key in keys if (name := posixpath.basename(key)) in METADATA}
-    return sorted(names, key=lambda key: (-key.count("/"), METADATA.index(names[key])))
 
 
 def consolidate(

@@ -23,10 +23,10 @@ import zarr
 from zarr.storage import StorePath
 
 from skerry.errors import StoreError
-from skerry.io.formats import errands, exchanging, folders, groups, metadata_last, trees
-from skerry.io.formats.folders import CLAIM, NEW, OLD, closing
-from skerry.io.formats.metadata_last import metadata_in_order
-from skerry.io.formats.trees import DRAFT, LEASES, UNTOUCHED, Disk, Tree, is_ours, join
+from skerry.io.formats import errands, exchanging, folders, groups, metadata_last, trees, zarrs
+from skerry.io.formats.folders import CLAIM, DRAFT, NEW, OLD, UNTOUCHED, closing
+from skerry.io.formats.trees import LEASES, Disk, Tree, is_ours, join
+from skerry.io.formats.zarrs import metadata_in_order
 
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
 _OF_AN_ARRAY = ".zarray", "zarr.json"  # without which it cannot be opened
@@ -99,7 +99,7 @@ class Replacement:
             for key in reversed(metadata_in_order(old)):
                 tree.delete(folder, [key])
             self._refresh()
-            tree.delete(folder, set(old) - set(metadata_in_order(old)))
+            tree.delete(folder, set(old) - set(metadata_in_order(old)) - new)
             tree.publish(draft, folder, new - set(metadata_in_order(new)))
             for key in metadata_in_order(new):
                 tree.publish(draft, folder, [key])
@@ -232,9 +232,11 @@ def recover(place: Any, parents: Sequence[Any] = ()) -> None:
 def _recover(tree: Tree, place: Any, parents: Sequence[Any]) -> None:
     for folder in trees.chain_to(place.path):
         names = tree.names(folder) if isinstance(tree, Disk) else []
-        if any(map(exchanging.is_lobby, names)):  # a member may be missing from the groups' lists
+        # An exchange that is under way, or was cut off, has taken a member off the groups' lists.
+        has_lobby = any(map(exchanging.is_lobby, names))
+        if has_lobby and os.access(zarrs.location(StorePath(place.store, folder)), os.W_OK):
             claim = trees.claimed(tree, [folder], groups.outside(place.store))
-            with contextlib.suppress(Exception), claim:  # they may not be ours to change
+            with claim, contextlib.suppress(Exception):  # they may not all be ours to change
                 _refresh([StorePath(place.store, x) for x in trees.chain_to(folder)[::-1]])
         if isinstance(tree, Disk) and _tokens_of_swaps(names):
             groups.refuse_to_disclose(place, parents)
@@ -300,6 +302,7 @@ def _opened(top: int, name: str) -> closing:
 
 
 def _rename(top: int, name: str, new: str) -> None:
+    folders.check_claims()
     os.rename(name, new, src_dir_fd=top, dst_dir_fd=top)
     folders.sync(top)
 
@@ -320,6 +323,7 @@ def _move_node(
 
 def _move(source: int, target: int, new_names: dict[str, str]) -> None:
     for name, new_name in new_names.items():
+        folders.check_claims()
         os.rename(name, new_name, src_dir_fd=source, dst_dir_fd=target)
     if new_names:
         folders.sync(target)

@@ -22,15 +22,14 @@ from zarr.storage import MemoryStore, StorePath, WrapperStore
 from skerry.errors import StoreError
 from skerry.io.formats import folders, zarrs
 from skerry.io.formats.base import span
-from skerry.io.formats.folders import NEW
-from skerry.io.formats.trees import UNTOUCHED, Disk, Tree, buffer_of, in_threads, join
+from skerry.io.formats.folders import NEW, UNTOUCHED, WHOLE
+from skerry.io.formats.trees import Disk, Tree, buffer_of, in_threads, join
 
 Region = tuple[range, ...]
 Index = tuple[int, ...]
 
-# In a draft: its chunks, an empty file for each chunk that is to be deleted, and a file that says
-# that publishing has begun.
-_CHUNKS, _ABSENT, _WHOLE = "chunks", "absent", "whole"
+# In a draft: its chunks, and an empty file for each chunk that is to be deleted.
+_CHUNKS, _ABSENT = "chunks", "absent"
 
 
 class SyncedStore(WrapperStore[Any]):
@@ -234,7 +233,7 @@ class ChunkDraft:
     def keep(self) -> None:
         """From now on the draft may have the only copy of values that came from the array."""
         if self.overwrites:
-            self._tree.write(join(self.key, _WHOLE), b"")
+            self._tree.write(join(self.key, WHOLE), b"")
             self.key = self._tree.kept(self.key)
 
     def begin_overwriting(self) -> None:
@@ -260,7 +259,7 @@ class ChunkDraft:
         """Of what `check_is_whole` has found."""
         self._tree.publish(join(self.key, _CHUNKS), self._folder, sorted(self._chunks))
         self._tree.delete(self._folder, self._absent - self._chunks)
-        self._tree.delete(self.key, [_WHOLE] if self._is_only_copy else [])
+        self._tree.delete(self.key, [WHOLE] if self._is_only_copy else [])
         self._is_only_copy = False
 
     @property
@@ -280,7 +279,7 @@ class ChunkDraft:
 def refuse_if_half_published(tree: Tree, folder: str) -> None:
     """For a write whose values come from the array. It must be called under the claim."""
     for name in tree.names(folder):
-        if name.startswith(NEW) and tree.version(join(folder, name, _WHOLE)) is not None:
+        if name.startswith(NEW) and tree.version(join(folder, name, WHOLE)) is not None:
             draft = tree.name_of(join(folder, name))
             raise StoreError(
                 f"an earlier write to {tree.name_of(folder)} was cut off, so some chunks are old "

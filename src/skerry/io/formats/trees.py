@@ -6,6 +6,7 @@ used in their own way. Keys and folders are named as in the store.
 
 import asyncio
 import contextlib
+import contextvars
 import errno
 import os
 import posixpath
@@ -14,27 +15,25 @@ import shutil
 import stat
 import sys
 import threading
-import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import PurePosixPath
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
-from skerry.io.formats import errands, folders, zarrs
-from skerry.io.formats.folders import CLAIM, NEW, OLD, OURS, PATIENCE, UNDO, closing
+from skerry.io.formats import errands, folders, leases, zarrs
+from skerry.io.formats.folders import DRAFT, NEW, OLD, OURS, PATIENCE, UNDO, UNTOUCHED, closing
+from skerry.io.formats.leases import LEASES as LEASES
 from skerry.io.formats.zarrs import answered
 from skerry.io.store.disks import rights
 from skerry.units import GiB, MiB
 
-DRAFT = f"{OURS}draft-"
-LEASES = f"{CLAIM}s"  # a folder, in an object store
-UNTOUCHED = f"{OURS}untouched"  # a file that goes with its draft, if another writer removes that
 _AT_ONCE = 32
 _AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itself have taken 20
 _LARGEST_COPY = 4 * GiB  # S3 copies no object of over 5 GB in one request
+_PART, _MOST_PARTS = 8 * MiB, 9000  # of a larger one, which S3 takes in 10,000 parts at most
 _SLOWEST = 10 * MiB  # bytes a second, for a copy within an object store
 
 _T = TypeVar("_T")
@@ -343,7 +342,6 @@ class Objects(Tree):
         self._stamps = zarrs.Stamps(store)
         self._inner, self._is_fsspec = self._stamps.store, self._stamps.kind == "FsspecStore"
         self._sizes: dict[str, int] = {}  # of the files that have been listed
-        self._renewed: dict[str, float] = {}  # when each claim that we hold last was
 
     def wait(self, coroutine: Any) -> Any:
         return zarrs.sync(answered(coroutine, self.store))
@@ -400,27 +398,40 @@ class Objects(Tree):
         return [str(entry.get(name)) for name in ("size", "e_tag", "ETag", "etag", "mtime")]
 
     def publish(self, source: str, target: str, keys: Iterable[str]) -> None:
+        parts, keys = source.split("/"), list(keys)
+        depth = max(k for k, name in enumerate(parts) if is_ours(name))
+        self._announce(target, keys, "/".join(parts[: depth + 1]))
         self._each(lambda key: self._copy(join(source, key), join(target, key)), keys)
 
     async def _copy(self, source: str, target: str) -> None:
         size = self._sizes.get(source, 0)
         if self._is_fsspec:  # its other calls take a name with brackets for a pattern
-            copy = self._copy_with_fsspec(self._path(source), self._path(target))
+            copy = self._copy_with_fsspec(source, target)
         elif size > _LARGEST_COPY:
-            content = await answered(self._inner.store.get_async(source), self.store)
-            copy = self._inner.store.put_async(target, content.stream())
+            await asyncio.to_thread(self._announce, "", [target])
+            part = max(_PART, size // _MOST_PARTS)
+            parts = self._parts(source, size, part)
+            copy = self._inner.store.put_async(target, parts, chunk_size=part, max_concurrency=2)
         else:
             copy = self._inner.store.copy_async(source, target)
         await answered(copy, self.store, PATIENCE + size / _SLOWEST)
 
+    async def _parts(self, key: str, size: int, part: int) -> AsyncIterator[Any]:
+        """Each has a request of its own, as obstore gives one only 30 s."""
+        for start in range(0, size, part):
+            end = min(start + part, size)
+            yield await self._inner.store.get_range_async(key, start=start, end=end)
+
     async def _copy_with_fsspec(self, source: str, target: str) -> None:
-        files = self._inner.fs
+        files, old, new = self._inner.fs, self._path(source), self._path(target)
         try:
-            await files._cp_file(source, target)
+            await files._cp_file(old, new)
         except NotImplementedError:  # as over SFTP
-            await files._pipe_file(target, await files._cat_file(source))
+            await asyncio.to_thread(self._announce, "", [target])
+            await files._pipe_file(new, await files._cat_file(old))
 
     def delete(self, folder: str, keys: Iterable[str]) -> None:
+        self._announce(folder, keys := list(keys))
         self._each(lambda key: self._delete(join(folder, key)), keys)
 
     async def _delete(self, key: str) -> None:
@@ -433,14 +444,15 @@ class Objects(Tree):
 
     def _each(self, function: Callable[[str], Any], keys: Iterable[str]) -> None:
         """None is begun after one has failed, or while a claim of ours may have lapsed."""
-        waiting, errors = iter(keys), list[Exception]()
+        waiting, errors, held = iter(keys), list[Exception](), leases.held()
 
         async def take_turns() -> None:
             try:
                 for key in waiting:
                     if errors:
                         return
-                    self._check_claims()
+                    for lease in held:
+                        lease.check()
                     await function(key)
             except Exception as error:
                 errors.append(error)
@@ -449,72 +461,24 @@ class Objects(Tree):
             await asyncio.gather(*(take_turns() for _ in range(_AT_ONCE)))
 
         zarrs.sync(together())
+        for lease in held:
+            lease.settle(not any(isinstance(error, zarrs.Unanswered) for error in errors))
         if errors:
             raise errors[0]
 
-    def _check_claims(self) -> None:
-        if any(_now() - renewed > PATIENCE * 0.75 for renewed in list(self._renewed.values())):
-            raise StoreError(f"our claim on {self.store} could not be renewed in time")
+    def _announce(self, folder: str, keys: Sequence[str], draft: str | None = None) -> None:
+        """Say in our leases that we are about to change these keys, from `draft` if it is given."""
+        seen = [key for key in keys if not any(map(is_ours, join(folder, key).split("/")))]
+        seen += [UNDO] if draft and UNDO in keys else []
+        for lease in leases.held():
+            if lease.covers(self.location_of(folder), seen):
+                lease.announce(draft and self.location_of(draft))
 
-    @contextlib.contextmanager
-    def claimed(self, folder: str) -> Iterator[None]:
-        """There are no locks, so a claim is a lease. Each writer leaves a file of its own, and
-        goes on only if it then sees no other that is still being renewed."""
-        claims, own = join(folder, LEASES), secrets.token_hex(8)
-        key, renewals = join(claims, own), threading.Lock()
+    def location_of(self, folder: str) -> str:
+        return zarrs.location(_place(self, folder))
 
-        def renew() -> None:
-            with renewals:
-                self._check_claims()  # one that has lapsed may be another's by now
-                if key in self._renewed:
-                    began = _now()
-                    self.write(key, secrets.token_bytes(8))
-                    self._renewed[key] = began
-
-        def withdraw() -> None:
-            with renewals:
-                self.wait(zarrs.delete_key(self.store, key))
-
-        try:
-            self._take_claim(claims, own)
-            with folders.renewing(renew):
-                yield
-        finally:
-            self._renewed.pop(key, None)
-            self.clear_up(withdraw)
-
-    def _take_claim(self, claims: str, own: str) -> None:
-        """Of those that see each other, all but the first by name withdraw until they see none.
-        Left to chance, none of a hundred would ever be alone."""
-        silences: dict[str, folders.Silence] = defaultdict(folders.Silence)
-        key, is_next = join(claims, own), True
-        while True:
-            errands.check_is_wanted()
-            began = _now()
-            if is_next:
-                self._write_lease(key)
-            if not (others := set(self.keys(claims)) - {own}):
-                if is_next:
-                    self._renewed[key] = began
-                    return
-                is_next = True
-                continue
-            if is_next and min(others) < own:
-                is_next = False
-                self.wait(zarrs.delete_key(self.store, key))
-            for other in others:
-                sign = self.read(join(claims, other))  # None may be of one that is coming back
-                if silences[other].is_too_long(sign) and sign is not None:
-                    self.wait(zarrs.delete_key(self.store, join(claims, other)))
-            time.sleep(0.05 + secrets.randbelow(450) / 1000)
-
-    def _write_lease(self, key: str) -> None:
-        try:
-            self.write(key, secrets.token_bytes(8))
-        except Exception as error:
-            if type(error).__name__ == "PermissionDeniedError":  # as obstore calls it
-                raise PermissionError(str(error)) from None
-            raise
+    def claimed(self, folder: str) -> contextlib.AbstractContextManager[None]:
+        return leases.Lease(self, folder).held()
 
     def kept(self, draft: str) -> str:
         return draft
@@ -593,6 +557,7 @@ def _by_folder(keys: Iterable[str]) -> dict[str, list[str]]:
 
 
 def _move(name: str, old: int, new: int) -> None:
+    folders.check_claims()
     try:
         os.replace(name, name, src_dir_fd=old, dst_dir_fd=new)
     except OSError as error:
@@ -610,6 +575,7 @@ def _move(name: str, old: int, new: int) -> None:
 
 
 def _unlink(name: str, folder: int) -> bool:
+    folders.check_claims()
     try:
         os.unlink(name, dir_fd=folder)
     except FileNotFoundError:
@@ -624,9 +590,5 @@ def in_threads(function: Callable[[str], None], names: Iterable[str]) -> None:
             function(name)
         return
     with ThreadPoolExecutor(_AT_ONCE // 2, "skerry-publish") as threads:
-        list(threads.map(function, names))
-
-
-def _now() -> float:
-    """This clock also counts the time for which the machine was suspended."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
+        context = contextvars.copy_context()  # which has our claims
+        list(threads.map(lambda name: context.copy().run(function, name), names))

@@ -7,10 +7,11 @@ import functools
 import json
 import math
 import os
+import posixpath
 import re
 import struct
 import zipfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -265,6 +266,12 @@ def local_root(store: Any) -> str | None:
     return str(Path(root).absolute())
 
 
+def metadata_in_order(keys: Iterable[str]) -> list[str]:
+    """For writing: a group comes after its members, and a node after its attributes."""
+    names = {key: name for key in keys if (name := posixpath.basename(key)) in METADATA}
+    return sorted(names, key=lambda key: (-key.count("/"), METADATA.index(names[key])))
+
+
 async def delete_key(store: Any, key: str) -> None:
     """Zarr's own `delete` lets fsspec take a name with brackets for a pattern."""
     if _kind(store) != "FsspecStore":
@@ -275,12 +282,16 @@ async def delete_key(store: Any, key: str) -> None:
         await inner.fs._rm_file(f"{inner.path}/{key}")
 
 
+class Unanswered(StoreError):
+    """The request may still land."""
+
+
 async def answered(call: Any, store: Any, seconds: float = PATIENCE) -> Any:
     """A call to a remote store, with a deadline."""
     try:
         return await asyncio.wait_for(call, seconds)
     except TimeoutError:
-        raise StoreError(f"{store} has not answered for {seconds:.0f} s") from None
+        raise Unanswered(f"{store} has not answered for {seconds:.0f} s") from None
 
 
 def location(place: Any) -> str:

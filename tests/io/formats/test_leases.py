@@ -1,0 +1,188 @@
+"""A writer is paused as it publishes, loses its claim to another, and wakes."""
+
+# ruff: noqa: F811
+
+import asyncio
+import contextlib
+import fcntl
+import json
+import os
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import obstore
+import pytest
+import xarray as xr
+import zarr
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+from skerry.io.formats import folders, leases, trees
+from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
+
+
+@pytest.fixture
+def unrenewed(monkeypatch):
+    """Claims fall silent, as those of a paused script do."""
+    monkeypatch.setattr(folders, "renewing", lambda _: contextlib.nullcontext())
+    monkeypatch.setattr(folders, "PATIENCE", 0.3)
+
+
+@contextlib.contextmanager
+def paused(monkeypatch, request, is_moment, write):
+    """In the block, one request of `write` is on its way. It gives that write's future."""
+    is_paused, woken, send = threading.Event(), threading.Event(), getattr(trees.Objects, request)
+
+    async def late(tree, *keys):
+        if is_moment(keys[-1]) and not is_paused.is_set():
+            is_paused.set()
+            await asyncio.to_thread(woken.wait)
+        await send(tree, *keys)
+
+    monkeypatch.setattr(trees.Objects, request, late)
+    with ThreadPoolExecutor(1) as thread:
+        try:
+            first = thread.submit(write)
+            assert is_paused.wait(120)
+            yield first
+        finally:
+            woken.set()
+
+
+def stored(store, **where):
+    return xr.open_zarr(store, chunks=None, **where).load()
+
+
+@pytest.mark.parametrize("key", ["sst/c/0/0", "sst/zarr.json", "zarr.json"])
+def test_a_late_copy_of_a_replacement_spoils_nothing(mesh, objects, monkeypatch, unrenewed, key):
+    archive(objects)
+    with paused(monkeypatch, "_copy", key.__eq__, lambda: ours(-OLD).to_zarr(objects, mode="w")):
+        ours(OLD[:3]).to_zarr(objects, mode="w")
+    xr.testing.assert_identical(stored(objects), dataset(OLD[:3]))
+
+
+def test_a_draft_that_is_taken_away_is_kept_if_it_may_be_the_only_copy(
+    mesh,
+    objects,
+    monkeypatch,
+    unrenewed,
+):
+    def write():
+        ours(-OLD).drop_vars("time").to_zarr(objects, mode="r+")
+
+    archive(objects)
+    with paused(monkeypatch, "_copy", "sst/c/0/0".__eq__, write) as first:
+        xr.Dataset({"mask": ("x", sk.ones(2))}).to_zarr(objects, mode="a")
+    assert isinstance(first.exception(), sk.StoreError)
+    tree = trees.tree_of(objects)
+    for name in "sst", "salt":  # as the page on data says
+        for draft in filter(trees.is_ours, tree.names(name)):
+            keys = tree.keys(chunks := f"{name}/{draft}/chunks")
+            tree.publish(chunks, name, keys if tree.read(f"{name}/{draft}/whole") == b"" else [])
+    assert_array_equal(stored(objects).sst, -OLD)
+
+
+@pytest.mark.parametrize("request_name", ["_delete", "_copy"])
+def test_a_request_that_cannot_be_made_harmless_keeps_others_out(
+    mesh,
+    objects,
+    monkeypatch,
+    unrenewed,
+    request_name,
+):
+    """A deletion, or the upload of an object that is too large to copy."""
+    archive(objects)
+    monkeypatch.setattr(trees, "_LARGEST_COPY", 0)
+    sent, put = threading.Event(), obstore.store.S3Store.put_async
+    woken = threading.Event()
+
+    async def late_put(store, key, *arguments, **options):
+        if key == "sst/c/0/0" and request_name == "_copy":
+            sent.set()
+            await asyncio.to_thread(woken.wait)
+        return await put(store, key, *arguments, **options)
+
+    async def late_delete(tree, key, delete=trees.Objects._delete):
+        if key == "sst/c/2/0" and request_name == "_delete":
+            sent.set()
+            await asyncio.to_thread(woken.wait)
+        await delete(tree, key)
+
+    monkeypatch.setattr(obstore.store.S3Store, "put_async", late_put)
+    monkeypatch.setattr(trees.Objects, "_delete", late_delete)
+    with ThreadPoolExecutor(1) as thread:
+        try:
+            thread.submit(ours(-OLD[:2]).to_zarr, objects, mode="w")
+            assert sent.wait(120)
+            sent.clear()
+            request_name = None
+            with pytest.raises(sk.StoreError, match="may yet delete or replace"):
+                ours(OLD).to_zarr(objects, mode="w")
+        finally:
+            woken.set()
+
+
+def test_the_lease_of_a_writer_that_is_known_to_be_dead_is_taken_over(unrenewed):
+    store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
+    with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as writer:
+        told = {"drafts": [], "is_final": True, "process": leases._process(writer.pid)}
+        store.store.put(f"{trees.LEASES}/0", json.dumps(told).encode())
+        with pytest.raises(sk.StoreError, match="has stopped"), trees.tree_of(store).claimed(""):
+            pass
+        writer.communicate(b"\n")
+    with trees.tree_of(store).claimed(""):
+        pass
+
+
+def test_a_lease_cannot_have_anything_but_a_draft_taken_away(unrenewed):
+    store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
+    told = {"drafts": ["results", "."], "is_final": False, "process": None}
+    store.store.put(f"{trees.LEASES}/0", json.dumps(told).encode())
+    store.store.put("results/a", b"dear")
+    with trees.tree_of(store).claimed(""):
+        assert trees.tree_of(store).read("results/a") == b"dear"
+
+
+def test_a_renewal_that_lands_too_late_renews_nothing(monkeypatch, unrenewed):
+    """Others may have seen 20 s of silence, though it was sent in time."""
+    tree, time = trees.tree_of(zarr.storage.ObjectStore(obstore.store.MemoryStore())), [0.0]
+    monkeypatch.setattr(folders, "now", lambda: time[0])
+    with tree.claimed(""):
+        (lease,), time[0] = leases.held(), 14.0
+        monkeypatch.setattr(tree, "write", lambda *_: time.insert(0, 24.0))
+        with contextlib.suppress(sk.StoreError):
+            lease._renew()
+        with pytest.raises(sk.StoreError, match="in time"):
+            tree.delete("", ["chunk"])
+
+
+@pytest.mark.parametrize("mode", ["r+", "w"])
+@pytest.mark.usefixtures("without_exchange")
+def test_a_writer_whose_claim_on_a_disk_was_taken_over_goes_no_further(
+    mesh, tmp_path, monkeypatch, unrenewed, mode
+):
+    """Locks reach no other machine, as with Lustre's `localflock`. It pauses between two moves."""
+    target, sync, publishers = archive(tmp_path / "out"), folders.sync, []
+
+    def overtaken(descriptor):
+        sync(descriptor)
+        with contextlib.suppress(FileNotFoundError):
+            if np.array_equal(zarr.open_array(target / "sst", mode="r")[...], OLD):
+                return
+        if not publishers:
+            publishers.append(None)
+            monkeypatch.setattr(folders, "_kernel", lambda: b"another machine")
+            with ThreadPoolExecutor(1) as thread:
+                thread.submit(ours(OLD + 20).to_zarr, target, mode=mode).result()
+
+    monkeypatch.setattr(fcntl, "flock", lambda *_: None)
+    monkeypatch.setattr(folders, "sync", overtaken)
+    with pytest.raises(sk.StoreError, match="taken our claim over"):
+        ours(OLD + 10).to_zarr(target, mode=mode)
+    xr.testing.assert_identical(stored(target), dataset(OLD + 20))
+    assert folders.CLAIM not in os.listdir(target)
