@@ -25,6 +25,7 @@ _libc = ctypes.CDLL(None)
 _MAP_FIXED, _SIOCGIFADDR = 0x10, 0x8915
 _Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
+_PR_SET_TIMERSLACK, _PR_GET_TIMERSLACK = 29, 30
 _UFFDIO_API, _UFFDIO_REGISTER, _UFFDIO_UNREGISTER = 0xC018AA3F, 0xC020AA00, 0x8010AA01
 _UFFD_API, _UFFD_USER_MODE_ONLY, _UFFD_WATCH, _UFFD_FEATURE_WP_ASYNC = 0xAA, 1, 2, 1 << 15
 
@@ -36,6 +37,15 @@ def end_with_parent(how: signal.Signals = signal.SIGKILL) -> None:
 def adopt_orphans() -> None:
     """Whatever this process starts stays its descendant, even if those between them die."""
     _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+def timer_slack() -> int:
+    """The nanoseconds by which this thread's timers may be late."""
+    return int(_prctl(_PR_GET_TIMERSLACK, 0, 0, 0, 0))
+
+
+def set_timer_slack(nanoseconds: int) -> None:
+    _prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(max(0, nanoseconds)), 0, 0, 0)
 
 
 def allow_descendants_of(pid: int) -> None:
@@ -119,6 +129,14 @@ def has_writers(file: int) -> bool | None:
         return error.errno == errno.EAGAIN or None
     fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
     return False
+
+
+def has_lasting_inodes(path: str) -> bool:
+    """Whether a file has one number on every machine, and keeps it. FUSE, SMB, 9P and overlays may
+    make their own up."""
+    status, makers = (ctypes.c_long * 32)(), (0x65735546, 0xFF534D42, 0xFE534D42, 0x01021997)
+    _libc.statfs(os.fsencode(path), status)
+    return status[0] not in (*makers, 0x794C7630)
 
 
 def sleep_until_used(clock: int) -> None:

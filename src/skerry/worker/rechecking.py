@@ -5,6 +5,7 @@ depends on a file or on the clock.
 """
 
 import contextlib
+import functools
 import hashlib
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
@@ -15,7 +16,7 @@ import numpy as np
 from skerry.plan.kernel import TileFunction
 from skerry.plan.steps import Recheck
 from skerry.units import MiB
-from skerry.worker import files_read
+from skerry.worker import agreement, files_read
 
 Blocks = Sequence[np.ndarray]
 
@@ -44,15 +45,20 @@ def check_witness(application: bytes, function: Callable[[Blocks], Blocks]) -> N
     files_read.require_unchanged(application)
     if application in _witnesses:
         blocks, results = _witnesses[application]
-        with files_read.watching(application):
-            check_same(results, _digest(function([block.copy() for block in blocks])))
+        again = functools.partial(_on_copies, function, blocks)
+        with files_read.watching(application, again):
+            check_same(results, _digest(again()))
+
+
+def _on_copies(function: Callable[[Blocks], Blocks], blocks: Blocks) -> Blocks:
+    return function([block.copy() for block in blocks])
 
 
 def remembered(application: bytes, function: Callable[[Blocks], Blocks], blocks: Blocks) -> Any:
     """Call `function`, which may write to `blocks`, and compare with any earlier such call."""
     if not (_is_recording or files_read.is_watched(application)):
         return function(blocks)
-    with files_read.watching(application):
+    with files_read.watching(application, functools.partial(_on_copies, function, blocks)):
         return _recorded(application, function, blocks) if _is_recording else function(blocks)
 
 
@@ -62,6 +68,7 @@ def _recorded(application: bytes, function: Callable[[Blocks], Blocks], blocks: 
     copies = [block.copy() for block in blocks] if is_witness else []
     digest = _digest(results := function(blocks))
     check_same(_digests.setdefault(key, digest), digest)
+    agreement.note_block(*key, digest)
     if len(_digests) > _MOST_DIGESTS:
         _digests.popitem(last=False)
     if is_witness:

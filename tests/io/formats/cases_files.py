@@ -720,12 +720,23 @@ def a_write_to_a_silent_object_store_raises_within_30_s():
 
 @known_bug
 @case("crash", seconds=60)
-def a_damaged_index_does_not_end_the_mesh_with_another_engine():
-    """A damaged index of chunks costs only its array, also with `engine="h5netcdf"`.
+def a_damaged_coordinate_does_not_end_the_script_that_opens_it():
+    """Cause: xarray reads a file's coordinates in the driver before it calls any of our code, and
+    before we can have wrapped it. Fix: a hook in xarray, through which to try the file first."""
+    encoding = {"x": {"chunksizes": (200,), "fletcher32": True}}
+    xr.Dataset(coords={"x": noise(600)}).to_netcdf("ocean.nc", encoding=encoding)
+    content = bytearray(Path("ocean.nc").read_bytes())
+    first_size = content.index(b"TREE\1") + 24
+    content[first_size : first_size + 4] = bytes(4)
+    Path("ocean.nc").write_bytes(content)
+    script = f"import skerry, xarray; xarray.open_dataset('ocean.nc', chunks={{}}, **{SKERRY})"
+    status = subprocess.run([sys.executable, "-c", script], capture_output=True).returncode
+    assert status >= 0, f"the script was ended by signal {-status}"
 
-    Cause: api/adapters/xarray_files.py `Wrapped` calls xarray's backend in the worker itself, where
-    `NetcdfFile` uses the sandbox. Fix: read it in a child process too, which must import xarray.
-    """
+
+@case("crash", seconds=60)
+def a_damaged_index_does_not_end_the_mesh_with_another_engine():
+    """A damaged index of chunks costs only its array, also with `engine="h5netcdf"`."""
     encoding = {"sst": {"chunksizes": (4, 200), "fletcher32": True}}
     dataset(sst=noise(12, 600)).to_netcdf("ocean.nc", encoding=encoding)
     content = bytearray(Path("ocean.nc").read_bytes())
@@ -841,22 +852,16 @@ def _outlasts_its_file_and_a_worker(mesh):
     assert np.array_equal(x.to_numpy(), data)
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_large_persisted_array_is_recovered_without_a_store():
-    """Cause: above 4 MiB a checkpoint needs a store, so the replay goes back to the file.
-
-    Fix: keep a second copy of each shard on another worker, or on the driver's disk.
-    """
+    """A persisted array outlasts its file and a worker, on a mesh that has no store."""
     with sk.Mesh(2, on_failure="recover") as mesh:
         _outlasts_its_file_and_a_worker(mesh)
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_persisted_array_is_recovered_though_the_store_had_no_room():
-    """Cause: a checkpoint that fails or has no room is only logged, as raising would end jobs that
-    persist for speed and keep their files. Fix: as for a mesh without a store."""
+    """And so it does on one whose store is full."""
     with (
         mock.patch("skerry.driver.data.saving.has_room", return_value=False),
         sk.Mesh(2, store=f"file://{os.path.abspath('saves')}", on_failure="recover") as mesh,
@@ -865,10 +870,22 @@ def a_persisted_array_is_recovered_though_the_store_had_no_room():
 
 
 @known_bug
+@case("lost", seconds=60)
+def a_persisted_array_that_fits_no_store_nor_the_drivers_disk_is_recovered():
+    """Cause: a recovery ends all the workers, and their spill ends with them.
+
+    Fix: have each machine's agent keep its neighbour's shards through a recovery.
+    """
+    with (
+        mock.patch("skerry.driver.recovery.copies.MOST_ON_DISK", 0),
+        sk.Mesh(2, on_failure="recover") as mesh,
+    ):
+        _outlasts_its_file_and_a_worker(mesh)
+
+
 @case("promise", seconds=60)
 def names_are_persisted_without_any_numbers_beside_them():
-    """Cause: xarray's `persist` calls us only if some variable is on the mesh, so over 65,536 names
-    or dates, or a scalar, stay in their file. Fix: wrap `persist` itself."""
+    """`persist` reads names, though nothing of the dataset is on the mesh."""
     names = np.arange(70_000).astype(str)
     xr.Dataset({"name": ("float", names)}).to_zarr("floats.zarr")
     kept = xr.open_zarr("floats.zarr", **SKERRY).persist()
@@ -876,11 +893,9 @@ def names_are_persisted_without_any_numbers_beside_them():
     assert (kept["name"].values == names).all()
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill():
-    """Cause: api/adapters/xarray_files.py `_is_packed_otherwise` compares only the dtype, scale and
-    offset. Fix: stamp the file as xarray opens it, which needs a hook there."""
+    """A file that is replaced between opening and chunking, and differs only in its fill value."""
     values = np.array([[1.0, np.nan]])
     dataset(sst=values).to_netcdf("ocean.nc", encoding={"sst": {"_FillValue": -1.0}})
     (old := xr.open_dataset("ocean.nc")).close()

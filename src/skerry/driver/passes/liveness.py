@@ -13,9 +13,10 @@ from typing import NamedTuple
 from skerry.driver.passes.batch import UNLIMITED, Batch, Pick
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.roots import Group
-from skerry.driver.passes.terms import Kind, Term
+from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.driver.passes.tiling import Tiling
 from skerry.plan.exchange import Exchange
+from skerry.plan.policy import Policy
 from skerry.plan.stages import Member, Patches, Sink, SlabExchange, Stage
 from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
@@ -213,13 +214,14 @@ class Account:
         aliases = _aliases(unit, free, self._batch.limit // 4 if is_spilled else UNLIMITED)
         over = tuple(unit.inputs.index(aliases[x]) if x in aliases else None for x in unit.results)
         rings = sum(unit.tiling.aliases[x][given] for x, given in aliases.items())
-        stage = _staged(unit.members, unit.inputs, unit.sinks, unit.tiling, over, rings)
+        released = () if is_spilled else _released(unit, free, aliases, self._batch.policy)
+        stage = _staged(unit.members, unit.inputs, unit.sinks, unit.tiling, over, rings, released)
         instruction = Scheduled(
             stage,
             tuple(x.call for x in unit.members),
             tuple(map(self._slot, unit.inputs)),
             tuple(map(self._slot, unit.results)),
-            tuple(k for k in over if k is not None),
+            (*(k for k in over if k is not None), *released),
             (),
             0,
         )
@@ -231,10 +233,13 @@ class Account:
         step, operands, freed, drops, scratch = term.step, [], {}, list[int](), 0
         reads = [lazy[x][0].inputs if x in lazy else [x] for x in term.operands]
         uses = Counter(x for inputs in reads for x in inputs)
+        if type(step) is Exchange and not step.onto:  # it releases a buffer once for all its views
+            views = Counter(x.base for x, inputs in zip(term.operands, reads) if inputs == [x.base])
+            uses.subtract({x: count - 1 for x, count in views.items()})
         for place, (x, inputs) in enumerate(zip(term.operands, reads, strict=True)):
             base = x.base if x in lazy else x
             if inputs == [base] and base in free and uses[base] == 1:
-                freed[place] = base.nbytes
+                freed[place], uses[base] = base.nbytes, 0
             # The panels of one operand read it in turn, so a chunk between two is decoded once.
             key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
             operands.append(self._slot(key))
@@ -341,6 +346,38 @@ def _aliases(unit: Unit, dying: list[Term], most: int) -> dict[Term, Term]:
     return chosen
 
 
+def _released(
+    unit: Unit, dying: list[Term], aliases: dict[Term, Term], policy: Policy
+) -> tuple[int, ...]:
+    """The places of the inputs that a stage frees as it goes. How soon their pages go depends on
+    their strides, so the account takes no credit for them."""
+    made = sum(x.nbytes for x in unit.results if x not in aliases)
+    return tuple(
+        unit.inputs.index(x)
+        for x in dying
+        if policy.is_worth_releasing(min(x.nbytes, made))
+        and x.nbytes <= NARROW * made
+        and x not in aliases.values()
+        and (x.step.moved or _rearranges(unit.members, x))
+    )
+
+
+def _rearranges(members: list[Term], given: Term) -> bool:
+    """False for a plain formula of an input, and for a stencil. Those are the bodies of loops, and
+    are quicker with the pool's pages than with the fresh ones that releasing would need."""
+    derived, rearranged = {given}, set[Term]()
+    for term in members:
+        if not (operands := derived.intersection(term.operands)):
+            continue
+        is_moved = not rearranged.isdisjoint(operands)
+        if is_moved and len(operands) > 1 and term.kind is Kind.KERNEL:
+            return False
+        derived.add(term)
+        if is_moved or not (term.is_pointwise or term.is_reduction):
+            rearranged.add(term)
+    return bool(rearranged)
+
+
 def _staged(
     members: list[Term],
     inputs: list[Term],
@@ -348,6 +385,7 @@ def _staged(
     tiles: Tiling,
     over: tuple[int | None, ...],
     rings: int = 0,
+    released: tuple[int, ...] = (),
     lazy: bool = False,
 ) -> Stage:
     slots = {term: k for k, term in enumerate((*inputs, *members))}
@@ -360,4 +398,5 @@ def _staged(
         tiles.scratch + rings,
         lazy,
         lazy and tiles.is_free,
+        released,
     )

@@ -15,14 +15,14 @@ import pkgutil
 import sys
 import threading
 import warnings
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple, NewType, TypeVar
 
 import cloudpickle
 import numpy as np
 
-from skerry.ops.shipping import compiled, namespaces
+from skerry.ops.shipping import compiled, namespaces, natives
 from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import (
     Digester,
@@ -43,8 +43,8 @@ from skerry.ops.shipping.owners import (
     serves_others,
     users_modules,
 )
-from skerry.ops.shipping.preambles import preambles_of
-from skerry.ops.shipping.settings import is_plain, settings_of, settings_of_class
+from skerry.ops.shipping.reach import Reach, is_followed, is_native
+from skerry.ops.shipping.settings import Settings, Survey, is_plain
 from skerry.ops.shipping.snapshots import Closing, Opening
 from skerry.ops.shipping.surroundings import Surroundings
 
@@ -111,39 +111,37 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classes: dict[type, list[type]] = {}  # sent by value, and their subclasses if sent
         self._hosts: dict[type, None] = {}  # installed classes
         self._functions: list[FunctionType] = []  # and functions
+        self._reached: set[str] = set()  # the names and packages that it or what it calls uses
+        self._natives: set[str] = set()  # the packages whose compiled code may be called
         self._has_users_code = False
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
         self._sets: dict[int, tuple[Any, _Call]] = {}
-        self._tried: dict[int, bool] = {}
+        self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
         self._may_import = not by_value or any(map(serves_others, map(package_of, self._users)))
 
     def pickled(self, function: Any) -> bytes:
         self.dump(function)
         self._dump_what_is_named()
+        fingerprints, met, settings = self._dump_settings()
         if self._sets and not self._compared.isdisjoint(("set", "frozenset")):
             raise pickle.PicklingError(
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
                 "script's order. Use `isinstance`"
             )
-        fingerprints: Fingerprints = {}
-        digester = Digester({*self._users, "__main__"})
-        if self._may_import or not _UNFORESEEABLE.isdisjoint(self._names | self._words):
-            fingerprints = digester.fingerprints(self._users, self._names)
-        settings = settings_of(self._by_name, self._names, self._functions)
-        settings += (x for cls in self._hosts for x in settings_of_class(cls, self._names))
-        # The code of the modules that workers import counts too.
-        met = {} if self._by_value else digester.modules
-        settings += (x for module in sorted(met) for x in settings_of({module}, met[module], []))
-        packages = {*self._packages(), *(x.module for x in settings if x.module in self._by_name)}
+        packages = {
+            *self._packages(),
+            *(x for x in settings if x in self._by_name or is_followed(x)),
+        }
         packages |= self._by_name.intersection(self._users)
+        in_order = [*sorted(packages), *self._with_settings_in_c()]
         script = self._modules.get(sys.modules["__main__"])
         closing = Closing(
             self._hooks,
             [(*place, value) for place, value in self._patches.items()],
             script and script.stand_in,
-            sorted(packages),
+            in_order,
             settings,
             self.sources,
             "random" in self._by_name or "random" in met,
@@ -151,15 +149,45 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             list(self._filters()),
         )
         self.dump(closing)
-        surroundings = Surroundings.of_driver(self._words)
-        reached = {*(x.__name__ for x in (*self._modules, *self._members)), *self._by_name}
-        used = {*self._by_name, *met, *(x.__module__ for x in self._hosts)}
-        preambles = preambles_of(self._users, reached, set(map(package_of, used)))
-        if not self._by_value:  # The modules that workers import set their options then.
-            preambles = [x for x in preambles if x.module not in reached]
-        opening = Opening(surroundings, self._users, fingerprints, self._by_value, preambles)
+        surroundings = Surroundings.of_driver(self._words, self._reached)
+        opening = Opening(surroundings, self._users, fingerprints, self._by_value)
         parents = pickle.dumps(list(self._parents.values()), 5)
         return pickle.dumps(opening, 5) + parents + self._file.getvalue()
+
+    def _dump_settings(self) -> tuple[Fingerprints, Collection[str], Settings]:
+        """The user's code that a package has been given may itself reach more. It also returns the
+        fingerprints, and the installed modules that are used by those that workers import."""
+        while True:
+            fingerprints: Fingerprints = {}
+            digester, names = Digester({*self._users, "__main__"}), set(self._names)
+            if self._may_import or not _UNFORESEEABLE.isdisjoint(names | self._words):
+                fingerprints = digester.fingerprints(self._users, names)
+            met = {} if self._by_value else digester.modules
+            held = [*self._functions, *self._hosts, *(() if self._by_value else digester.installed)]
+            names = names.union(*met.values(), self._words if names & ANY_ATTRIBUTE else ())
+            reach = Reach({*self._by_name, *met}, held, names)
+            survey, self._natives = Survey(reach, self._can_be_sent), self._natives | reach.natives
+            homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
+            self._reached = reach.names | set(map(package_of, (*self._by_name, *met, *homes)))
+            known = len(self._names), len(self._by_name), len(self._functions), len(self._hosts)
+            if survey.users:
+                self.dump(_Call(_nothing, survey.users))
+                self._dump_what_is_named()
+            if known == (*map(len, (self._names, self._by_name, self._functions, self._hosts)),):
+                return fingerprints, met, survey.settings
+
+    def _with_settings_in_c(self) -> list[str]:
+        """The user's modules that workers must import for that reason."""
+        for line in natives.lines_for(self._natives, "__main__"):
+            if line.is_setting and line.name not in self._names:
+                raise pickle.PicklingError(
+                    f"it uses {line.package}, whose compiled code keeps what the script sets by "
+                    f"`{line.text}`. Set that inside the function"
+                )
+        modules = [x for x in self._users if any(natives.lines_for(self._natives, x))]
+        if modules and self._by_value:
+            raise pickle.PicklingError("it needs what an import sets in compiled code")
+        return modules
 
     def _filters(self) -> Iterator[Any]:
         """They decide whether a warning is raised, and so whether the user's code catches it."""
@@ -223,6 +251,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NotImplemented
         if not self._sends(home):
             self._note_parents(home)
+            self._natives |= {package_of(home)} if is_native(obj) else set()
             return NotImplemented
         if type(obj) is NewType:
             return NewType, (obj.__name__, obj.__supertype__)
@@ -377,8 +406,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _can_be_sent(self, x: Any) -> bool:
         if id(x) not in self._tried:
-            self._tried[id(x)] = _can_be_pickled(x)
-        return self._tried[id(x)]
+            self._tried[id(x)] = x, _can_be_pickled(x)
+        return self._tried[id(x)][1]
 
     def _missing_attributes(self) -> Iterator[Attribute]:
         for module in dict.fromkeys([*self._referred, *self._looked_up, *self._members]):
