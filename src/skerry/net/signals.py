@@ -1,20 +1,17 @@
 """Holding signals' handlers, Ctrl-C's among them, back from a moment that they would spoil."""
 
 import contextlib
-import functools
 import signal
 import sys
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from types import FrameType
 from typing import Any
 
 OnError = Callable[[BaseException, FrameType | None], None]
 
-_OURS = f"{Path(__file__).parents[1]}/"
 # Those that people, timers and batch systems send to a running program.
 _NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
 _SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
@@ -22,12 +19,9 @@ _LOCKING = {f"{x}.__{y}__" for x in ("Condition", "_AcquireFutures") for y in ("
 _PAUSE = 0.01  # seconds before a signal is sent again
 
 
-def held_back(only_in: str = "") -> contextlib.AbstractContextManager[None]:
-    """A signal during the block takes effect at its end. So the block must not wait for long.
-
-    Given part of a path, a signal waits only until the code there has returned or has called ours.
-    """
-    return _diverted(functools.partial(_is_in, only_in) if only_in else None)
+def held_back() -> contextlib.AbstractContextManager[None]:
+    """A signal during the block takes effect at its end. So the block must not wait for long."""
+    return _diverted(None)
 
 
 @contextlib.contextmanager
@@ -91,12 +85,6 @@ def _diverted(
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
                     stack.callback(signal.raise_signal, number)
-
-
-def _is_in(part: str, frame: FrameType | None) -> bool:
-    stack = (x.f_code.co_filename for x, _ in traceback.walk_stack(frame))
-    files = (x for x in stack if x != __file__)  # An inner block may have passed the signal on.
-    return part in next((x for x in files if part in x or _OURS in x), "")
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:

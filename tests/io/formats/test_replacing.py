@@ -13,6 +13,7 @@ from numpy.testing import assert_array_equal
 from zarr.storage import LocalStore
 
 import skerry as sk
+from skerry import linux
 from skerry.io.formats import folders, metadata_last, replacing, trees
 
 OLD, NEW = np.arange(48.0).reshape(8, 6), -np.arange(30)
@@ -140,6 +141,22 @@ def test_a_replaced_folder_keeps_its_rights_and_a_link_still_leads_to_it(mesh, t
         assert getattr(real.stat(), field) == getattr(before, field)
     assert_array_equal(zarr.open_array(real)[...], NEW)
     assert (tmp_path / "link").is_symlink()
+
+
+def test_a_folder_that_will_not_move_is_replaced_where_it_is(mesh, tmp_path, monkeypatch):
+    """As one in a lower layer of an overlay will not, though others beside it do."""
+    zarr.create_array(place := tmp_path / "fixed", data=OLD)
+    exchange = linux.exchange
+
+    def refusing(*arguments):
+        if "fixed" in arguments:
+            raise OSError(errno.EXDEV, os.strerror(errno.EXDEV))
+        exchange(*arguments)
+
+    monkeypatch.setattr(linux, "exchange", refusing)
+    sk.to_zarr(sk.asarray(NEW), place, overwrite=True)
+    assert_array_equal(zarr.open_array(place)[...], NEW)
+    assert not list(tmp_path.rglob("*skerry*"))
 
 
 def test_the_current_folder_is_replaced_where_it_is(mesh, tmp_path, monkeypatch):

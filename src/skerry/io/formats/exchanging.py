@@ -51,6 +51,9 @@ class Lobby:
         self._pair = os.fstat(top), os.fstat(new)
         return True
 
+    def dismiss(self, top: int, draft: str) -> None:
+        os.rename(_GUEST, draft, src_dir_fd=self._folder, dst_dir_fd=top)
+
     def _try_exchanging(self) -> None:
         with contextlib.ExitStack() as stack:
             for name in "ab":

@@ -13,6 +13,7 @@ The old one is deleted only once the new one is synced, and litter is never the 
 """
 
 import contextlib
+import errno
 import os
 import posixpath
 import re
@@ -144,7 +145,13 @@ class Replacement:
                 if not lobby.admit(top, draft, new):
                     return False
                 self._refresh(is_absent=True)
-                lobby.exchange()
+                try:
+                    lobby.exchange()
+                except OSError as error:  # a folder of a container's image cannot be moved, for one
+                    if error.errno not in (errno.EXDEV, errno.EBUSY, errno.EPERM, errno.EACCES):
+                        raise
+                    lobby.dismiss(top, draft)
+                    return False
                 is_in_place = True
                 lobby.sync()
                 finish()
