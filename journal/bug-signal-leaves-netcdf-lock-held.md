@@ -9,14 +9,13 @@ ended, and Ctrl-C did not end it. It was in `NetCDF4DataStore.close`, waiting fo
 
 ## Cause
 
-`interrupts.held_back(only_in=...)` puts off a signal that lands in xarray's backends, by having a timer send it again 10 ms later.
+`interrupts.held_back(only_in=...)` put off a signal that lands in xarray's backends, by having a timer send it again 10 ms later.
 On a busy machine that can be before `Timer.start` has returned. The innermost known frame is then `_send_again`'s, which counts as our
 own code, so the user's handler runs at once, in the middle of xarray's locking. The case hangs with such a delay, and passes without it.
 
 ## Fix
 
-The handler's own frames no longer count as our code, and one thread sends the signal again for the whole block, so a
-nested try starts no other. See `net/signals.py`.
+A NetCDF file is now written on [a thread of its own](bug-write-to-a-silent-store.md), where no signal lands, and `only_in` is gone.
 
 ## Cost
 

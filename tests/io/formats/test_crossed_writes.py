@@ -375,3 +375,37 @@ def test_an_append_takes_no_file_that_was_opened_while_it_ran(mesh, tmp_path, mo
         monkeypatch.setattr(writing, "write_into", opened_meanwhile)
         with pytest.raises(sk.StoreError, match="open for writing"):
             ours(OLD)[["salt"]].to_netcdf(path, mode="a", format=format)
+
+
+def packed(scale):
+    how = {"dtype": "i2", "scale_factor": scale, "_FillValue": -1, "chunks": (2, 2)}
+    return {"encoding": {"sst": how, "salt": how}, "mode": "w"}
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_delayed_write_does_not_fill_an_array_that_is_packed_otherwise(mesh, tmp_path, version):
+    """Only an attribute tells the two apart, and every value would be twice too large."""
+    target, how = tmp_path / "out", {"zarr_format": version}
+    delayed = ours(OLD + 1).to_zarr(target, compute=False, **packed(0.25), **how)
+    dataset(OLD + 2).to_zarr(target, **packed(0.5), **how)
+    with pytest.raises(sk.StoreError, match="another program"):
+        delayed.compute()
+    xr.testing.assert_equal(xr.open_zarr(target, chunks=None), dataset(OLD + 2))
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_region_is_not_filled_if_it_has_been_packed_otherwise_since_it_was_opened(
+    mesh, tmp_path, monkeypatch, version
+):
+    """The store is replaced before we have a draft in it, whose loss would tell us."""
+    target, write_into = tmp_path / "out", writing.write_into
+
+    def overtaken(*arguments):
+        dataset(OLD + 2).to_zarr(target, **packed(0.5), zarr_format=version)
+        write_into(*arguments)
+
+    dataset(OLD + 1).to_zarr(target, **packed(0.25), zarr_format=version)
+    monkeypatch.setattr(writing, "write_into", overtaken)
+    with pytest.raises(sk.StoreError, match="another program"):
+        ours(OLD[:2] + 1).drop_vars("time").to_zarr(target, region={"time": slice(2)})
+    xr.testing.assert_equal(xr.open_zarr(target, chunks=None), dataset(OLD + 2))

@@ -41,6 +41,7 @@ class Lobby:
         try:
             if not _is_private(self._folder):
                 return False
+            os.lstat(UNTOUCHED, dir_fd=new)  # or it is some other folder, which must stay closed
             self._try_exchanging()
             _make_like(top, new)
             os.rename(draft, _GUEST, src_dir_fd=top, dst_dir_fd=self._folder)
@@ -51,7 +52,8 @@ class Lobby:
         self._pair = os.fstat(top), os.fstat(new)
         return True
 
-    def dismiss(self, top: int, draft: str) -> None:
+    def dismiss(self, top: int, draft: str, new: int) -> None:
+        os.close(os.open(UNTOUCHED, os.O_CREAT | os.O_EXCL, 0o666, dir_fd=new))
         os.rename(_GUEST, draft, src_dir_fd=self._folder, dst_dir_fd=top)
 
     def _try_exchanging(self) -> None:

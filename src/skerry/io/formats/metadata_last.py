@@ -20,7 +20,7 @@ from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath, WrapperStore
 
 from skerry.errors import StoreError
-from skerry.io.formats import discretion, errands, groups, staging, trees, zarrs
+from skerry.io.formats import discretion, errands, groups, packing, staging, trees, zarrs
 from skerry.io.formats.folders import UNDO, planted_link
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, join
@@ -279,8 +279,23 @@ class MetadataLast(WrapperStore[Any]):
                 raise _overtaken(self.tree, folder)
             if grown and key not in self._held and _shape(key, now) != list(draft.array.shape):
                 raise _overtaken(self.tree, folder)  # our new arrays would be too short
+            self._check_is_decoded_alike(draft.array)
             draft.merge(_shape(key, now))
         return grown
+
+    def _check_is_decoded_alike(self, array: Any) -> None:
+        """Our values were packed for the attributes that we saw, or that we are about to write."""
+        key = join(array.path, ".zattrs" if array.metadata.zarr_format == 2 else "zarr.json")
+
+        def attributes(content: bytes | None) -> Any:
+            document = json.loads(content or b"{}")
+            return document if key.endswith(".zattrs") else document.get("attributes", {})
+
+        if self.tree.version(_key_of(array)) is not None:
+            known = [array.attrs, *([attributes(self._seen[key])] if key in self._held else [])]
+            now = _decoding(attributes(self.tree.read(key)))
+            if not any(_same(now, _decoding(x)) for x in known):
+                raise _overtaken(self.tree, array.path)
 
     def _refuse_another_kind(self, folder: str, name: str) -> None:
         """One that was made meanwhile in Zarr's other version would hide ours, or be hidden."""
@@ -525,6 +540,13 @@ def _encoding(array: Any) -> dict[str, Any]:
     files = array.metadata.to_buffer_dict(default_buffer_prototype())
     document = json.loads(files[posixpath.basename(_key_of(array))].to_bytes())
     return _layout(document, "shape", "dimension_names")
+
+
+def _decoding(attributes: Any) -> dict[str, Any]:
+    """Those that say what a stored number stands for."""
+    are_dates = " since " in str(attributes.get("units"))
+    names = *packing.ATTRIBUTES, *(("units", "calendar") if are_dates else ())
+    return {name: attributes[name] for name in names if name in attributes}
 
 
 def _merged_attributes(old: Any, theirs: Any, ours: Any) -> dict[str, Any]:

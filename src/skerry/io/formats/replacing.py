@@ -150,7 +150,7 @@ class Replacement:
                 except OSError as error:  # a folder of a container's image cannot be moved, for one
                     if error.errno not in (errno.EXDEV, errno.EBUSY, errno.EPERM, errno.EACCES):
                         raise
-                    lobby.dismiss(top, draft)
+                    lobby.dismiss(top, draft, new)
                     return False
                 is_in_place = True
                 lobby.sync()
@@ -180,6 +180,7 @@ class Replacement:
                 _move_node(top, aside, aside, self._refresh)
             _rename(top, old + _LEAVING, old)
             with _opened(top, new) as inner:
+                os.lstat(UNTOUCHED, dir_fd=inner)  # or a colleague has put another in its place
                 _move_node(inner, top, inner)
             finish()
             self._refresh()
