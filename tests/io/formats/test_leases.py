@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import obstore
@@ -20,7 +21,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import folders, leases, trees
+from skerry.io.formats import folders, leases, metadata_last, trees
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
@@ -35,7 +36,8 @@ def unrenewed(monkeypatch):
 
 @contextlib.contextmanager
 def paused(monkeypatch, request, is_moment, write):
-    """In the block, one request of `write` is on its way. It gives that write's future."""
+    """In the block, one request of `write` is on its way. It gives that write's future, and a
+    function that lets it go on to its end."""
     is_paused, woken, send = threading.Event(), threading.Event(), getattr(trees.Objects, request)
 
     async def late(tree, *keys):
@@ -49,7 +51,7 @@ def paused(monkeypatch, request, is_moment, write):
         try:
             first = thread.submit(write)
             assert is_paused.wait(120)
-            yield first
+            yield first, lambda: woken.set() or first.exception()
         finally:
             woken.set()
 
@@ -60,8 +62,14 @@ def stored(store, **where):
 
 @pytest.mark.parametrize("key", ["sst/c/0/0", "sst/zarr.json", "zarr.json"])
 def test_a_late_copy_of_a_replacement_spoils_nothing(mesh, objects, monkeypatch, unrenewed, key):
+    """It lands once all of the next one is in place, and before that clears other drafts away."""
     archive(objects)
-    with paused(monkeypatch, "_copy", key.__eq__, lambda: ours(-OLD).to_zarr(objects, mode="w")):
+    write = partial(ours(-OLD).to_zarr, objects, mode="w")
+    with paused(monkeypatch, "_copy", key.__eq__, write) as (_, wake):
+        second, make_parents = iter([wake]), metadata_last.make_parents
+        monkeypatch.setattr(
+            metadata_last, "make_parents", lambda *x: (next(second, int)(), make_parents(*x))
+        )
         ours(OLD[:3]).to_zarr(objects, mode="w")
     xr.testing.assert_identical(stored(objects), dataset(OLD[:3]))
 
@@ -76,7 +84,7 @@ def test_a_draft_that_is_taken_away_is_kept_if_it_may_be_the_only_copy(
         ours(-OLD).drop_vars("time").to_zarr(objects, mode="r+")
 
     archive(objects)
-    with paused(monkeypatch, "_copy", "sst/c/0/0".__eq__, write) as first:
+    with paused(monkeypatch, "_copy", "sst/c/0/0".__eq__, write) as (first, _):
         xr.Dataset({"mask": ("x", sk.ones(2))}).to_zarr(objects, mode="a")
     assert isinstance(first.exception(), sk.StoreError)
     tree = trees.tree_of(objects)
