@@ -13,8 +13,8 @@ import zlib
 
 from skerry import linux
 from skerry.io.formats import folders
-from skerry.io.formats.folders import OURS, closing
-from skerry.io.formats.trees import UNTOUCHED, Disk, Tree
+from skerry.io.formats.folders import OURS, UNTOUCHED, closing
+from skerry.io.formats.trees import Disk, Tree
 
 _LOBBY, _GUEST = f"{OURS}swap-", f"{OURS}node"
 _FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -41,6 +41,7 @@ class Lobby:
         try:
             if not _is_private(self._folder):
                 return False
+            os.lstat(UNTOUCHED, dir_fd=new)  # or it is some other folder, which must stay closed
             self._try_exchanging()
             _make_like(top, new)
             os.rename(draft, _GUEST, src_dir_fd=top, dst_dir_fd=self._folder)
@@ -51,6 +52,10 @@ class Lobby:
         self._pair = os.fstat(top), os.fstat(new)
         return True
 
+    def dismiss(self, top: int, draft: str, new: int) -> None:
+        os.close(os.open(UNTOUCHED, os.O_CREAT | os.O_EXCL, 0o666, dir_fd=new))
+        os.rename(_GUEST, draft, src_dir_fd=self._folder, dst_dir_fd=top)
+
     def _try_exchanging(self) -> None:
         with contextlib.ExitStack() as stack:
             for name in "ab":
@@ -60,6 +65,7 @@ class Lobby:
 
     def exchange(self) -> None:
         """A colleague may have put another folder at either name, which is not ours to delete."""
+        folders.check_claims()
         linux.exchange(self._folder, _GUEST, self._parent, self._place)
         found = os.lstat(_GUEST, dir_fd=self._folder), os.lstat(self._place, dir_fd=self._parent)
         if not all(map(os.path.samestat, found, self._pair)):

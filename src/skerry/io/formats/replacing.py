@@ -13,6 +13,7 @@ The old one is deleted only once the new one is synced, and litter is never the 
 """
 
 import contextlib
+import errno
 import os
 import posixpath
 import re
@@ -23,10 +24,10 @@ import zarr
 from zarr.storage import StorePath
 
 from skerry.errors import StoreError
-from skerry.io.formats import exchanging, folders, groups, metadata_last, trees
-from skerry.io.formats.folders import CLAIM, NEW, OLD, closing
-from skerry.io.formats.metadata_last import Guard, metadata_in_order
-from skerry.io.formats.trees import DRAFT, LEASES, UNTOUCHED, Disk, Tree, is_ours, join
+from skerry.io.formats import errands, exchanging, folders, groups, metadata_last, trees, zarrs
+from skerry.io.formats.folders import CLAIM, DRAFT, NEW, OLD, UNTOUCHED, closing
+from skerry.io.formats.trees import LEASES, Disk, Tree, is_ours, join
+from skerry.io.formats.zarrs import metadata_in_order
 
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
 _OF_AN_ARRAY = ".zarray", "zarr.json"  # without which it cannot be opened
@@ -54,11 +55,11 @@ class Replacement:
         self.has_replaced = False
         self.lobby: exchanging.Lobby | None = None
 
-    def swap_in(
-        self, check: Callable[[], None], finish: Callable[[], None], uninterrupted: Guard
-    ) -> None:
-        """`check` may refuse to replace what is there now. `finish` completes the groups above.
-        `uninterrupted` keeps signals out of the swap itself."""
+    def swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
+        """`check` may refuse to replace what is there now. `finish` completes the groups above."""
+        self.tree.attend(lambda: self._swap_in(check, finish))
+
+    def _swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
         tree, place = self.tree, self.place
         tree.check_is_untouched(self.draft.path)
         outer = [group for group in self.parents if group.store is not place.store]
@@ -66,12 +67,22 @@ class Replacement:
             tree.check_is_untouched(self.draft.path)
             check()
             self._refresh()  # if it cannot be done, this is the time to find out
-            with uninterrupted():
-                if self.held is None:
-                    self._copy_in(finish)
-                else:
-                    self._swap_on_disk(self.held, finish)
-                self.has_replaced = True
+            errands.begin_publishing()
+            if self.held is None:
+                self._copy_in(finish)
+            else:
+                self._swap_on_disk(self.held, finish)
+            self.has_replaced = True
+
+    def remove_litter(self) -> None:
+        tree, folder = self.tree, self.place.path
+        for name in self.litter:
+            with contextlib.suppress(OSError):
+                tree.remove(join(folder, name), wholly=self.has_replaced)
+        if self.lobby:
+            self.lobby.clear(tree, self.has_replaced)
+        if folder:
+            tree.remove_if_empty(folder)
 
     def _refresh(self, is_absent: bool = False) -> None:
         _refresh(self.parents, self.place, is_absent)
@@ -89,7 +100,7 @@ class Replacement:
             for key in reversed(metadata_in_order(old)):
                 tree.delete(folder, [key])
             self._refresh()
-            tree.delete(folder, set(old) - set(metadata_in_order(old)))
+            tree.delete(folder, set(old) - set(metadata_in_order(old)) - new)
             tree.publish(draft, folder, new - set(metadata_in_order(new)))
             for key in metadata_in_order(new):
                 tree.publish(draft, folder, [key])
@@ -134,7 +145,13 @@ class Replacement:
                 if not lobby.admit(top, draft, new):
                     return False
                 self._refresh(is_absent=True)
-                lobby.exchange()
+                try:
+                    lobby.exchange()
+                except OSError as error:  # a folder of a container's image cannot be moved, for one
+                    if error.errno not in (errno.EXDEV, errno.EBUSY, errno.EPERM, errno.EACCES):
+                        raise
+                    lobby.dismiss(top, draft, new)
+                    return False
                 is_in_place = True
                 lobby.sync()
                 finish()
@@ -163,6 +180,7 @@ class Replacement:
                 _move_node(top, aside, aside, self._refresh)
             _rename(top, old + _LEAVING, old)
             with _opened(top, new) as inner:
+                os.lstat(UNTOUCHED, dir_fd=inner)  # or a colleague has put another in its place
                 _move_node(inner, top, inner)
             finish()
             self._refresh()
@@ -194,36 +212,39 @@ def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
     """The block makes a whole array or group in the draft, and then swaps it in."""
     tree = trees.tree_of(place.store)
     place.store._check_writable()
-    groups.refuse_to_disclose(place, parents)
-    with contextlib.ExitStack() as stack:
+    made = contextlib.ExitStack()
+
+    def begin() -> Replacement:
+        groups.refuse_to_disclose(place, parents)
         held = None
         if isinstance(tree, Disk):
-            held = stack.enter_context(tree.opened(place.path, make=True))
+            held = made.enter_context(tree.opened(place.path, make=True))
             _refuse_a_link_to_other_files(join(tree.root, place.path).rstrip("/"), held)
         replacement = Replacement(tree, place, parents, tree.begin_draft(place.path, True))
         replacement.held = held
+        made.callback(replacement.remove_litter)
+        return replacement
 
-        def remove_litter() -> None:
-            for name in replacement.litter:
-                with contextlib.suppress(OSError):
-                    tree.remove(join(place.path, name), wholly=replacement.has_replaced)
-            if replacement.lobby:
-                replacement.lobby.clear(tree, replacement.has_replaced)
-            if place.path:
-                tree.remove_if_empty(place.path)
-
-        stack.callback(tree.clear_up, remove_litter)
-        yield replacement
+    try:
+        yield tree.attend(begin)
+    finally:
+        tree.clear_up(made.close)
 
 
 def recover(place: Any, parents: Sequence[Any] = ()) -> None:
     """Undo what a writer that died as it published has left half done, at `place` or above it."""
     tree = trees.tree_of(place.store)
+    tree.attend(lambda: _recover(tree, place, parents))
+
+
+def _recover(tree: Tree, place: Any, parents: Sequence[Any]) -> None:
     for folder in trees.chain_to(place.path):
         names = tree.names(folder) if isinstance(tree, Disk) else []
-        if any(map(exchanging.is_lobby, names)):  # a member may be missing from the groups' lists
+        # An exchange that is under way, or was cut off, has taken a member off the groups' lists.
+        has_lobby = any(map(exchanging.is_lobby, names))
+        if has_lobby and os.access(zarrs.location(StorePath(place.store, folder)), os.W_OK):
             claim = trees.claimed(tree, [folder], groups.outside(place.store))
-            with contextlib.suppress(Exception), claim:  # they may not be ours to change
+            with claim, contextlib.suppress(Exception):  # they may not all be ours to change
                 _refresh([StorePath(place.store, x) for x in trees.chain_to(folder)[::-1]])
         if isinstance(tree, Disk) and _tokens_of_swaps(names):
             groups.refuse_to_disclose(place, parents)
@@ -289,6 +310,7 @@ def _opened(top: int, name: str) -> closing:
 
 
 def _rename(top: int, name: str, new: str) -> None:
+    folders.check_claims()
     os.rename(name, new, src_dir_fd=top, dst_dir_fd=top)
     folders.sync(top)
 
@@ -309,6 +331,7 @@ def _move_node(
 
 def _move(source: int, target: int, new_names: dict[str, str]) -> None:
     for name, new_name in new_names.items():
+        folders.check_claims()
         os.rename(name, new_name, src_dir_fd=source, dst_dir_fd=target)
     if new_names:
         folders.sync(target)
