@@ -234,3 +234,17 @@ def test_a_setting_in_a_compiled_library_holds_or_is_refused(tmp_path, line, ans
     (tmp_path / "job.py").write_text(SCRIPT.format(line, answer))
     done = subprocess.run([sys.executable, "job.py"], capture_output=True, text=True, cwd=tmp_path)
     assert done.stdout.strip() == printed, done.stderr
+
+
+def test_a_module_that_workers_import_sees_the_packages_that_it_uses_and_no_more(mesh, module):  # noqa: F811
+    used, unused = (installed(module, "N = 1\ndef answer(): return N") for _ in range(2))
+    module(f"import {unused.__name__} as p\ndef other(): return p.answer()", "unrelated")
+    text = f"""
+        import ctypes, sys
+        from {used.__name__} import answer
+        LIBRARY = ctypes.CDLL(None)
+        def helper(): return answer() + 10 * ({unused.__name__!r} in list(sys.modules))
+        def scale(a): return a * LIBRARY.abs(-1) * helper()
+    """
+    physics, used.N = module(text), 2
+    assert mapped(physics.scale) == 2

@@ -123,7 +123,6 @@ class Digester:
         # What it has met on the way.
         self.names: set[str] = set()
         self.modules: dict[str, set[str]] = {}  # and the names in the functions that use each
-        self.installed: list[Any] = []  # the other globals of those functions
         self.sources: list[Any] = []  # see `is_drawn_from`
 
     def digest(self, x: Any, without: Iterable[Any] = ()) -> bytes:
@@ -238,8 +237,7 @@ class Digester:
 
     def _note_modules(self, function: FunctionType) -> None:
         mentions = mentions_of(function.__code__)
-        held = [function.__globals__.get(name) for name in sorted(mentions.globals)]
-        self.installed += held
+        held = (function.__globals__.get(name) for name in mentions.globals)
         for module in (*(x.__name__ for x in held if type(x) is ModuleType), *mentions.imports):
             self.modules.setdefault(module, set()).update(mentions.names)
 

@@ -21,7 +21,7 @@ import pkgutil
 import sys
 import threading
 import warnings
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple, NewType, TypeVar
 
@@ -153,7 +153,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             float_errors["call"] = np.geterrcall()
             self.dump(_Call(_nothing, float_errors))
         self._dump_what_is_named()
-        fingerprints, met, settings = self._dump_settings()
+        settings = self._dump_settings()
         if self._tables and "id" in self._names:
             sent = self.memo.copy()
             keyed = [(x, k, sent[k][1]) for x in self._tables.values() for k in x if k in sent]
@@ -163,6 +163,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
                 "script's order. Use `isinstance`"
             )
+        fingerprints: Fingerprints = {}
+        digester = Digester({*self._users, "__main__"})
+        if self._may_import or not _UNFORESEEABLE.isdisjoint(self._names | self._words):
+            fingerprints = digester.fingerprints(self._users, self._names)
+        met = {} if self._by_value else digester.modules
         packages = {
             *self._packages(),
             *(x for x in settings if x in self._by_name or is_followed(x)),
@@ -188,21 +193,17 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         parents = pickle.dumps(list(self._parents.values()), 5)
         return pickle.dumps(opening, 5) + parents + self._file.getvalue()
 
-    def _dump_settings(self) -> tuple[Fingerprints, Collection[str], Settings]:
-        """The user's code that a package has been given may itself reach more. It also returns the
-        fingerprints, and the installed modules that are used by those that workers import."""
+    def _dump_settings(self) -> Settings:
+        """The user's code that a package has been given may itself reach more."""
         while True:
-            fingerprints: Fingerprints = {}
-            digester, names = Digester({*self._users, "__main__"}), set(self._names)
-            if self._may_import or not _UNFORESEEABLE.isdisjoint(names | self._words):
-                fingerprints = digester.fingerprints(self._users, names)
-            met = {} if self._by_value else digester.modules
-            held = [*self._functions, *self._hosts, *(() if self._by_value else digester.installed)]
-            names = names.union(*met.values(), self._words if names & ANY_ATTRIBUTE else ())
-            reach = Reach({*self._by_name, *met, "builtins"}, held, names)
+            names = self._names | (self._words if self._names & ANY_ATTRIBUTE else set())
+            modules, held = {*self._by_name, "builtins"}, [*self._functions, *self._hosts]
+            reach = Reach(modules, held, names, through_users=not self._by_value)
             self._natives |= reach.natives
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
-            self._reached = reach.names | set(map(package_of, (*self._by_name, *met, *homes)))
+            self._reached = reach.names | set(
+                map(package_of, (*self._by_name, *reach.places, *homes))
+            )
             survey = Survey(reach, self._can_be_sent)
             survey.add_registries(self._reached, self._words)
             self._subclasses, self._registries = survey.subclasses, survey.registries
@@ -211,7 +212,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 self.dump(_Call(_nothing, survey.users))
                 self._dump_what_is_named()
             if known == (*map(len, (self._names, self._by_name, self._functions, self._hosts)),):
-                return fingerprints, met, survey.settings
+                return survey.settings
 
     def _with_settings_in_c(self) -> list[str]:
         """The user's modules that workers must import for that reason."""

@@ -89,8 +89,11 @@ class Reach:
         held: Iterable[Any],
         names: Collection[str],
         most: int = _MOST_FOLLOWED,
+        through_users: bool = False,
     ) -> None:
-        """From code that uses `names`, and holds some `modules`, and functions and classes."""
+        """From code that uses `names`, and holds some `modules`, and functions and classes.
+        It goes `through_users` code that is not sent, as that has not been read already."""
+        self._through_users = through_users
         self.names = set(names)
         self.places: dict[str, set[str]] = {}  # the globals of each module that may be used
         self.functions: list[FunctionType] = []
@@ -117,10 +120,14 @@ class Reach:
             done += len(due)
         self.is_whole = len(self.functions) <= most
         del self.functions[most:]
+        self.places = {module: x for module, x in self.places.items() if not _is_own(module)}
+
+    def _follows(self, module: Any) -> bool:
+        return is_followed(module) or (self._through_users and is_users(module))
 
     def _module(self, module: str, names: Collection[str], within: set[str]) -> None:
         """One that is not followed has only those places that the user's own code names."""
-        if module in within or _is_own(module):
+        if module in within or (_is_own(module) and not self._follows(module)):
             return
         within.add(module)
         attributes = attributes_of(module)
@@ -129,8 +136,10 @@ class Reach:
             if not issubclass(type(value := attributes[name]), ModuleType):
                 self.places.setdefault(module, set()).add(name)
                 self._visit(value)
-            elif is_followed(inner := _name_of(value)) or (
-                package_of(inner) == package_of(module) and name[0] != "_"
+            elif (
+                self._follows(inner := _name_of(value))
+                or is_users(module)
+                or (package_of(inner) == package_of(module) and name[0] != "_")
             ):
                 self._module(inner, names, within)
 
@@ -138,7 +147,9 @@ class Reach:
         mentions, home = mentions_of(function.__code__), function.__globals__["__name__"]
         self.names |= mentions.names
         names = mentions.names | mentions.words if "getattr" in mentions.names else mentions.names
-        modules = [x for x in _imported_by(function) if package_of(x) == package_of(home)]
+        modules = [
+            x for x in _imported_by(function) if package_of(x) == package_of(home) or is_users(home)
+        ]
         for name in sorted(mentions.globals & function.__globals__.keys()):
             self._note_native(home, function.__globals__[name])
             if issubclass(type(value := function.__globals__[name]), ModuleType):
@@ -146,7 +157,7 @@ class Reach:
             else:
                 self.places.setdefault(home, set()).add(name)
                 self._visit(value)
-        for module in filter(is_followed, modules):
+        for module in modules if is_users(home) else filter(is_followed, modules):
             self._module(module, names, set())
 
     def _visit(self, x: Any, depth: int = _DEEPEST) -> None:
@@ -154,22 +165,24 @@ class Reach:
         if kind in (int, float, str, bool) or depth < 0 or id(x) in self._seen:
             return
         self._seen[id(x)] = x
+        if kind is BuiltinFunctionType and is_native(x):
+            self.natives.add(package_of(x.__module__))
         inner: Iterable[Any] = ()
         if kind is FunctionType:
-            if is_followed(x.__globals__.get("__name__", "sys")):
+            if self._follows(x.__globals__.get("__name__", "sys")):
                 self.functions.append(x)
-            if is_followed(x.__module__):  # A decorator of any package may have wrapped it.
+            if self._follows(x.__module__):  # A decorator of any package may have wrapped it.
                 self._note_definition(x)
                 inner = *parts_of(x).values(), vars(x).get("__wrapped__")
         elif issubclass(kind, type):
-            for cls in (y for y in x.__mro__ if is_followed(y.__module__)):
+            for cls in (y for y in x.__mro__ if self._follows(y.__module__)):
                 self._note_definition(cls)
                 self.classes += [] if any(cls is y for y in self.classes) else [cls]
         elif kind in _WRAPPERS or kind in (MethodType, CACHED):
             inner = (getattr(x, name, None) for name in _WRAPPED)
         elif kind in (dict, list, tuple):
             inner = () if len(x) > _MOST_SEARCHED else list(x.values() if kind is dict else x)
-        elif is_followed(kind.__module__):
+        elif self._follows(kind.__module__):
             inner = kind, *parts_of(x).values()
         for part in inner:
             self._visit(part, depth - 1 if not callable(part) else max(depth - 1, 0))
