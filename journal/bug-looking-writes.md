@@ -40,21 +40,24 @@ file, lost the write; a look may now add to a place that it has itself made, tho
 Python's own writers still destroyed things: a script's `shutil.rmtree(output)`, `open(table, "w")`, `np.save` or zarr's
 `mode="w"`. `driver/look_files.py` now has one rule for them: what was there before the look is neither changed nor
 removed. An audit hook enforces it, however the function was reached. A hook can only refuse, which would end the
-explanation of every script that writes over its last plot, so the usual functions are wrapped to pretend. New files are
+explanation of every script that writes over its last plot, so the usual functions are wrapped to pretend, as are
+`netCDF4.Dataset` and `h5py.File`. New files are
 real, since C libraries and other programs must be able to read them. An explanation removes them as it ends, each
 whole and only if it is just as the look left it. That takes away templates too.
 
 A program that a look starts also inherits a mark in its timer slack, which belongs to the starting thread and
 outlasts `env -i`. A Zarr store that cannot make a read-only copy of itself was taken for an empty one, and is now
 read through a wrapper. Zarr's event loop belonged to whichever look had started it, even as it served real jobs.
+joblib was not followed if the job itself first imported it. A daemon that `skerry explain` had started went on pretending
+after the command had ended; it now refuses.
 
 Still open:
 
 - A job that is handed to a running server, as by `ssh`, inherits nothing from the look.
-- C libraries, other programs and remote stores raise no audit events. Landlock would stop the first two, but it cannot
+- Other C libraries, other programs and remote stores raise no audit events. Landlock would stop the first two, but it cannot
   tell a new file from an old one, and cannot be lifted from a thread. An overlay mount needs user namespaces,
   which many clusters forbid, and could serve only the command. Neither was built.
-- New files of a block, of a child process and of `tempfile` stay.
+- New files of a block, of a child process, of a C library, of an import and of `tempfile` stay.
 
 ## Cost
 
@@ -66,7 +69,7 @@ data no longer replaces or changes a file through xarray: a table that an earlie
 as it is, with a line in the log. A process that was started during a look, even by another thread, is
 refused such a write, and loads the whole library at `import skerry`.
 
-`open` and nine functions of `os` are wrapped while a look is open, and the audit hook stays for the life of the process. `os.open`,
+`open`, those two classes and a dozen functions of `os` are wrapped while a look is open, and the audit hook stays for the life of the process. `os.open`,
 `os.truncate` and `np.memmap` may not write to an old file in a look, nor may a child process. A file that an explanation has opened
 for writing is closed as it ends, and input that it has made for itself is gone.
 

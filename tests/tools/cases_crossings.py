@@ -15,9 +15,9 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
-import netCDF4
 import numpy as np
 import xarray as xr
+from netCDF4 import Dataset
 from xarray.core import indexing
 
 import skerry as sk
@@ -273,7 +273,7 @@ def a_c_library_and_a_shell_change_nothing_in_a_look():
         xr.Dataset({"sst": ("x", np.ones(4))}).to_netcdf(f"{name}.nc")
 
     def job():
-        netCDF4.Dataset("a.nc", "w").close()
+        Dataset("a.nc", "w").close()
         os.system("rm b.nc")
 
     with sk.Mesh(1), contextlib.suppress(*REFUSALS):

@@ -15,6 +15,8 @@ from pathlib import Path
 from subprocess import PIPE
 
 import fsspec
+import h5py
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
@@ -102,6 +104,15 @@ def updated():
     assert Path("old.txt").read_text() == "bld"
 
 
+def changed_by_netcdf4():
+    for mode in "a", "w":
+        with netCDF4.Dataset("old.nc", mode) as file:
+            file.title = mode
+        with netCDF4.Dataset(filename="old.nc") as file:
+            assert isinstance(file, netCDF4.Dataset | None) and file.title == mode
+            assert ("sst" in file.variables) == (mode == "a")
+
+
 def in_a_pool():
     with ThreadPoolExecutor(1) as pool:
         pool.submit(shutil.rmtree, "out").result()
@@ -129,6 +140,10 @@ PRETENDED = {
     "link": lambda: Path("link").write_text("new"),
     "table": lambda: pd.DataFrame({"a": [1]}).to_csv("old.txt"),
     "plot": lambda: Figure().savefig("old.png"),
+    "compressed": lambda: bz2.open("old.txt", "w").close(),
+    "columns": lambda: np.savetxt("old.txt", [1]),
+    "symlink": lambda: (os.remove("link"), os.symlink("old.npy", "link")),
+    "hdf5": lambda: h5py.File("old.nc", mode="w").close(),
     "raw": lambda: np.ones(3).tofile("old.npy"),
     "copy": lambda: shutil.copy2("old.npy", "old.txt"),
     "move": lambda: shutil.move("out", "out.bak"),
@@ -151,6 +166,7 @@ PRETENDED = {
     for job in (
         *(replaced_atomically, cleared_and_made_again, own_input_made_again, made_again_by_zarr),
         *(saved_and_loaded, updated, in_a_pool, in_a_thread, with_a_temporary_folder),
+        changed_by_netcdf4,
     )
 }
 REFUSED = {
@@ -158,7 +174,6 @@ REFUSED = {
     "descriptor": lambda: os.open("old.txt", os.O_WRONLY | os.O_TRUNC),
     "truncate": lambda: os.truncate("old.txt", 0),
     "memmap": lambda: np.memmap("old.npy", mode="w+", shape=2),
-    "compressed": lambda: bz2.open("old.txt", "w").close(),
 }
 
 
@@ -212,7 +227,11 @@ def test_an_explanation_leaves_nothing_new(mesh, unchanged):
 
 def test_nor_does_the_command(unchanged, tmp_path_factory):
     (script := tmp_path_factory.mktemp("job") / "job.py").write_text(
-        "import os, shutil, skerry as sk\n"
+        "import joblib, numpy as np, os, shutil, skerry as sk\n"
+        "from netCDF4 import Dataset\n"
+        "class Mine(Dataset): pass\n"
+        "Dataset('old.nc', 'w').close()\n"
+        "joblib.Parallel(2)([joblib.delayed(np.save)('old.npy', 1)] * 2)\n"
         "shutil.rmtree('out')\n"
         "os.mkdir('new')\n"
         "with open('old.txt', 'w') as old, open('new/totals.csv', 'w') as new:\n"

@@ -7,11 +7,9 @@ libraries may have to read them, and an explanation removes them as it ends.
 """
 
 import _io
-import builtins
 import contextlib
 import errno
 import functools
-import io
 import itertools
 import logging
 import os
@@ -136,10 +134,10 @@ class Files:
         going = {x for x in roots if self.explains and not keeps_all} | self.unwanted
         with _unguarded():
             for handle, path in list(self._handles.items()):
-                if handle in (sys.stdout, sys.stderr):  # The explanation has yet to be printed.
+                if handle is sys.stdout or handle is sys.stderr:  # There is more to print.
                     going.difference_update(_upwards(path))
                 elif path in self._copies or not going.isdisjoint(_upwards(path)):
-                    with contextlib.suppress(OSError, ValueError):
+                    with contextlib.suppress(Exception):
                         handle.close()
             for root in going:
                 with contextlib.suppress(OSError):
@@ -201,6 +199,25 @@ class Files:
             copy = self._copy_for(path, file, mode)
             opener = lambda _, flags: os.open(copy, flags, 0o600)  # noqa: E731
             self._handles[handle := call(opener=opener)] = path
+        return handle
+
+    def open_in_c(self, original: Function, *args: Any, **kwargs: Any) -> Any:
+        """The classes of netCDF4 and h5py raise no audit event, and are given the copy's name."""
+        names = [name for name in ("filename", "name") if name in kwargs]
+        file = args[0] if args else kwargs[names[0]] if names else None
+        mode = str(args[1] if len(args) > 1 else kwargs.get("mode", "r"))
+        path = _resolved(file, follow=True) if _caller() == "job" else None
+        is_read = mode in ("r", "rs")
+        if not path or (path not in self._copies if is_read else self._may_write(path)):
+            if path and not is_read:
+                self.begin_change(path)
+            return original(*args, **kwargs)
+        if not self.pretends:
+            raise refusal(path)
+        with _unguarded():
+            copy = self._copy_for(path, file, "w" if mode[:1] in "wx" else "a")
+            kwargs |= dict.fromkeys(names, copy)
+            self._handles[handle := original(*[copy][: len(args)], *args[1:], **kwargs)] = path
         return handle
 
     def _copy_for(self, path: str, file: Any, mode: str) -> str:
@@ -276,6 +293,9 @@ class Files:
             return original(path, *args, **kwargs)
         return None
 
+    def symlink(self, original: Function, src: Any, dst: Any, *args: Any, **kwargs: Any) -> Any:
+        return self.mkdir(functools.partial(original, src), dst, *args, **kwargs)
+
     def rename(self, original: Function, src: Any, dst: Any, **kwargs: Any) -> Any:
         """Or a link, which leaves its source where it is."""
         moves = original.__name__ != "link"
@@ -338,31 +358,56 @@ def refusal(path: str) -> PlanError:
 
 
 class Wrapper:
-    """Unlike a Python function, and like the one that it stands for, it is no method in a class."""
+    """It stands for a class or a built-in function, neither of which can become a method."""
 
-    def __init__(self, owner: Any, name: str, method: Function, here: "_Here") -> None:
-        functools.update_wrapper(self, original := getattr(owner, name))
+    def __init__(self, module: Any, name: str, method: Function, here: "_Here") -> None:
+        functools.update_wrapper(self, original := getattr(module, name), updated=())
         self._original, self._method, self._here = original, method, here
-        self._name = f"{owner.__name__}:{name}"
+        self._name = f"{module.__name__}:{name}"
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         files = None if _is_ours.get() else self._here()
-        if files and files.pretends:
+        if files and (files.pretends or self._method is Files.open_in_c):
             return self._method(files, self._original, *args, **kwargs)
         return self._original(*args, **kwargs)
 
     def __reduce__(self) -> Any:
         return pkgutil.resolve_name, (self._name,)
 
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.__dict__.get("_original"), name)
+
+    def __instancecheck__(self, instance: object) -> bool:
+        return isinstance(instance, self._original)
+
+    def __subclasscheck__(self, kind: type) -> bool:
+        return issubclass(kind, self._original)
+
+    def __mro_entries__(self, bases: object) -> tuple[Any]:
+        return (self._original,)
+
+    def __or__(self, other: Any) -> Any:
+        return self._original | other
+
+    def __ror__(self, other: Any) -> Any:
+        return other | self._original
+
 
 _Here = Callable[[], Files | None]
-WRAPPED: list[tuple[Any, str, Function]] = [
-    (builtins, "open", Files.open),
-    (io, "open", Files.open),
-    (os, "mkdir", Files.mkdir),
-    *((os, name, Files.remove) for name in ("remove", "unlink", "rmdir")),
-    *((os, name, Files.alter) for name in ("chmod", "chown", "utime")),
-    *((os, name, Files.rename) for name in ("rename", "replace", "link")),
+# By module and name. The last few of `open` are the copies that those modules have made of it.
+WRAPPED: list[tuple[str, str, Function]] = [
+    ("builtins", "open", Files.open),
+    ("io", "open", Files.open),
+    ("bz2", "_builtin_open", Files.open),
+    ("tarfile", "bltn_open", Files.open),
+    ("IPython.core.interactiveshell", "io_open", Files.open),
+    ("netCDF4", "Dataset", Files.open_in_c),
+    ("h5py", "File", Files.open_in_c),
+    ("os", "mkdir", Files.mkdir),
+    ("os", "symlink", Files.symlink),
+    *(("os", name, Files.remove) for name in ("remove", "unlink", "rmdir")),
+    *(("os", name, Files.alter) for name in ("chmod", "chown", "utime")),
+    *(("os", name, Files.rename) for name in ("rename", "replace", "link")),
 ]
 
 

@@ -17,6 +17,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from importlib import import_module
+from importlib.machinery import SourceFileLoader
 from typing import TYPE_CHECKING, Any, Literal
 
 from skerry import linux
@@ -46,6 +47,7 @@ _POOLS = (
     ("joblib.externals.loky.process_executor", "ProcessPoolExecutor", "submit"),
     ("loky.process_executor", "ProcessPoolExecutor", "submit"),
 )
+_LATECOMERS = "joblib", "loky", "netCDF4", "h5py"
 
 
 class Look:
@@ -233,26 +235,58 @@ def _begin(look: Look) -> None:
         _open.append(look)
         _tell_children()
         _wrap(threading.Thread, "start", _start)
-        _guard_files_and_programs()
-        for module, name, methods in _POOLS:
+        for module, _, _ in _POOLS:
             if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
-            if pool := getattr(sys.modules.get(module), name, None):
-                for method in methods.split():
-                    _wrap(pool, method, _submit)
+        _guard_files_and_programs()
         _wrap(sys.modules["multiprocessing.pool"].Pool, "__init__", _starting_workers)
         _wrap(import_module("multiprocessing.popen_forkserver").Popen, "__init__", _from_server)
 
 
 def _guard_files_and_programs() -> None:
     look_files.listen(_files_here)
-    for owner, name, method in look_files.WRAPPED:
-        if (owner, name) not in _originals:
+    if _Latecomers not in sys.meta_path:
+        sys.meta_path.insert(0, _Latecomers)
+    for module, name, methods in _POOLS if _open else ():
+        if pool := getattr(sys.modules.get(module), name, None):
+            for method in methods.split():
+                _wrap(pool, method, _submit)
+    if openers := getattr(sys.modules.get("numpy.lib._datasource"), "_FileOpeners", None):
+        _wrap(openers, "__getitem__", _numpys_opener)
+    for module, name, guard in look_files.WRAPPED:
+        if hasattr(owner := sys.modules.get(module), name) and (owner, name) not in _originals:
             _originals[owner, name] = getattr(owner, name)
-            setattr(owner, name, look_files.Wrapper(owner, name, method, _files_here))
+            setattr(owner, name, look_files.Wrapper(owner, name, guard, _files_here))
     _wrap(subprocess.Popen, "__init__", _start_program)
     for name in ("system", "posix_spawn", "posix_spawnp"):
         _wrap(os, name, _marking)
+
+
+def _numpys_opener(original: Callable[..., Any], openers: Any, extension: str | None) -> Any:
+    """`savetxt` keeps its own reference to `open`."""
+    return original(openers, extension) if extension else open
+
+
+class _Latecomers:
+    """An import hook, for the packages to be wrapped that a job imports only once it has begun."""
+
+    @classmethod
+    def find_spec(cls, name: str, path: Any = None, target: Any = None) -> Any:
+        if name not in _LATECOMERS:
+            return None
+        finders = (finder for finder in sys.meta_path if finder is not cls)
+        spec: Any = next(filter(None, (x.find_spec(name, path, target) for x in finders)), None)
+        if spec and type(loader := spec.loader) is SourceFileLoader:  # It loads only this module.
+
+            def and_wrap(module: Any) -> None:
+                del loader.exec_module
+                loader.exec_module(module)
+                with _lock:
+                    if _open or _of_process:
+                        _guard_files_and_programs()
+
+            loader.exec_module = and_wrap  # type: ignore[method-assign]
+        return spec
 
 
 def _finish(look: Look, keeps_files: bool = False) -> None:
@@ -261,6 +295,8 @@ def _finish(look: Look, keeps_files: bool = False) -> None:
         if look in _open:
             _open.remove(look)
         _tell_children()
+        if _Latecomers in sys.meta_path and not (_open or _of_process):
+            sys.meta_path.remove(_Latecomers)
         while _originals and not (_open or _of_process):
             (owner, name), original = _originals.popitem()
             if getattr(vars(owner)[name], "__wrapped__", None) is original:
