@@ -11,6 +11,7 @@ import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 import warnings
@@ -407,6 +408,49 @@ def spill_that_is_damaged_while_it_is_written_over_is_noticed():
             del x
             least = float(y.persist().min())
             assert least == 1, f"the least of numbers from 1 up is {least}"
+
+
+def _with_a_new_file_damaged(operation):
+    """`operation` of the numbers from 1 up, unless it raises. The start of the first spill file
+    that it makes is zeroed once its middle has been written."""
+    count = 2**23
+    with sk.Mesh(2, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:
+        x = (sk.arange(count) * 7919 % count + 1.0).persist()
+        old, has_ended = {os.stat(path).st_ino for path in spill_files(mesh)}, threading.Event()
+
+        def damage():
+            while not has_ended.is_set():
+                for path in spill_files(mesh):
+                    with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
+                        status = os.fstat(descriptor := file.fileno())
+                        is_begun = any(os.pread(descriptor, 8, status.st_size // 4))
+                        if status.st_ino not in old and is_begun:
+                            return os.pwrite(descriptor, bytes(4096), 0)
+            return None
+
+        harm = pool.submit(damage)
+        try:
+            return np.asarray(operation(x).persist())
+        except sk.StoreError:
+            return None
+        finally:
+            has_ended.set()
+            harm.result()
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_a_sort_is_noticed():
+    """A sort raises, or is right."""
+    result = _with_a_new_file_damaged(sk.sort)
+    assert result is None or (result == np.arange(1, 2**23 + 1)).all(), "its elements have changed"
+
+
+@known_bug
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_unique_is_noticed():
+    """So is `unique`."""
+    result = _with_a_new_file_damaged(sk.unique_values)
+    assert result is None or np.array_equal(result, np.arange(1, 2**23 + 1)), "values have changed"
 
 
 @case("wrong", seconds=90)

@@ -19,6 +19,7 @@ from skerry.layout.tiles import TILE, tiles
 from skerry.net.transport import Message
 from skerry.ops import blockwise
 from skerry.ops.blockwise import lines_fit
+from skerry.ops.conservation import conserving
 from skerry.ops.group import Group
 from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
 from skerry.units import MiB
@@ -111,6 +112,7 @@ class SortLines:
     positions: bool  # argsort
     rounds: int
 
+    @conserving
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         dim, way = self.source.dims[self.axis], -1 if self.descending else 1
         # A stable descending sort is a stable ascending one, seen in a mirror.

@@ -127,6 +127,9 @@ class Executor:
             worker.has_abandoned = True
             results, spoilt = self._blanks(step), ()
         board[_ALONE] = 0
+        if spill.error:  # It has found damage in an operand, and its results are in memory.
+            spoilt = [Fault(worker.sequence, board[_SITE], spill.error)] * len(names)
+            spill.error = None
         if read:
             spoilt = self._look_again(step, read, names, spoilt)
         self._origins.note(names, origins, step.replies)

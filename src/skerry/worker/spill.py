@@ -171,18 +171,14 @@ class Spill:
             file.early = np.zeros(len(file.checksums), bool)
         start, stop = (end - file.address for end in byte_bounds(out))
         sealed = checked = -(-start // _RUN)  # The runs at its ends may hold other tiles too.
-        error: StoreError | None = None
         for box in boxes:
             end = byte_bounds(out[box])[1] - file.address
             if pages_of(operand) is file:
                 ahead = np.arange(checked, checked := min(-(-end // _RUN), stop // _RUN))
-                error = error or self._damage(file, ahead)
+                self.error = self.error or self._damage(file, ahead)
             yield box
             behind = np.arange(sealed, sealed := max(sealed, end // _RUN))
             file.checksums[behind], file.early[behind] = self._checksums(file, behind), True
-        if error:  # The kernel cannot raise, so whatever reads any of its result will.
-            file.checksums[file.early] ^= 1
-            self.error = self.error or (error if self._sizes else None)
 
     def seal(self, written: np.ndarray) -> None:
         """Take the checksums of the runs that hold these elements, if they are on disk, but for
@@ -217,11 +213,14 @@ class Spill:
 
     def _damage(self, file: _File, runs: np.ndarray) -> StoreError | None:
         for run in runs[self._checksums(file, runs) != file.checksums[runs]]:
-            return StoreError(
-                f"an array that was spilled to {self.folder} is damaged: its block {run} "
-                f"fails its checksum. Compute it again, and have that disk checked"
-            )
+            return self.damaged(f"its block {run} fails its checksum")
         return None
+
+    def damaged(self, sign: str) -> StoreError:
+        return StoreError(
+            f"an array that was spilled to {self.folder} is damaged: {sign}. Compute it again, and "
+            f"have that disk checked"
+        )
 
     def _checksums(self, file: _File, runs: np.ndarray) -> np.ndarray:
         everything, checksums = np.frombuffer(file, np.uint8), np.empty(len(runs), np.uint32)

@@ -335,5 +335,17 @@ def test_damage_ahead_of_a_scan_in_place_is_noticed(tmp_path):
     disk.seal(line)
     for box in disk.in_order(line, tiles(line.shape), line):
         line[box], line[2**20] = 1, 5
-    disk.seal(line)
-    assert disk.damage([line[3 * 2**19 :]])
+    assert "is damaged" in str(disk.error)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "f2", "c8", "i1"])
+def test_nor_do_sorts(tmp_path, dtype):
+    rng = np.random.default_rng(0)
+    data = rng.integers(-99, 99, 2**23 // np.dtype(dtype).itemsize + 3).astype(dtype)
+    if dtype != "i1":
+        data[::5], data[1::7], data[2::11] = -0.0, np.nan, -np.nan
+    with sk.Mesh(2, memory_limit="6 MiB", spill=tmp_path) as mesh:
+        x = sk.asarray(data)
+        assert np.array_equal(sk.sort(x).to_numpy(), np.sort(data, stable=True), equal_nan=True)
+        assert np.array_equal(sk.argsort(x).to_numpy(), np.argsort(data, stable=True))
+        assert mesh.stats().bytes_spilled
