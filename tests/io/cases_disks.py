@@ -445,7 +445,6 @@ def spill_that_is_damaged_during_a_sort_is_noticed():
     assert result is None or (result == np.arange(1, 2**23 + 1)).all(), "its elements have changed"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def spill_that_is_damaged_during_unique_is_noticed():
     """So is `unique`."""

@@ -6,6 +6,7 @@ A sort only moves elements. So the sum of their bits, over all the workers, must
 import functools
 import math
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,8 @@ from skerry.worker.spill import pages_of, spill
 
 Call = Callable[[Any, Worker, list[Any]], list[np.ndarray]]
 
+_balance: ContextVar[list[int] | None] = ContextVar("balance", default=None)
+
 
 def conserving(sort: Call) -> Call:
     """For `SortLines.__call__`. The result of an argsort must have each position once a line."""
@@ -26,9 +29,7 @@ def conserving(sort: Call) -> Call:
         (x,), dim = shards, task.result.dims[task.axis]
         shape, group = task.result.local_shape(worker.rank), Group(worker, dim.axes)
         itemsize = np.dtype(np.intp).itemsize if task.positions else x.itemsize
-        is_spilled = pages_of(x) is not None or spill.takes(math.prod(shape) * itemsize)
-        if not group.all_reduce(np.array([int(is_spilled)]), np.add)[0]:
-            del x
+        if not _any(group, pages_of(x) is not None or spill.takes(math.prod(shape) * itemsize)):
             return sort(task, worker, shards)
         if task.positions:
             start, stop = dim.spans[task.result.part(task.axis, worker.rank)][0]
@@ -36,15 +37,47 @@ def conserving(sort: Call) -> Call:
             before = sum(map(_bits_in, parts)) * (math.prod(shape) // max(1, stop - start))
         else:
             before = _bits_in(x)
-        del x
         (out,) = results = sort(task, worker, shards)
-        spill.finish(out)  # first, so that no damage falls between this check and the checksums
-        change = np.array([(_bits_in(out) - before) % 2**64], np.uint64)
-        if group.all_reduce(change, np.add)[0]:
-            spill.error = spill.error or spill.damaged("a sort has not kept its elements")
+        _check(group, out, before)
         return results
 
     return checked
+
+
+def accounting(distinct: Call) -> Call:
+    """For `Distinct.__call__`, which must `account` for what it takes in and for what it drops."""
+
+    @functools.wraps(distinct)
+    def checked(task: Any, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        group, itemsize = Group(worker, task.axes), shards[0].dtype.itemsize
+        if not _any(group, spill.takes(task.capacity * itemsize)):
+            return distinct(task, worker, shards)
+        token = _balance.set(balance := [0])
+        try:
+            out, counts = distinct(task, worker, shards)
+        finally:
+            _balance.reset(token)
+        _check(group, out[: counts[group.member]], balance[0])
+        return [out, counts]
+
+    return checked
+
+
+def account(elements: np.ndarray, sign: int, where: Any = ...) -> None:
+    """Note elements that are taken in (1) or dropped (-1), if a balance is being kept."""
+    if balance := _balance.get():
+        balance[0] += sign * _bits_in(elements[where])
+
+
+def _any(group: Group, is_spilled: bool) -> bool:
+    return bool(group.all_reduce(np.array([int(is_spilled)]), np.add)[0])
+
+
+def _check(group: Group, out: np.ndarray, expected: int) -> None:
+    spill.finish(out)  # first, so that no damage falls between this check and the checksums
+    change = np.array([(_bits_in(out) - expected) % 2**64], np.uint64)
+    if group.all_reduce(change, np.add)[0]:
+        spill.error = spill.error or spill.damaged("a sort has not kept its elements")
 
 
 def _bits_in(x: np.ndarray) -> int:

@@ -19,7 +19,7 @@ from skerry.layout.tiles import TILE, tiles
 from skerry.net.transport import Message
 from skerry.ops import blockwise
 from skerry.ops.blockwise import lines_fit
-from skerry.ops.conservation import conserving
+from skerry.ops.conservation import account, accounting, conserving
 from skerry.ops.group import Group
 from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
 from skerry.units import MiB
@@ -29,6 +29,7 @@ from skerry.worker.lazy import read
 from skerry.worker.spill import pages_of, spill
 
 _INTP = np.dtype(np.intp)
+_MOST_STEPS = 3000  # of a quickselect: far more than it takes, unless its runs are damaged
 # More rounds take less memory. An argsort's buffers are several times the size of a sort's.
 _SORT_ROUNDS, _ARGSORT_ROUNDS = 8, 24
 _PIECE = 4 * MiB  # of a spilled line, that is sorted at once
@@ -183,6 +184,7 @@ class Distinct:
     capacity: int
     rounds: int
 
+    @accounting
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         (x,), group, count = shards, Group(worker, self.axes), 0
         run = memory.untouched((x.size,), x.dtype)
@@ -306,6 +308,7 @@ def _drop_repeats(run: np.ndarray, before: Any = ()) -> np.ndarray:
         tile = run[box]
         new = np.append(not len(before) or before[0] != tile[0], tile[1:] != tile[:-1])
         before, kept = tile[-1:].copy(), tile if new.all() else tile[new]
+        account(tile, -1, ~new)
         run[count : (count := count + len(kept))] = kept
     return run[:count]
 
@@ -330,6 +333,8 @@ def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarr
     for step in itertools.count(1):
         if not len(left):
             break
+        if step > _MOST_STEPS:
+            raise spill.damaged("a run that was sorted is no longer in order")
         # Aiming is quickest if the runs are alike, and chance guards against the other cases.
         width, aim = (high - low)[left], (targets - below + 0.5)[left] / (above - below)[left]
         offers, some = np.zeros(len(left), offer), width > 0
@@ -390,7 +395,9 @@ def sorted_copy(x: np.ndarray) -> np.ndarray:
 def distinct_numbers(x: np.ndarray) -> np.ndarray:
     """Like `np.unique`, but without NaN."""
     ordered = sorted_copy(x)
-    return _drop_repeats(ordered[~np.isnan(ordered)] if np.isnan(ordered[-1:]).any() else ordered)
+    numbers = ordered[~np.isnan(ordered)] if np.isnan(ordered[-1:]).any() else ordered
+    account(numbers, 1)
+    return _drop_repeats(numbers)
 
 
 def sort_in_place(lines: np.ndarray) -> None:

@@ -348,4 +348,5 @@ def test_nor_do_sorts(tmp_path, dtype):
         x = sk.asarray(data)
         assert np.array_equal(sk.sort(x).to_numpy(), np.sort(data, stable=True), equal_nan=True)
         assert np.array_equal(sk.argsort(x).to_numpy(), np.argsort(data, stable=True))
+        assert np.isin(x, x).sum() == np.count_nonzero(data == data)
         assert mesh.stats().bytes_spilled
