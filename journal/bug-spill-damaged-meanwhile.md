@@ -18,19 +18,25 @@ Stages, exchanges and moves to disk tell `Spill.finish` of each piece as they wr
 gets its checksum as soon as it is whole. Operands are checked again after a step, also those
 beneath a streamed value. An array that is on disk already keeps its checksums.
 
-Still sealed at the step's end: results that a step works on in place over several passes (long
-sorts, scans, sums of terms), and those written in stretches of under 256 bytes. A stage that writes straight over its operand
-checks each run just before its tile, as does a user's gufunc. Any other donated operand is checked only before its step. Closing that needs a check before each pass in each kernel; the
+A stage that writes straight over its operand checks each run just before its tile, as does a user's gufunc.
+A scan of a long line checks and seals the runs as it passes them. Sorts, `unique` and indexing go over their files in no
+such order, but only move elements. So `ops/conservation.py` compares the sum of the bits that went in with that of the
+result. A quickselect, which need not end on a damaged run, now has a limit.
+
+Still sealed only at the step's end: results that are added to or assigned to in any order (`bincount`, totals of groups,
+`x[index] = y`, sums of terms), `searchsorted`'s, and those written in stretches of under 256 bytes. Scratch that is on disk has no
+checksums, and any other donated operand is checked only before its step. Closing that needs a check around each batch in each kernel; the
 system does not tell us reliably which pages have been written.
 
 ## Cost
 
 Each step checks its spilled operands twice. If they do not fit in the system's cache, that is a
-third read from the disk where there were two.
+third read from the disk where there were two. A sort, `unique` or selection that spills goes over its elements twice more. One that
+does not spill pays one small all-reduce to find that out, unless it is a selection.
 
 ## Tests
 
 `spill_that_is_damaged_as_it_is_written_is_noticed` in `tests/io/cases_disks.py`;
 `test_damage_while_a_step_reads_never_becomes_a_value` in `tests/io/formats/test_spill.py`.
-Also `spill_that_is_damaged_while_it_is_written_over_is_noticed` in `tests/io/cases_disks.py`.
-Expected to fail, in that file: `spill_that_is_damaged_during_the_scan_of_one_long_line_is_noticed`.
+Also the other cases named `spill_that_is_damaged_...` there, and the tests of false alarms at the end of `test_spill.py`.
+Expected to fail, in the first file: `spill_that_is_damaged_while_counts_are_added_to_it_is_noticed`.

@@ -453,6 +453,23 @@ def spill_that_is_damaged_during_unique_is_noticed():
 
 
 @case("wrong", seconds=90)
+def spill_that_is_damaged_during_a_selection_is_noticed():
+    """So is indexing, by a mask or by numbers."""
+    for select in (lambda x: x[x > 5], lambda x: x[x.astype(int) - 1]):
+        result = _with_a_new_file_damaged(select)
+        assert result is None or result.min() >= 1, "a zero has been selected"
+
+
+@known_bug
+@case("wrong", seconds=90)
+def spill_that_is_damaged_while_counts_are_added_to_it_is_noticed():
+    """Cause: a step that adds to its result, or writes over part of it, in any order, is sealed
+    only as it ends. Fix: check and seal the runs that each batch touches."""
+    result = _with_a_new_file_damaged(lambda x: sk.bincount(x.astype(int))[1:])
+    assert result is None or result.min() == 1, "a number has not been counted"
+
+
+@case("wrong", seconds=90)
 def spill_that_is_damaged_during_the_scan_of_one_long_line_is_noticed():
     """The start of a result is damaged on disk while its end is being computed."""
     with sk.Mesh(1, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:

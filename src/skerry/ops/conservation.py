@@ -1,11 +1,12 @@
-"""Noticing damage to spill during a sort, which goes over its files too often for their checksums.
+"""Noticing damage to spill during steps that cannot take its checksums as they go.
 
-A sort only moves elements. So the sum of their bits, over all the workers, must not change.
+A sort or a selection only moves elements. So the sum of their bits must not change.
 """
 
+import contextlib
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -52,15 +53,37 @@ def accounting(distinct: Call) -> Call:
         group, itemsize = Group(worker, task.axes), shards[0].dtype.itemsize
         if not _any(group, spill.takes(task.capacity * itemsize)):
             return distinct(task, worker, shards)
-        token = _balance.set(balance := [0])
-        try:
+        with _keeping_balance() as balance:
             out, counts = distinct(task, worker, shards)
-        finally:
-            _balance.reset(token)
         _check(group, out[: counts[group.member]], balance[0])
         return [out, counts]
 
     return checked
+
+
+def writing_once(route: Call) -> Call:
+    """For a task that writes each element of a new result once, in any order, and must `account`
+    for them. One that is not `fresh` changes an old array, and goes unchecked."""
+
+    @functools.wraps(route)
+    def checked(task: Any, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        if not (spill.is_taking and getattr(task, "fresh", True)):
+            return route(task, worker, shards)
+        with _keeping_balance() as balance:
+            (out,) = route(task, worker, shards)
+        _check(Group(worker, ()), out, balance[0])
+        return [out]
+
+    return checked
+
+
+@contextlib.contextmanager
+def _keeping_balance() -> Iterator[list[int]]:
+    token = _balance.set(balance := [0])
+    try:
+        yield balance
+    finally:
+        _balance.reset(token)
 
 
 def account(elements: np.ndarray, sign: int, where: Any = ...) -> None:
@@ -77,7 +100,7 @@ def _check(group: Group, out: np.ndarray, expected: int) -> None:
     spill.finish(out)  # first, so that no damage falls between this check and the checksums
     change = np.array([(_bits_in(out) - expected) % 2**64], np.uint64)
     if group.all_reduce(change, np.add)[0]:
-        spill.error = spill.error or spill.damaged("a sort has not kept its elements")
+        spill.error = spill.error or spill.damaged("its elements are not those that were written")
 
 
 def _bits_in(x: np.ndarray) -> int:

@@ -14,6 +14,7 @@ import numpy as np
 
 from skerry.layout import Dim, Factor, Layout, Spec
 from skerry.layout.tiles import TILE, Box, extent, inside, tiles
+from skerry.ops.conservation import account, writing_once
 from skerry.ops.group import Group
 from skerry.ops.lookups import combine_at
 from skerry.ops.routing import BUFFERS, ITEM, Batch, Wave, batch_size, budget, numbers, rounds
@@ -180,6 +181,7 @@ class Pull:
     fresh: bool  # the array here is new, and every row of it is paired
     once: bool = False  # no row there is wanted twice, so a donated one is freed once it is sent
 
+    @writing_once
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         route, frees = self.route, self.once and _has_long_rows(shards[0])
         source, *operands = shards[not self.fresh :]
@@ -209,6 +211,7 @@ class Pull:
                     sent += [rows] * frees
                 values = fetched if batch.copies is None else fetched[batch.copies]
                 here.set(batch.here, box, values)
+                account(values, 1)
             if frees:
                 memory.usage.adjust(out, len(batch.there) * (size := source[0].nbytes))
                 for row in np.concatenate(sent).tolist():
@@ -234,6 +237,7 @@ class Pull:
             index = index - layout.dims[d].cuts[layout.part(d, worker.rank)]
         if out.size:
             source.take(index, d, out, mode="wrap")  # the default mode buffers `out`
+            account(out, 1)
 
 
 @dataclass(frozen=True)
@@ -274,6 +278,7 @@ class Push:
                             there.set(rows[stretch][wins], box, arrived[stretch][wins])
                     else:
                         there.set(rows, box, arrived)
+                        account(arrived, 1)
             yield batch
 
 

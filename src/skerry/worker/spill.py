@@ -141,6 +141,11 @@ class Spill:
         self._wanted.set()
         return pages
 
+    @property
+    def is_taking(self) -> bool:
+        """Whether the running step makes its results on disk."""
+        return bool(self._sizes)
+
     def finish(self, written: np.ndarray) -> None:
         """The running step will not write these elements again, and says so only once. Runs that
         are now whole get their checksums, before the disk has had any chance to damage them."""

@@ -350,3 +350,21 @@ def test_nor_do_sorts(tmp_path, dtype):
         assert np.array_equal(sk.argsort(x).to_numpy(), np.argsort(data, stable=True))
         assert np.isin(x, x).sum() == np.count_nonzero(data == data)
         assert mesh.stats().bytes_spilled
+
+
+def test_nor_do_selections(tmp_path):
+    rng = np.random.default_rng(0)
+    data, rows = rng.random((2**11, 2**10)), rng.integers(0, 2**11, 3000)
+    data[::3, ::5] = np.nan
+    selections = [
+        lambda x: x[x > 0.1],
+        lambda x: x[rows],
+        lambda x: x[:, rows % 1000],
+        lambda x: x[rows % 7 * 9, ::2][x[0, rows % 1000] > 0.1],
+        lambda x: np.repeat(x, rows[: 2**11] % 3, 0),
+        lambda x: np.argwhere(x > 0.3),
+    ]
+    with sk.Mesh(2, memory_limit="8 MiB", spill=tmp_path):
+        x = sk.asarray(data)
+        for select in selections:
+            assert np.array_equal(select(x).to_numpy(), select(data), equal_nan=True)
