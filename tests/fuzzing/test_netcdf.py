@@ -116,3 +116,11 @@ def test_the_driver_unpickles_nothing_from_its_reader(tmp_path):
     with pytest.raises(RuntimeError, match="crashed"):
         sandbox.call(answer_with_a_pickle, str(tmp_path / "sprung"))
     assert not (tmp_path / "sprung").exists()
+
+
+def test_a_negative_length_is_refused(reader, tmp_path):
+    content = bytearray((path := written(tmp_path, "NETCDF3_64BIT_DATA")).read_bytes())
+    content[4] = 0xFE  # the top of the number of records
+    path.write_bytes(content)
+    with reader.mesh.as_default(), pytest.raises(sk.StoreError, match="negative"):
+        sk.open_netcdf(path, "x")

@@ -48,6 +48,8 @@ class File(ABC):
 
     def check(self) -> None:
         """Raises if the metadata cannot be true, or would take all the driver's memory."""
+        if min((*self.shape, *self.grain), default=0) < 0:
+            raise ValueError(f"its shape, {self.shape}, or that of its chunks is negative")
         if 0 in self.grain or 0 in self.part_shape:
             raise ValueError("its chunks are empty")
         parts, chunks = (
