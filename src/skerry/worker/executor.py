@@ -127,12 +127,7 @@ class Executor:
             worker.has_abandoned = True
             results, spoilt = self._blanks(step), ()
         board[_ALONE] = 0
-        if spill.error:  # It has found damage in an operand, and its results are in memory.
-            spoilt = [Fault(worker.sequence, board[_SITE], spill.error)] * len(names)
-            spill.error = None
-        if read:
-            spoilt = self._look_again(step, read, names, spoilt)
-        self._origins.note(names, origins, step.replies)
+        spoilt = self._look_again(step, read, names, spoilt)
         values.update(zip(names, results, strict=True))
         if worker.has_abandoned:
             self._void += names
@@ -232,14 +227,19 @@ class Executor:
     def _look_again(
         self,
         step: Step,
-        read: list[list[np.ndarray]],
+        read: Sequence[list[np.ndarray]],
         names: list[int],
         spoilt: Sequence[Fault | None],
     ) -> Sequence[Fault | None]:
         """A long step reads from the disk anew, well after its operands were first checked."""
         worker = self._worker
+        if spill.error:  # The step itself has found damage, though its results are in memory.
+            spoilt = [Fault(worker.sequence, worker.board[_SITE], spill.error)] * len(names)
+            spill.error = None
+        if not read:
+            return spoilt
         if type(step) is Stage and step.lazy:
-            self._beneath |= dict.fromkeys(names, read)
+            self._beneath |= dict.fromkeys(names, list(read))
             return spoilt
         if worker.has_abandoned or not (error := next(filter(None, map(spill.damage, read)), None)):
             return spoilt
