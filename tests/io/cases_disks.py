@@ -26,7 +26,7 @@ import zarr
 
 import skerry as sk
 from skerry.io.formats import errands
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 warnings.simplefilter("ignore")
 
