@@ -132,6 +132,7 @@ class Executor:
             results, spoilt = self._blanks(step), ()
         board[_ALONE] = 0
         spoilt = self._look_again(step, read, names, spoilt)
+        self._origins.note(names, origins, step.replies)
         values.update(zip(names, results, strict=True))
         if worker.has_abandoned:
             self._void += names
@@ -244,7 +245,7 @@ class Executor:
         if not read:
             return spoilt
         if type(step) is Stage and step.lazy:
-            self._beneath |= dict.fromkeys(names, list(read))
+            self._beneath |= {name: list(read) for name in names}
             return spoilt
         if worker.has_abandoned or not (error := next(filter(None, map(spill.damage, read)), None)):
             return spoilt
