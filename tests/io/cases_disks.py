@@ -26,7 +26,7 @@ import zarr
 
 import skerry as sk
 from skerry.io.formats import errands
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -410,6 +410,65 @@ def spill_that_is_damaged_while_it_is_written_over_is_noticed():
             del x
             least = float(y.persist().min())
             assert least == 1, f"the least of numbers from 1 up is {least}"
+
+
+def _with_a_new_file_damaged(operation):
+    """`operation` of the numbers from 1 up, unless it raises. The start of the first spill file
+    that it makes is zeroed once its middle has been written."""
+    count = 2**23
+    with sk.Mesh(2, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:
+        x = (sk.arange(count) * 7919 % count + 1.0).persist()
+        old, has_ended = {os.stat(path).st_ino for path in spill_files(mesh)}, threading.Event()
+
+        def damage():
+            while not has_ended.is_set():
+                for path in spill_files(mesh):
+                    with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
+                        status = os.fstat(descriptor := file.fileno())
+                        is_begun = any(os.pread(descriptor, 8, status.st_size // 4))
+                        if status.st_ino not in old and is_begun:
+                            return os.pwrite(descriptor, bytes(4096), 0)
+            return None
+
+        harm = pool.submit(damage)
+        try:
+            return np.asarray(operation(x).persist())
+        except sk.StoreError:
+            return None
+        finally:
+            has_ended.set()
+            harm.result()
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_a_sort_is_noticed():
+    """A sort raises, or is right."""
+    result = _with_a_new_file_damaged(sk.sort)
+    assert result is None or (result == np.arange(1, 2**23 + 1)).all(), "its elements have changed"
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_unique_is_noticed():
+    """So is `unique`."""
+    result = _with_a_new_file_damaged(sk.unique_values)
+    assert result is None or np.array_equal(result, np.arange(1, 2**23 + 1)), "values have changed"
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_a_selection_is_noticed():
+    """So is indexing, by a mask or by numbers."""
+    for select in (lambda x: x[x > 5], lambda x: x[x.astype(int) - 1]):
+        result = _with_a_new_file_damaged(select)
+        assert result is None or result.min() >= 1, "a zero has been selected"
+
+
+@known_bug
+@case("wrong", seconds=90)
+def spill_that_is_damaged_while_counts_are_added_to_it_is_noticed():
+    """Cause: a step that adds to its result, or writes over part of it, in any order, is sealed
+    only as it ends. Fix: check and seal the runs that each batch touches."""
+    result = _with_a_new_file_damaged(lambda x: sk.bincount(x.astype(int))[1:])
+    assert result is None or result.min() == 1, "a number has not been counted"
 
 
 @case("wrong", seconds=90)

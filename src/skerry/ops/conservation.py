@@ -1,0 +1,115 @@
+"""Noticing damage to spill during steps that cannot take its checksums as they go.
+
+A sort or a selection only moves elements. So the sum of their bits must not change.
+"""
+
+import contextlib
+import functools
+import math
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from typing import Any
+
+import numpy as np
+
+from skerry.layout.tiles import tiles
+from skerry.ops.group import Group
+from skerry.worker.context import Worker
+from skerry.worker.spill import pages_of, spill
+
+Call = Callable[[Any, Worker, list[Any]], list[np.ndarray]]
+
+_balance: ContextVar[list[int] | None] = ContextVar("balance", default=None)
+
+
+def conserving(sort: Call) -> Call:
+    """For `SortLines.__call__`. The result of an argsort must have each position once a line."""
+
+    @functools.wraps(sort)
+    def checked(task: Any, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        (x,), dim = shards, task.result.dims[task.axis]
+        shape, group = task.result.local_shape(worker.rank), Group(worker, dim.axes)
+        itemsize = np.dtype(np.intp).itemsize if task.positions else x.itemsize
+        if not _any(group, pages_of(x) is not None or spill.takes(math.prod(shape) * itemsize)):
+            return sort(task, worker, shards)
+        if task.positions:
+            start, stop = dim.spans[task.result.part(task.axis, worker.rank)][0]
+            parts = (np.arange(start + s.start, start + s.stop) for (s,) in tiles((stop - start,)))
+            before = sum(map(_bits_in, parts)) * (math.prod(shape) // max(1, stop - start))
+        else:
+            before = _bits_in(x)
+        (out,) = results = sort(task, worker, shards)
+        _check(group, out, before)
+        return results
+
+    return checked
+
+
+def accounting(distinct: Call) -> Call:
+    """For `Distinct.__call__`, which must `account` for what it takes in and for what it drops."""
+
+    @functools.wraps(distinct)
+    def checked(task: Any, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        group, itemsize = Group(worker, task.axes), shards[0].dtype.itemsize
+        if not _any(group, spill.takes(task.capacity * itemsize)):
+            return distinct(task, worker, shards)
+        with _keeping_balance() as balance:
+            out, counts = distinct(task, worker, shards)
+        _check(group, out[: counts[group.member]], balance[0])
+        return [out, counts]
+
+    return checked
+
+
+def writing_once(route: Call) -> Call:
+    """For a task that writes each element of a new result once, in any order, and must `account`
+    for them. One that is not `fresh` changes an old array, and goes unchecked."""
+
+    @functools.wraps(route)
+    def checked(task: Any, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        if not (spill.is_taking and getattr(task, "fresh", True)):
+            return route(task, worker, shards)
+        with _keeping_balance() as balance:
+            (out,) = route(task, worker, shards)
+        _check(Group(worker, ()), out, balance[0])
+        return [out]
+
+    return checked
+
+
+@contextlib.contextmanager
+def _keeping_balance() -> Iterator[list[int]]:
+    token = _balance.set(balance := [0])
+    try:
+        yield balance
+    finally:
+        _balance.reset(token)
+
+
+def account(elements: np.ndarray, sign: int, where: Any = ...) -> None:
+    """Note elements that are taken in (1) or dropped (-1), if a balance is being kept."""
+    if balance := _balance.get():
+        balance[0] += sign * _bits_in(elements[where])
+
+
+def _any(group: Group, is_spilled: bool) -> bool:
+    return bool(group.all_reduce(np.array([int(is_spilled)]), np.add)[0])
+
+
+def _check(group: Group, out: np.ndarray, expected: int) -> None:
+    spill.finish(out)  # first, so that no damage falls between this check and the checksums
+    change = np.array([(_bits_in(out) - expected) % 2**64], np.uint64)
+    if group.all_reduce(change, np.add)[0]:
+        spill.error = spill.error or spill.damaged("its elements are not those that were written")
+
+
+def _bits_in(x: np.ndarray) -> int:
+    """NumPy's sort may change a NaN's bits. The words are short, so a page never adds up to 0."""
+    total = 0
+    for box in tiles(x.shape):
+        spill.trim()
+        tile = np.ascontiguousarray(x[box]).reshape(-1)
+        if tile.dtype.kind in "fc":
+            tile = np.where(np.isnan(tile), np.nan, tile + 0).astype(tile.dtype, copy=False)
+        total += int(tile.view(f"u{min(4, tile.itemsize)}").sum(dtype=np.uint64))
+    return total
