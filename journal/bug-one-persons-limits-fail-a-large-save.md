@@ -4,8 +4,8 @@ Kind: crash. State: fixed.
 
 ## How it showed
 
-Calls beyond a person's 1,024 links to a server raised `ConnectionResetError`, where the documents said that they wait. A dict whose record
-passed 16 MiB was written in full, and then its commit failed with no reason given.
+Calls beyond a person's 1,024 links to a server raised `ConnectionResetError`, where the documents said that they wait: 366 of 1,600 callers
+of a slow server did, and now none does. By reading, a dict whose record passed 16 MiB was written in full, and then its commit failed with no reason given.
 
 ## Cause
 

@@ -23,3 +23,5 @@
 **The eight saves.** A spill lane with three drivers was run at 650ea22 with each of the seeds 506563, 478496 and 511289, for ten minutes, all
 three at once on two cores. They struck 10, 15 and 12 faults. Each lane's `verify` gave 28 rows, all `ok`, and printed no error. The checker found nothing broken, but that such short lanes
 never finished one or two kinds of job. This is not the same order of faults, which follows a lane's place in its campaign, and the load was not the 400 of that day.
+
+After these fixes, a local lane and a cluster lane with two drivers each (seed 628727) struck 57 faults in six minutes, with no violation.
