@@ -20,6 +20,7 @@ from skerry.driver import operations
 from skerry.ops.quantiles import Quantiles, of_weighted_lines, quantiles
 
 _SKIPPING_NAN = (np.nanmedian, np.nanquantile, np.nanpercentile)
+_WEIGHTED = 48  # bytes an element, as measured, for NumPy's argsort, sorted copies and totals
 
 
 def _median(reference: Callable[..., Any]) -> Callable[..., Array]:
@@ -73,6 +74,7 @@ def _weighted(
         axes=[axes, axes, (0,)],
         output_dtypes=dtype,
         output_sizes={"q": np.size(q)},
+        workspace=_WEIGHTED,
     )
     kept = [1 if d in axes else n for d, n in enumerate(x.shape)] if keepdims else result.shape[1:]
     return Array(operations.reshape(result._get(), (*np.shape(q), *kept)))
