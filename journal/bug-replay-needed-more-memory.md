@@ -1,6 +1,6 @@
 # A replay is refused under the limit that the job kept
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ A replay plans all live values as one batch, in another order than the job's.
 
 ## Fix
 
-If that does not fit, it makes them one at a time, in the order in which the job stored them. That is still
-not the job's own schedule, and 2 of 138 short random programs under tight limits were still refused.
+If that does not fit, it makes them one at a time. Failing that, it drops what it has and follows the job's own course: each
+node remembers the batch that first stored it, and those batches are sent again in order, each with only the sources that it needs.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None for a replay that fitted before.
 ## Tests
 
 tests/driver/recovery/cases_hangs.py: `replay_is_refused_under_the_limit_that_the_job_kept`.
-Still open there: `replay_of_a_job_that_waited_between_steps_fits_its_limit`.
+And there too: `replay_of_a_job_that_waited_between_steps_fits_its_limit`.

@@ -39,6 +39,7 @@ class Node:
     name: int | None = None  # under which the workers hold it
     on_disk = False  # and whether it has been spilled
     last_name = -1  # under which they were last told to drop it
+    batch = -1  # the first name of the batch that first stored it
     holds = 0
     seen = False  # it has been computed, and not kept
     is_asked = False  # it was required of a batch, and not stored only because there was room

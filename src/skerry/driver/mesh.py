@@ -221,7 +221,7 @@ class Mesh:
         has_room = partial(saving.has_room, program)
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve, has_room)
         self._time_limit = TimeLimit(program, self._supervisor, program.checkpoints, launcher)
-        self._short_batches = ShortBatches(program, launcher)
+        self._short_batches = ShortBatches(program, launcher, self._time_limit.between_batches)
         self._shorten_batches()
         program.retrying = self._supervisor.retrying
         program.cancel = self._supervisor.cancel

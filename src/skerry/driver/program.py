@@ -8,7 +8,7 @@ import pickle
 import threading
 import time
 import weakref
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, Any, Protocol, TypeVar
@@ -45,6 +45,8 @@ BATCH_LENGTH = 2048
 # but the first few of a long loop's are then alike, and find their schedule ready.
 _HASTE, _SMALL_WORK = 4, 8 * MiB
 _ELBOW_ROOM = 2  # arrays that must fit beside all that a short batch leaves on the workers
+# A run of so many calls, or of so many to users' functions, is cut short even if that means spill.
+_SLOW_RUN, _SLOW_FOREIGN = 256, 8
 _MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
 _MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
 _log = logging.getLogger("skerry")
@@ -103,6 +105,9 @@ class Program:
         # each piece of a long program had to wait for the workers.
         self.most_fresh = math.inf
         self.on_cut: Callable[[float], None] = lambda seconds: None
+        # It is also shown each call, and what is about to be asked for. None means all that lives.
+        self.on_call: Callable[[Step], None] | None = None
+        self.approach: Callable[[Sequence[Node] | None], None] = lambda nodes: None
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
         self.callbacks: deque[Callable[[], None]] = deque()  # from finalisers, in any thread
         self.lock = threading.RLock()
@@ -264,6 +269,7 @@ class Program:
 
     def compute(self, values: Sequence[Value], alone: bool = False) -> None:
         """Have the workers start on these now, and keep them. If `alone`, on nothing else."""
+        self.approach([x.node for x in values])
         self._flush([x.node for x in values], [] if alone else None)
 
     def tell(
@@ -299,6 +305,7 @@ class Program:
             finally:  # a traceback must not keep them, or a recovery would compute them
                 results.clear()
 
+        self.approach(self._nodes(operands))
         replies, results = self.retrying(attempt)
         faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
         if faults:
@@ -325,6 +332,7 @@ class Program:
 
     def compute_all(self) -> None:
         """Start on every live array that fits. Raises if one could never be read."""
+        self.approach(None)
         self._collect()
         self.graph.waited_at = next_serial()
         wanted = [node for node in self.graph.pending if node.serial > self.graph.cancelled_at]
@@ -373,6 +381,8 @@ class Program:
             if on_move := _on_move():
                 on_move(self, step)
             self.ledger.bounds += step.moved_is_bound
+        if self.on_call:
+            self.on_call(step)
         return self.graph.add(step, operands, arguments, self.site)
 
     def _nodes(self, values: Sequence[Value]) -> tuple[Node, ...]:
@@ -406,14 +416,42 @@ class Program:
         is_long = count * self._haste >= BATCH_LENGTH // 2
         if is_long or 2 * count >= self.most_fresh:
             cut, crossing = quietest_cut(graph.fresh)
-            # A short run may have no quiet place, and a job that only just fits must still fit.
-            needed = graph.nbytes + crossing + _ELBOW_ROOM * largest
-            if not is_long and needed > (self.ledger.limit or math.inf):
+            if not (is_long or self.may_cut(graph.fresh, cut, crossing)):
                 self._uncut = count
                 return
             older, graph.fresh = graph.fresh[:cut], graph.fresh[cut:]
             self._flush([], older)
             self.on_cut(time.monotonic() - began)
+
+    def may_cut(self, waiting: Sequence[Node], cut: int, crossing: int) -> bool:
+        """Whether to send the first few of some calls alone, which leaves `crossing` bytes stored.
+
+        A short run may have no quiet place, and a job that only just fits must still fit.
+        """
+        largest = max((x.nbytes for x in waiting if len(x.step.results) == 1), default=0)
+        limit = self.ledger.limit or math.inf
+        if self.graph.nbytes + crossing + _ELBOW_ROOM * largest <= limit:
+            return True
+        uses = Counter(x for node in waiting[:cut] for x in node.operands if x.name is not None)
+        if crossing <= sum(x.nbytes for x, count in uses.items() if count == x.holds):
+            return True  # It frees as much as it stores, as each link of a chain does.
+        is_slow = len(waiting) >= _SLOW_RUN or sum(x.step.foreign for x in waiting) >= _SLOW_FOREIGN
+        return is_slow and crossing <= min(limit, self.ledger.disk or 0)
+
+    def store_on_the_way(self, nodes: list[Node]) -> None:
+        """Send a batch that makes these alone. Nobody has asked for them, so they may give way."""
+        began, unasked = time.monotonic(), [node for node in nodes if not node.is_asked]
+        try:
+            self._flush(nodes, [])
+        finally:
+            for node in unasked:
+                node.is_asked = False
+        self.on_cut(time.monotonic() - began)
+
+    @property
+    def settled_before(self) -> float:
+        """Nodes with lower serials are those of operations that have ended. Errands have none."""
+        return -1 if self._aside else self._began if self.in_operation else math.inf
 
     def _flush(
         self,
@@ -426,7 +464,7 @@ class Program:
         self._collect()
         graph = self.graph
         # What the running operation has made so far may be only a step on its way.
-        began = -1 if self._aside else self._began if self.in_operation else math.inf
+        began = self.settled_before
         optional, later = self._candidates(required, optional, everything, began)
         for node in required:
             node.is_asked = True
@@ -518,6 +556,7 @@ class Program:
         ledger.count(counted, exactly=not self.session)
         for k, slot in planned.kept:
             graph.store(nodes[k], names[slot])
+            nodes[k].batch = self.first_name if nodes[k].batch < 0 else nodes[k].batch
         for k, slot in (*planned.held, *planned.kept) if planned.spilled else ():
             if slot in planned.spilled:
                 graph.place(nodes[k], True)

@@ -27,7 +27,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 ROWS = (sk.Shard(0),)
 PROMISE = 30
@@ -759,7 +759,6 @@ def program_that_a_function_started_outlives_the_mesh():
     assert not is_left, "the model was still running 5 s after the mesh had closed"
 
 
-@known_bug
 @case("promise", seconds=60)
 def replay_of_a_job_that_waited_between_steps_fits_its_limit():
     """A job that kept to `memory_limit` with no spill is recovered under that limit."""

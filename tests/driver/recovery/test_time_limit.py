@@ -4,11 +4,16 @@ import math
 import time
 from types import SimpleNamespace as Stub
 
+import numpy as np
 import pytest
 import reanalysis
+import zarr
 
 import skerry as sk
 from skerry.driver.recovery.time_limit import ShortBatches, TimeLimit
+from skerry.plan.steps import Report
+
+DATA = np.arange(2e6).reshape(2000, 1000)
 
 
 def test_a_request_to_move_that_outlasts_its_job_does_not_give_up_the_next():
@@ -47,3 +52,48 @@ def test_short_batches_do_not_get_a_job_that_fits_refused(shards):
         mesh.wait()
         results = reanalysis.run(sk, **{k: inputs.pop(k) for k in list(inputs)}, watch=False)
         assert mesh.stats().peak_bytes <= limit and results
+
+
+@pytest.fixture
+def limited(tmp_path):
+    """A mesh whose job has a time limit, and which is asked to move on between any two batches."""
+    zarr.create_array(tmp_path / "in", data=DATA, chunks=(100, 1000))
+    with sk.Mesh(2, store=(tmp_path / "store").as_uri()) as mesh:
+        moves = []
+
+        def between():
+            if len(moves) < 2:
+                moves.append(mesh._program.checkpoints.release())
+            mesh._time_limit.between_batches()
+
+        launcher = Stub(ends=time.monotonic() + 3600, can_renew=True)
+        ShortBatches(mesh._program, launcher, between).look()
+        x = sk.open_zarr(tmp_path / "in", placements=(sk.Shard(0),))
+        for _ in range(40):
+            x = sk.add(*sk.apply_gufunc(np.modf, "(n)->(n),(n)", x, output_dtypes=[float] * 2)) + 1
+        yield mesh, x, moves
+
+
+@pytest.mark.parametrize("end", ["read", "wait", "persist", "save", "write"])
+def test_a_chain_on_a_file_can_move_to_another_job_whatever_needs_it(limited, tmp_path, end):
+    mesh, x, moves = limited
+    if end == "wait":
+        mesh.wait()
+    elif end == "persist":
+        x = x.persist()
+    elif end == "save":
+        sk.save(x, "x")
+        x = sk.load("x")
+    elif end == "write":
+        sk.to_zarr(x, tmp_path / "out")
+        x = sk.open_zarr(tmp_path / "out")
+    assert (x.to_numpy() == DATA + 40).all() and moves == [True, True]
+
+
+def test_a_few_rows_of_a_chain_on_a_file_do_not_read_all_of_it(limited, tmp_path):
+    mesh, _, _ = limited
+    x = sk.open_zarr(tmp_path / "in", placements=(sk.Shard(0),))
+    for _ in range(100):
+        x = x + 1
+    assert (x[:2].to_numpy() == DATA[:2] + 100).all()
+    assert sum(x[3] for x in mesh._program.ask(Report()).values()) < DATA.nbytes / 2

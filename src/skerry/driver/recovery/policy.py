@@ -112,6 +112,7 @@ class CheckpointPolicy:
             pins = [x.pin for node in nodes for x in (node, *node.sources)]
             return save(any(pin and pin.version.name == name for pin in pins))
 
+        self._program.approach([value.node for value in values])
         sources = self.restartable(attempt)
         self.lineage.withdraw(name)
         for value, source in zip(values, sources, strict=True):

@@ -1,7 +1,10 @@
 """Computing the stored values again on new workers, as a second program that repeats the first."""
 
+import contextlib
 from collections import Counter
 from collections.abc import Sequence
+from itertools import groupby
+from operator import attrgetter
 
 from skerry.cluster.session import Session
 from skerry.driver import interrupts, sites
@@ -16,6 +19,7 @@ _FORGOTTEN = (
     "was saved over since, or outgrew the lineage that is kept for recovery "
     "(with store=, such arrays are checkpointed instead)"
 )
+_by_batch = attrgetter("batch")
 
 
 class SourceGone(Exception):
@@ -33,6 +37,7 @@ class Replay:
         self._main, self._gone = main, gone
         # A copy of a file is read again when it is next needed, unless it has been saved since.
         self._wanted = [x for x in main.graph.stored if not x.rereadable or self._source(x)]
+        self._wanted.sort(key=lambda node: node.name or 0)  # as the job stored them
         self.nodes = ancestors(self._wanted, lambda node: self._source(node) is not None)
         self._undigested: dict[Node, Node] = {}  # each with its twin, which may get the digests
         self.given = [node for node in self.nodes if self._source(node)]
@@ -51,14 +56,20 @@ class Replay:
     def run(self, session: Session) -> None:
         """The main program is changed only at the end, so a replay that fails leaves no trace."""
         main = self._main
-        program = Program(main.mesh, main.policy, main.ledger.blank(), main.fuse)
-        program.session, program.owner, program.next_name = session, main.owner, main.next_name
+        program = self._blank(session, main.next_name)
         for node in ancestors([*main.graph.stored, *main.graph.pending], lambda _: False):
             if node.renew:
                 node.step = node.renew(program)
         try:
-            twins = self._repeat(program)
-            _compute(program, twins)
+            try:
+                twins = self._repeat(program, [self._wanted])
+                _compute(program, list(twins.values()))
+            except PlanError:  # It has taken another course than the job's, which is known to fit.
+                left = [*program.graph.drops, *(node.name for node in program.graph.stored)]
+                program = self._blank(session, program.next_name)
+                program.graph.drops = [name for name in left if name is not None]
+                twins = self._repeat(program, self._jobs_batches())
+                _compute(program, list(twins.values()))
             _check_files(program, list(twins.values()))
         except PlanError as error:
             raise misuse(
@@ -80,31 +91,51 @@ class Replay:
             main.graph.drops, main.next_name = [], program.next_name
             main.forget_workers()
 
-    def _repeat(self, program: Program) -> dict[Node, Value]:
+    def _blank(self, session: Session, next_name: int) -> Program:
+        main = self._main
+        program = Program(main.mesh, main.policy, main.ledger.blank(), main.fuse)
+        program.session, program.owner, program.next_name = session, main.owner, next_name
+        return program
+
+    def _jobs_batches(self) -> list[list[Node]]:
+        """What each batch of the job stored, of all that is to be repeated."""
+        stored = sorted((x for x in self.nodes if x.batch >= 0), key=_by_batch)
+        return [*(list(own) for _, own in groupby(stored, _by_batch)), self._wanted]
+
+    def _repeat(self, program: Program, batches: list[list[Node]]) -> dict[Node, Value]:
+        """Each batch but the last is sent as soon as it has been repeated."""
         given, wanted = set(self.given), set(self._wanted)
         uses = Counter(x for node in self.nodes if node not in given for x in node.operands)
-        twins: dict[Node, Node] = {}
-        graph = program.graph
-        for node in self.nodes:
-            program.begin(node.site)
-            if source := self._source(node):
-                value = fetched(source, program)
-                twins[node] = value.node
-                graph.hold(value.node)
-                del value
-                continue
-            operands = tuple(twins[x] for x in node.operands)
-            twin = twins[node] = Node(node.step, operands, node.arguments, node.site)
-            twin.digests, twin.is_loaded = node.digests, node.rereadable
-            if node.digests is None:
-                self._undigested[node] = twin
-            graph.fresh.append(twin)
-            graph.hold(twin)
-            for x in node.operands:
-                uses[x] -= 1
-                if not uses[x] and x not in wanted:
-                    graph.released.append(twins.pop(x))
+        twins, done, graph = dict[Node, Node](), set[Node](), program.graph
+        for roots in batches:
+            for node in ancestors(roots, lambda x: x in given or x in done):
+                if node in done:
+                    continue
+                done.add(node)
+                twins[node] = self._twin(program, node, twins)
+                for x in node.operands if node not in given else ():
+                    uses[x] -= 1
+                    if not uses[x] and x not in wanted:
+                        graph.released.append(twins.pop(x))
+            if roots is not batches[-1]:
+                with contextlib.suppress(PlanError):  # What comes later may fit without them.
+                    program.compute([Value(program, twins[x]) for x in roots if x in twins], True)
         return {node: Value(program, twins[node]) for node in self._wanted}
+
+    def _twin(self, program: Program, node: Node, twins: dict[Node, Node]) -> Node:
+        """The node's equal in the second program, which holds it."""
+        program.begin(node.site)
+        if source := self._source(node):
+            value = fetched(source, program)
+            program.graph.hold(value.node)
+            return value.node
+        twin = Node(node.step, tuple(twins[x] for x in node.operands), node.arguments, node.site)
+        twin.digests, twin.is_loaded = node.digests, node.rereadable
+        if node.digests is None:
+            self._undigested[node] = twin
+        program.graph.fresh.append(twin)
+        program.graph.hold(twin)
+        return twin
 
     def _source(self, node: Node) -> Source | None:
         return next((source for source in node.sources if source not in self._gone), None)
@@ -121,14 +152,13 @@ def fetched(source: Source, program: Program) -> Value:
     return value
 
 
-def _compute(program: Program, twins: dict[Node, Value]) -> None:
-    """One batch for all may need more memory than the job's own batches did. If so, the values are
-    made one at a time, in the order in which the job stored them."""
+def _compute(program: Program, values: list[Value]) -> None:
+    """Together if they fit, and else one at a time."""
     try:
-        program.compute(list(twins.values()))
+        program.compute(values)
     except PlanError:
-        for node in sorted(twins, key=lambda node: node.name or 0):
-            program.compute([twins[node]], alone=True)
+        for value in values:
+            program.compute([value], alone=True)
 
 
 def _check_files(program: Program, values: Sequence[Value]) -> None:

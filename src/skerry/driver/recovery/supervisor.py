@@ -78,6 +78,10 @@ class Supervisor:
     def released(self) -> bool:
         return self.current.failure == RELEASED
 
+    @property
+    def is_in_restartable(self) -> bool:
+        return self._restartable
+
     def wait_for_room(self) -> None:
         with contextlib.suppress(MeshError):
             self.current.wait_for_room()
