@@ -1,6 +1,6 @@
 # A cut during `local_map` is not recovered from
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -15,14 +15,14 @@ happen again.
 ## Fix
 
 While the driver is waiting for a cut link, it takes the cut for the cause of such a failure, and recovers. A
-real mistake is met again afterwards. A timeout that comes before the cut has been noticed, as one shorter
-than the deadline does, is still blamed on the function.
+real mistake is met again afterwards. Ranks also report a link that has been silent for two looks, long before the deadline, and that counts as the cause too.
 
 ## Cost
 
-The workers are started again, where other operations would wait for the link.
+The workers are started again, where other operations would wait for the link. On a mesh of several machines that recovers by
+itself, a `timeout` of under 6 s counts as 6 s, since a cut cannot be told from a late rank any sooner. Heartbeats have one more field.
 
 ## Tests
 
 tests/cluster/cases_clusters.py: `cut_during_local_map_is_recovered_from`.
-Still open there: `cut_during_local_map_with_a_short_timeout_is_recovered_from`.
+And, marked `long`: `cut_during_local_map_with_a_short_timeout_is_recovered_from`.

@@ -1,6 +1,6 @@
 # Recovery leaves out the sound machines, and keeps the one that is cut off
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -16,17 +16,19 @@ It suspects the machine that has a part in the most cut links. Of equals, it tak
 the most cuts that ended earlier starts. One link cannot tell which end is at fault, so the first such cut still
 blames its far end, and may cost one sound machine.
 
-Meshes that do not wait for links, under MPI or with `on_failure="raise"`, are as they were: the first rank to report
-blames its far end. With `on_failure="raise"`, `recover()` left out the right one for each of four machines that were
-cut off in turn. But if the faulty machine is always the first to wait, each try leaves out a sound one. MPI was not tried.
+On a mesh that does not wait for links, the same rule is applied to all the silent links of the first rank to report, and to those
+that other ranks have begun to doubt. Before that, which machine was left out went by which rank was first.
+
+A firewall that rejects looks like a worker that has died. A mesh that waits for links now takes calls that are refused for the whole
+deadline for a cut. On any other, a link that broke with no other cause makes a suspect of a machine that has had a part in one before.
 
 ## Cost
 
-None.
+A report of a failure has one more field.
 
 ## Tests
 
 tests/cluster/cases_clusters.py: `machine_that_no_other_can_reach_is_the_one_left_out`,
 `machine_that_is_cut_off_from_its_one_partner_is_left_out`,
 `recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach`.
-Expected to fail there: `recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut`.
+Also `recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut` and `machine_behind_a_firewall_that_rejects_is_left_out`.

@@ -22,7 +22,7 @@ import traceback
 from importlib.util import find_spec
 from pathlib import Path
 
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 SLURM = """\
 ClusterName=lab
@@ -409,7 +409,6 @@ def chain_of_short_operations_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
-@known_bug
 @case("promise", seconds=300, long=True)
 @isolated
 def chain_on_an_unread_file_outlives_the_time_limit():
@@ -431,7 +430,6 @@ def chain_on_an_unread_file_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
-@known_bug
 @case("promise", seconds=300, long=True)
 @isolated
 def chain_that_fills_the_memory_outlives_the_time_limit():
@@ -450,7 +448,6 @@ def chain_that_fills_the_memory_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
-@known_bug
 @case("promise", seconds=300, long=True)
 @isolated
 def chain_that_suddenly_slows_outlives_the_time_limit():
@@ -547,7 +544,6 @@ def machine_that_is_cut_off_from_its_one_partner_is_left_out():
         assert f"n{faulty}" not in left, f"n{faulty} is cut off, and the mesh is on {left}"
 
 
-@known_bug
 @case("promise", seconds=200)
 @isolated
 def recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut():
@@ -646,7 +642,6 @@ def submission_with_a_comment_that_timed_out_leaves_no_job():
     assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
 
 
-@known_bug
 @case("promise", seconds=120, long=True)
 @isolated
 def cut_during_local_map_with_a_short_timeout_is_recovered_from():
@@ -683,6 +678,23 @@ def recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach():
         with contextlib.suppress(sk.MeshError):
             float((x + x.T).sum())
         mesh.recover()
+        assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
+
+
+@case("promise", seconds=200)
+@isolated
+def machine_behind_a_firewall_that_rejects_is_left_out():
+    """A firewall that refuses calls, where a cut would drop them, costs no more than a cut does."""
+    import skerry as sk
+
+    nodes = slurm(4)
+    options = {"machines": 3, "spares": 1, "on_failure": "recover", "deadline": 2}
+    with sk.Mesh(3, cluster="slurm", **options) as mesh:
+        x, faulty = rows(sk, (300, 300)), int(mesh.workers[2].machine[1:])
+        mesh.wait()
+        for other in nodes.keys() - {faulty}:
+            sh(f"ip a add 10.78.0.{faulty}/32 dev lo", nodes[other])  # where nothing listens
+        assert float((x + x.T).sum()) == 2 * 300 * 300
         assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
 
 

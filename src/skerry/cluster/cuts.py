@@ -12,6 +12,9 @@ from skerry.cluster.messages import AgentInfo, Failed, Reading
 from skerry.cluster.relay import describe
 
 _HOLD = 3  # deadlines for which a link that has been found silent is waited for
+# Seconds from the start of a wait on a cut link until the driver has heard of a doubt about it. A
+# `local_map` that timed out any sooner would be taken for the user's mistake, and never recovered.
+TIME_TO_DOUBT = 6.0
 _log = logging.getLogger("skerry")
 
 
@@ -23,6 +26,7 @@ class Cuts:
         self._earlier = Counter({x.machine: earlier.count(x.name) for x in agents})
         self.ends: tuple[str, ...] = ()  # the same, for this start
         self._agent_of = {rank: agent for agent in agents for rank in agent.workers}
+        self._names = {agent.machine: agent.name for agent in agents}
         self._deadline = deadline
         self.healed = 0  # how many links have come back
         self.cause: str | None = None  # the last cut
@@ -54,11 +58,40 @@ class Cuts:
         self.ends = self._agent_of[near.rank].name, far.name
         return self.present
 
+    def excuse(self, readings: Sequence[Reading]) -> Failed | None:
+        """A link that is cut, or may be, and so would make ranks late for a `local_map`."""
+        near = next((x for x in readings if x.doubted in self._agent_of), None)
+        if self.present or not near:
+            return self.present
+        far = self._agent_of[near.doubted]
+        reason = f"the link from rank {near.rank} to rank {near.doubted} on {describe(far)} is cut"
+        ends = self._link(near.rank, near.doubted)
+        return Failed(f"{reason}, so a local_map timed out", near.site, False, False, ends[1], ends)
+
+    def blame(self, failure: Failed, readings: Sequence[Reading]) -> int | None:
+        """The machine to do without. One link cannot tell which of its ends is at fault.
+
+        A link that broke is mostly the effect of a death, so it makes a suspect only a second time.
+        """
+        if len(failure.ends) < 2 or not self._names.keys() >= set(failure.ends):
+            return failure.suspect
+        near, *far = failure.ends
+        self.ends = self._names[near], self._names[far[0]]
+        doubts = [self._link(x.rank, x.doubted) for x in readings if x.doubted in self._agent_of]
+        suspect = self._likeliest([*((near, machine) for machine in far), *doubts])
+        return suspect if self._earlier[suspect] or not failure.secondhand else failure.suspect
+
     def _suspect(self, cut_off: Sequence[Reading]) -> tuple[Reading, int]:
-        """The machine that has a part in the most cuts, and one of those. Of equals, the one that
-        had a part in the most earlier cuts, and then a far end."""
-        ends = [(self._agent_of[x.cut].machine, self._agent_of[x.rank].machine) for x in cut_off]
-        counts = Counter(machine for link in set(map(frozenset, ends)) for machine in link)
-        machines = (link[side] for side in (0, 1) for link in ends)
-        suspect = max(machines, key=lambda machine: (counts[machine], self._earlier[machine]))
-        return next(x for x, link in zip(cut_off, ends, strict=True) if suspect in link), suspect
+        """A cut of the machine that is most likely at fault, and that machine."""
+        suspect = self._likeliest(links := [self._link(x.rank, x.cut) for x in cut_off])
+        return next(x for x, link in zip(cut_off, links, strict=True) if suspect in link), suspect
+
+    def _link(self, near: int, far: int) -> tuple[int, int]:
+        return self._agent_of[near].machine, self._agent_of[far].machine
+
+    def _likeliest(self, links: Sequence[tuple[int, int]]) -> int:
+        """The machine that has a part in the most cuts. Of equals, the one that had a part in the
+        most earlier cuts, and then a far end."""
+        counts = Counter(machine for link in set(map(frozenset, links)) for machine in link)
+        machines = (link[side] for side in (1, 0) for link in links)
+        return max(machines, key=lambda machine: (counts[machine], self._earlier[machine]))

@@ -115,6 +115,7 @@ class Reading(NamedTuple):
     read: float = 0.0  # seconds of `busy` that went on loading
     wrote: float = 0.0  # and on saving
     cut: int = -1  # a rank that it has failed to reach for the whole deadline
+    doubted: int = -1  # and one that it has failed to reach for a moment
 
 
 class Heartbeat(NamedTuple):
@@ -135,6 +136,7 @@ class Failed(NamedTuple):
     secondhand: bool = False  # a broken link, say, whose cause someone else may know
     lasting: bool = False  # see `MeshError.lasting`
     suspect: int | None = None  # a machine that the next generation should do without
+    ends: tuple[int, ...] = ()  # if links failed: the machine that says so, then the far ends
 
 
 class Stop(NamedTuple):

@@ -82,7 +82,7 @@ class WorkerMonitor:
             *(min(busy, 1), min(waiting, 1), self._lately, receiving),
             *(board[Slot.TURNS], board[Slot.CALLEE], board[Slot.CALL]),
             *(board[Slot.READ] / 1e9, board[Slot.WROTE] / 1e9),
-            board[Slot.CUT] - 1,
+            *(board[Slot.CUT] - 1, board[Slot.DOUBTED] - 1),
         )
 
 

@@ -18,6 +18,7 @@ from typing import NoReturn
 import numpy as np
 
 from skerry import booting
+from skerry.cluster.cuts import TIME_TO_DOUBT
 from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
 from skerry.cluster.monitor import WorkerMonitor
 from skerry.errors import MeshError, misuse
@@ -28,7 +29,7 @@ from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
-from skerry.net.transport import LinkCut, LinkFault, Peers, Transport
+from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.worker import interrupts
 from skerry.worker.context import Slot, State, Worker, enter
@@ -90,8 +91,9 @@ def _report(monitor: WorkerMonitor, error: BaseException) -> Failed:
     if isinstance(error, MeshError):
         # Most such errors are only the effects of a failure elsewhere.
         secondhand = not (error.lasting or isinstance(error, LinkFault))
-        suspect = error.machine if isinstance(error, LinkCut) else None
-        failure = Failed(f"{monitor.name}: {error}", site, secondhand, error.lasting, suspect)
+        ends = error.ends if isinstance(error, (LinkCut, LinkBroke)) else ()
+        suspect = ends[1] if isinstance(error, LinkCut) else None
+        failure = Failed(f"{monitor.name}: {error}", site, secondhand, error.lasting, suspect, ends)
     else:
         lines = "".join(traceback.format_exception(error))
         failure = Failed(f"{monitor.name} failed:\n{lines}", site)
@@ -148,8 +150,10 @@ def _transport(
     by_rank = {rank: endpoint for agent in start.agents for rank, endpoint in agent.workers.items()}
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
-    on_cut = worker.note_cut if start.awaits_links else None
-    sockets = SocketTransport(peers, listeners, worker.note_wait, on_cut)
+    worker.least_timeout = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
+    sockets = SocketTransport(
+        peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
+    )
     sockets.polls = bool(settings.cores)
     if start.transport == "tcp" or len(endpoints) == 1:
         return sockets

@@ -353,8 +353,8 @@ class Session:
         # A cut or a lost machine comes before the links that broke as ranks gave up because of it.
         cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
         # A cut makes ranks late for a `local_map`. A real mistake will come again after recovery.
-        if cause.lasting and self.cuts.present:
-            cause = self.cuts.present
+        if cause.lasting:
+            cause = self.cuts.excuse(self.readings) or cause
         self._firsthand = self._firsthand or Watchdog(_FIRSTHAND_WAIT)
         if not cause.secondhand or self._firsthand.expired():
             site = cause.site or self.last_site
@@ -368,4 +368,4 @@ class Session:
             where = f"\n  while running {self._describe_site(site)}" if site else ""
             if not cause.site and not self.busy and self.failure is None:
                 where, self._failed_idle = "\n  while the mesh was idle", True
-            self.fail(cause.reason + where, cause.lasting, cause.suspect)
+            self.fail(cause.reason + where, cause.lasting, self.cuts.blame(cause, self.readings))

@@ -14,19 +14,21 @@ import numpy as np
 from skerry.net import seal
 from skerry.net.connections import DROPPED, Acceptor, Connector
 from skerry.net.link import Link, LocalLink, RemoteLink
-from skerry.net.transport import LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
+from skerry.net.transport import DOUBT, LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
 from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered, keep_alive
 
 _POLLING = 0.002  # seconds
 
-OnCut = Callable[[int | None], None]  # told every tick of a wait: a rank that cannot be reached
+# It is told two ranks at every tick of a wait: one that has been silent for the whole deadline,
+# and one that has been so for a moment.
+OnCut = Callable[[int | None, int | None], None]
 
 
 class SocketTransport:
     """Links are made on first use, by the lower rank, and kept.
 
-    With `on_cut`, a link to another machine that is silent or cannot be made raises nothing. The
-    transfer waits for it to come back, until the driver ends the mesh.
+    If it `awaits_links`, a link to another machine that is silent or cannot be made raises nothing.
+    The transfer waits for it to come back, until the driver ends the mesh.
     """
 
     # A worker with a core of its own polls before it sleeps: waking takes longer than a message.
@@ -37,10 +39,13 @@ class SocketTransport:
         peers: Peers,
         listeners: Sequence[socket.socket],
         on_wait: OnWait,
-        on_cut: OnCut | None = None,
+        on_cut: OnCut = lambda cut, doubted: None,
+        awaits_links: bool = False,
     ) -> None:
         self._peers, self._on_wait, self._on_cut = peers, on_wait, on_cut
+        self._awaits_links = awaits_links
         self._links: dict[int, Link] = {}
+        self._turned_away: set[int] = set()  # ranks to which a call has failed, as at a firewall
         self._arrivals, self._bell = deque[seal.Opened](), os.eventfd(0)
         Acceptor(listeners, partial(seal.accept, peers.secret, peers.rank)).attend(self._ring)
 
@@ -101,8 +106,8 @@ class SocketTransport:
         for link in watchdogs:  # a thousand machines should not probe links that nobody waits on
             assert link.sock
             keep_alive(link.sock, on=False)
-        if watchdogs and self._on_cut:
-            self._on_cut(None)
+        if watchdogs:
+            self._on_cut(None, None)
 
     def _ring(self, opened: seal.Opened) -> None:
         self._arrivals.append(opened)
@@ -120,9 +125,10 @@ class SocketTransport:
         except OSError as error:
             blame = self._peers.blame(link.peer, error)
             may_heal = link.sock is None and not self._peers.is_near(link.peer)
-            if not (self._on_cut and may_heal) or isinstance(blame, LinkFault):
+            if not (self._awaits_links and may_heal) or isinstance(blame, LinkFault):
                 raise blame from None
             link.connector = None
+            self._turned_away.add(link.peer)
 
     def _connect(self, link: Link) -> None:
         if connector := link.connector:
@@ -136,22 +142,26 @@ class SocketTransport:
         link.connector = Connector(address, partial(seal.call, peers.secret, peers.rank, link.peer))
 
     def _check(self, links: list[Link], watchdogs: dict[Link, Watchdog], probes: Probes) -> None:
-        peers, cut = self._peers, None
-        try:
-            for link in links:
-                watchdog = watchdogs.setdefault(link, Watchdog(peers.deadline, slack=TICK))
-                if sock := _socket_of(link):
-                    keep_alive(sock, on=True)
-                if watchdog.expired(alive=not (sock and is_unanswered(sock))):
-                    raise peers.cut_off(link.peer, watchdog.error())
-            # A lower rank calls only when it gets here, and may compute for long before that.
+        peers, cut, doubted = self._peers, None, list[int]()
+        for link in links:
+            watchdog = watchdogs.setdefault(link, Watchdog(peers.deadline, slack=TICK))
+            if sock := _socket_of(link):
+                keep_alive(sock, on=True)
+            is_turned_away = link.sock is None and link.peer in self._turned_away
+            if watchdog.expired(alive=not (is_turned_away or (sock and is_unanswered(sock)))):
+                cut = cut or peers.cut_off(link.peer, watchdog.error())
+            doubted += [link.peer] * (watchdog.silence > DOUBT)
+        try:  # A lower rank calls only when it gets here, and may compute for long before that.
             probes.check([x.peer for x in links if not (_socket_of(x) or peers.is_near(x.peer))])
         except LinkCut as error:
-            if not self._on_cut:
-                raise
-            cut = error.peer
-        if self._on_cut:
-            self._on_cut(cut)
+            cut = cut or error
+        doubted += probes.doubted
+        if cut and not self._awaits_links:
+            cut.ends = tuple(
+                dict.fromkeys([*cut.ends, *(peers.endpoints[x].machine for x in doubted)])
+            )
+            raise cut from None
+        self._on_cut(cut.peer if cut else None, doubted[0] if doubted else None)
 
     def _link(self, peer: int) -> Link:
         if peer not in self._links:

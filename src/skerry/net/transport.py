@@ -16,6 +16,8 @@ OnWait = Callable[[int], None]
 
 Transfer = Callable[[Sequence[Message], Sequence[Message]], None]  # sends, and receives
 
+DOUBT = 1.5 * TICK  # seconds of silence, after which a link may be why a rank is late
+
 
 class Endpoint(NamedTuple):
     """How to reach one worker."""
@@ -49,24 +51,35 @@ class Peers(NamedTuple):
         if isinstance(error, wire.Garbled):
             return LinkFault(f"the link from {self.describe(peer)} is faulty: {error}")
         if isinstance(error, (ConnectionError, ProcessLookupError)):
-            return MeshError(f"the link to {self.describe(peer)} broke: {error}")
+            broken = LinkBroke(f"the link to {self.describe(peer)} broke: {error}")
+            broken.ends = () if self.is_near(peer) else self._ends(peer)
+            return broken
         return self.cut_off(peer, error)
 
-    def cut_off(self, peer: int, cause: object) -> MeshError:
+    def cut_off(self, peer: int, cause: object) -> "LinkCut":
         error = LinkCut(f"the link to {self.describe(peer)} is cut: {cause}")
-        error.peer, error.machine = peer, self.endpoints[peer].machine
+        error.peer, error.ends = peer, self._ends(peer)
         return error
+
+    def _ends(self, peer: int) -> tuple[int, int]:
+        return self.endpoints[self.rank].machine, self.endpoints[peer].machine
 
 
 class LinkFault(MeshError):
     """Bytes were damaged between two machines, and nobody but this worker knows."""
 
 
+class LinkBroke(MeshError):
+    """The peer has ended, unless a firewall has answered for it."""
+
+    ends: tuple[int, ...]  # this worker's machine and the peer's, if they differ
+
+
 class LinkCut(MeshError):
-    """The network no longer joins this worker to `peer`, on `machine`."""
+    """The network no longer joins this worker to `peer`."""
 
     peer: int
-    machine: int
+    ends: tuple[int, ...]  # this worker's machine, the peer's, and any others that are silent
 
 
 class Tag(NamedTuple):
@@ -97,17 +110,21 @@ class Probes:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._by_machine: dict[int, tuple[Probe, Watchdog]] = {}
+        self.doubted: list[int] = []  # ranks whose machines have lately failed to answer
 
     def check(self, ranks: Iterable[int]) -> None:
         """Call it once a tick. Raises `LinkCut`."""
-        endpoints = self._peers.endpoints
+        endpoints, self.doubted, cut = self._peers.endpoints, [], None
         for machine, peer in {endpoints[peer].machine: peer for peer in ranks}.items():
             if machine not in self._by_machine:
                 probe = Probe(endpoints[peer].tcp)
                 self._by_machine[machine] = probe, Watchdog(self._peers.deadline, slack=TICK)
             probe, watchdog = self._by_machine[machine]
             if watchdog.expired(probe.is_answered()):
-                raise self._peers.cut_off(peer, watchdog.error())
+                cut = cut or self._peers.cut_off(peer, watchdog.error())
+            self.doubted += [peer] * (watchdog.silence > DOUBT)
+        if cut:
+            raise cut
 
 
 def send_messages(transfer: Transfer, peers: Sequence[int], messages: Sequence[object]) -> None:

@@ -49,6 +49,7 @@ class Slot(IntEnum):
     ALONE = 20  # the batch of the running instruction, if no other rank takes part in that
     READ, WROTE = 21, 22  # nanoseconds of its work that went on loading, and on saving
     CUT = 23  # one more than a rank that cannot be reached; see `cluster.cuts`
+    DOUBTED = 24  # the same, if it is too soon to be sure
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))
@@ -69,6 +70,7 @@ class Worker:
     def __init__(self, rank: int, mesh: tuple[int, ...], board: memoryview) -> None:
         self.rank, self.mesh, self.board = rank, mesh, board
         self.cores = 1  # that it may keep busy
+        self.least_timeout = 0.0  # of a `local_map`; see `cluster.cuts`
         self.sequence = self.fingerprint = 0  # of the running instruction
         self.bytes_moved = self.bytes_read = 0
         self.rests = 0  # how often it has run out of batches
@@ -136,8 +138,9 @@ class Worker:
         enter(self.board, State.WORKING)
         self.board[Slot.PROGRESS] += 1
 
-    def note_cut(self, peer: int | None) -> None:
+    def note_cut(self, peer: int | None, doubted: int | None) -> None:
         self.board[Slot.CUT] = 0 if peer is None else peer + 1
+        self.board[Slot.DOUBTED] = 0 if doubted is None else doubted + 1
 
     def note_turn(self, callee: int, call: int) -> None:
         self.board[Slot.CALLEE], self.board[Slot.CALL] = callee, call

@@ -59,6 +59,7 @@ class CollectiveCheck:
         self._children = [child for level in levels for child in level]
 
     def take(self, intended: Call, timeout: float = math.inf) -> Calls:
+        timeout = max(timeout, self._worker.least_timeout)
         worker, watchdog, greeted = self._worker, Watchdog(timeout), False
 
         def on_wait(peer: int) -> None:
