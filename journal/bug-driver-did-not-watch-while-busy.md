@@ -19,7 +19,7 @@ behind stops after its present pass. An opening in which nothing arrives for 22 
 removal of old checkpoints looks too.
 
 Other people's code is the business of `driver/foreign.py`. On the main thread a signal breaks into it, 5 s after the
-failure at the latest. That goes for the trial of a function, and for xarray's own `open_...` functions, which run before any of
+failure at the latest. That goes for the trial of a function, for an argument that is slow to be converted or pickled, and for xarray's own `open_...` functions, which run before any of
 our code: the mesh's thread knows from their frames that they will give it their arrays. No signal reaches another thread,
 so a trial there runs on a thread of its own, whose operations the caller does for it, and which can be left behind.
 

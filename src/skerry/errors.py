@@ -23,6 +23,11 @@ class Cancelled(BaseException):
     has_escaped = False  # It has come out of a user's function, or an error in its place has.
 
 
+class Unwinding(BaseException):
+    """Carries a failure of the mesh out of other people's code, whose handlers mostly let it pass.
+    The user gets the failure itself."""
+
+
 class PlanError(RuntimeError):
     """An operation was refused before it ran. The mesh and its arrays are still usable."""
 

@@ -144,6 +144,14 @@ def is_stopped(pid: int) -> bool:
     return False
 
 
+def waits_to_print(pid: int) -> bool:
+    """Whether a child is held up by the output that it shares with us, as behind a pager."""
+    with contextlib.suppress(OSError, IndexError, ValueError):
+        descriptor = int(Path(f"/proc/{pid}/syscall").read_text().split()[1], 16)
+        return descriptor in (1, 2) and not select.select([], [descriptor], [], 0)[1]
+    return False
+
+
 def is_dumping_core(pid: int) -> bool:
     """It looks busy until the dump is written, and keeps its sockets open."""
     with contextlib.suppress(OSError):

@@ -325,17 +325,19 @@ class Handle:
 
     def _is_contiguous(self, order: str) -> bool:
         """Whether NumPy's array is known to be, in order "C" or "F"."""
-        if self._order_is_unknown:
-            return self._spec.layout.size < 2
-        flags = self._mimic().flags
+        with self._program.lock:
+            if self._order_is_unknown:
+                return self._spec.layout.size < 2
+            flags = self._mimic().flags
         return flags.c_contiguous if order == "C" else flags.f_contiguous
 
     def _mimic(self, memory: np.ndarray | None = None) -> np.ndarray:
         """An array with the strides of NumPy's, if the root's order is known. Never read it."""
-        shape = self._family.root.shape if self._family else self._spec.shape
-        array = _stand_in(shape, bool(self._fortran))
+        with self._program.lock:  # The mesh's own thread makes a root of a view that is left alone.
+            shape = self._family.root.shape if self._family else self._spec.shape
+            array, chain = _stand_in(shape, bool(self._fortran)), self._chain
         if memory is not None:
             array = np.lib.stride_tricks.as_strided(memory, shape, array.strides)
-        for view in self._chain:
+        for view in chain:
             array = view.mimic(array)
         return array

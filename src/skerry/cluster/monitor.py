@@ -12,7 +12,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from skerry.cluster.messages import Failed, Heartbeat, Reading
-from skerry.linux import ProcessTree, Semaphore, is_dumping_core, stat_of
+from skerry.linux import ProcessTree, Semaphore, is_dumping_core, stat_of, waits_to_print
 from skerry.net import watchdog
 from skerry.net.watchdog import TICK, Watchdog
 from skerry.units import GiB, MiB, format_bytes
@@ -46,7 +46,7 @@ class WorkerMonitor:
         if running or stopped or advanced or state != State.WORKING:
             self._delegated = None
         else:
-            running = self._subprocesses_run(processes)
+            running = self._subprocesses_run(processes) or waits_to_print(self.pid)
         if state == State.WORKING and (running or advanced):
             self.bell.release()
         has_no_work = state == State.IDLE and board[Slot.BATCH] >= self.passed_on

@@ -209,7 +209,8 @@ class Session:
 
     def _decoded(self, replies: dict[int, bytes]) -> dict[int, Any]:
         try:
-            return {rank: values.decode(reply) for rank, reply in replies.items()}
+            with held_back():  # or a handler's error would pass for a damaged reply
+                return {rank: values.decode(reply) for rank, reply in replies.items()}
         except Garbled as error:
             self.fail(f"{error}\n  while running {self._describe_site(self.last_site)}")
             raise MeshError(self.failure) from None

@@ -1,12 +1,14 @@
 """Reporting a mesh's failure while the driver is in other people's code, which may never return.
 
-That is a user's function on trial, or xarray as it opens a file for the mesh. On the main thread a
-signal breaks into it. No signal reaches another thread, so a trial there is made on a thread of its
-own, which can be left behind.
+That is a user's function on trial, an argument as it is converted or pickled, or xarray as it opens
+a file for the mesh. On the main thread a signal breaks into it. No signal reaches another thread,
+so a trial there is made on a thread of its own, which can be left behind.
 """
 
 import contextvars
+import itertools
 import queue
+import re
 import signal
 import sys
 import threading
@@ -15,25 +17,26 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from types import FrameType
-from typing import Any, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
-from skerry.driver import hooks
-from skerry.errors import Cancelled, MeshError
+from skerry.driver import current, hooks
+from skerry.errors import Cancelled, MeshError, Unwinding
 from skerry.net.catching import insist, would_swallow
 from skerry.net.signals import held_back_at_locks, is_at_a_lock
 from skerry.net.threads import in_background
 from skerry.net.watchdog import TICK, Ticker, Watchdog
 
+if TYPE_CHECKING:
+    from skerry.driver.program import Program
+
 _T = TypeVar("_T")
 Look = Callable[[], object]
 
 _OURS = f"{Path(__file__).parents[1]}/"
+# The modules that only read users' objects. Writers and the store must finish what they have begun.
+_READERS = re.compile(r"api/(?!adapters/|files|storage)|ops/shipping/|driver/data/sources")
 _NUDGE = signal.SIGURG  # It is ignored unless there is a handler, and few libraries use it.
 _FORBEARANCE = 5 * TICK  # for code that is better left to end by itself
-
-
-class _Unwind(BaseException):
-    """It is no `Exception`, so that most handlers in a user's function let it pass."""
 
 
 class _BreakIn(NamedTuple):
@@ -62,28 +65,42 @@ def watched(call: Callable[[], _T], look: Look) -> _T:
     return _in_place(call, look) if listen() else _at_arms_length(call, look)
 
 
-class Openings:
-    """xarray opens a file before it calls any of our code, so only its stack shows what for."""
+class Lookout:
+    """Once a mesh has failed, it looks in the main thread's stack for other calls to break into."""
 
-    def __init__(self, look: Look) -> None:
-        self._look, self._entry = look, 0
+    def __init__(self, program: "Program") -> None:
+        self._program, self._entry = program, 0
         self._patience = Watchdog(_FORBEARANCE)
 
     def watch(self) -> None:
         """To be called often, from another thread than the main one."""
         try:
-            self._look()
+            self._program.look_for_failure()
         except MeshError as error:
-            entry = _opening_for_us(sys._current_frames().get(threading.main_thread().ident or 0))
+            frames = _stack(sys._current_frames().get(threading.main_thread().ident or 0))
+            entry = _argument_being_read(frames, self._program)
+            raised: BaseException = Unwinding(error.with_traceback(None))
+            if not entry and self._program.owner is (current.innermost() or current.newest()):
+                entry, raised = _opening_for_us(frames), error
             is_new, self._entry = id(entry) != self._entry, id(entry)
             if self._patience.expired(alive=is_new) and entry:
                 self._patience.silence -= TICK
-                _break_in(_BreakIn(entry, error.with_traceback(None), True))
+                _break_in(_BreakIn(entry, raised, True))
 
 
-def _opening_for_us(frame: FrameType | None) -> FrameType | None:
+def _argument_being_read(frames: list[FrameType], program: "Program") -> FrameType | None:
+    """The call that one of the program's operations has made to an object of the user's."""
+    inner = list(itertools.takewhile(lambda x: _OURS not in x.f_code.co_filename, frames))
+    outer = frames[len(inner) :]
+    if not (inner and outer and _READERS.match(outer[0].f_code.co_filename, len(_OURS))):
+        return None
+    operations = (x for x in outer if x.f_code.co_qualname == "operation.<locals>.bracketed")
+    return inner[-1] if any(x.f_locals.get("program") is program for x in operations) else None
+
+
+def _opening_for_us(frames: list[FrameType]) -> FrameType | None:
     """The outermost of xarray's `open_...` functions that will give its arrays to a mesh."""
-    for own in _stack(frame)[::-1]:
+    for own in frames[::-1]:
         module = str(own.f_globals.get("__name__"))
         if module.startswith("xarray.backends.") and own.f_code.co_name.startswith("open_"):
             given = {**own.f_locals.get("kwargs", {}), **own.f_locals}
@@ -112,7 +129,7 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
             except (MeshError, Cancelled):
                 has_failed = True
                 for entry in entries[:1]:
-                    _break_in(_BreakIn(entry, _Unwind(), patience.expired()))
+                    _break_in(_BreakIn(entry, Unwinding(), patience.expired()))
 
     def on_error(error: BaseException, frame: FrameType | None) -> None:
         """Nor may the function take Ctrl-C for a failure of its own."""

@@ -225,7 +225,7 @@ class Mesh:
         self._shorten_batches()
         program.retrying = self._supervisor.retrying
         program.cancel = self._supervisor.cancel
-        self._openings = foreign.Openings(self._look_if_default)
+        self._lookout = foreign.Lookout(program)
         foreign.listen()
         in_background(self._send_when_idle)
         atexit.register(self.close)
@@ -406,8 +406,10 @@ class Mesh:
         return self
 
     def __exit__(self, *_: object) -> None:
-        current.leave(self)
-        self.close()
+        try:
+            current.leave(self)
+        finally:
+            self.close()
 
     def dashboard(self, port: int = 0, *, host: str = "127.0.0.1") -> str:
         """Serve a live page of the workers until the mesh closes. Returns its secret link."""
@@ -426,7 +428,7 @@ class Mesh:
 
     def _send_when_idle(self) -> None:
         """It outlives any error, and one chore that keeps failing does not hold up the others."""
-        chores = [self._openings.watch, self._program.flush_if_idle]
+        chores = [self._lookout.watch, self._program.flush_if_idle]
         chores += self._release_if_wanted, self._look_at_time
         due, said = [0.0] * len(chores), [""] * len(chores)
         while not self._closing.wait(_IDLE):
@@ -441,10 +443,6 @@ class Mesh:
                     if said[k] != (text := f"{type(error).__name__}: {error}"):
                         said[k] = text
                         _log.warning("skerry: while the mesh was idle, it met %s", text)
-
-    def _look_if_default(self) -> None:
-        if self is (current.innermost() or current.newest()):
-            self._program.look_for_failure()
 
     def _look_at_time(self) -> None:
         self._shorten_batches()  # The limit may not have been known at the start.

@@ -22,7 +22,7 @@ from skerry.driver.ledger import Ledger
 from skerry.driver.passes import batch as passes
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
-from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError
+from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, Unwinding
 from skerry.net.watchdog import TICK
 from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
@@ -188,6 +188,8 @@ class Program:
         """To be called with whatever is about to leave the library. It may raise another."""
         if isinstance(error, Cancelled):
             raise CancelledError("this was cut short by mesh.cancel(), or by Ctrl-C") from None
+        if isinstance(error, Unwinding) and error.args:
+            raise error.args[0] from None
         # Ctrl-C can upset a lock in `threading`, whose complaint would then hide it.
         if type(error) is RuntimeError and type(error.__context__) is KeyboardInterrupt:
             self.cancel()

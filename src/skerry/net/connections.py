@@ -53,9 +53,12 @@ def listen(host: str, ports: range | None = None) -> socket.socket:
         return socket.create_server((host, 0), backlog=_BACKLOG)
     start = int.from_bytes(os.urandom(4))
     for step in range(len(ports)):
-        with contextlib.suppress(OSError):
+        try:
             port = ports[(start + step) % len(ports)]
             return socket.create_server((host, port), backlog=_BACKLOG)
+        except OSError as error:
+            if error.errno not in (errno.EADDRINUSE, errno.EACCES):  # No other port would do.
+                raise
     raise OSError(f"no port from {ports[0]} to {ports[-1]} is free on {host}")
 
 

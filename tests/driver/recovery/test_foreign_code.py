@@ -127,3 +127,33 @@ def test_a_worker_whose_function_swallowed_a_failed_cleanup_runs_no_more(tmp_pat
         (tmp_path / "open").touch()
         with pytest.raises(RuntimeError, match="caught the cancellation"):
             float(y.sum())
+
+
+class Stuck:
+    """Such as an array of another library's, whose file server has gone."""
+
+    def __init__(self, pid):
+        self.pid = pid
+
+    def wait(self, *_, **__):
+        os.kill(self.pid, signal.SIGKILL)
+        time.sleep(60)
+
+    __array__ = __reduce__ = wait
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize(
+    "use",
+    [
+        sk.asarray,
+        pytest.param(lambda stuck: sk.add(sk.ones(2), stuck), marks=pytest.mark.long),
+        lambda stuck: sk.apply_gufunc(lambda x: stuck and x, "(i)->(i)", sk.ones(2)),
+    ],
+)
+def test_an_argument_that_never_answers_does_not_hide_a_dead_worker(use):
+    with sk.Mesh(1) as mesh:
+        began = time.monotonic()
+        with pytest.raises(sk.MeshError, match="killed"):
+            use(Stuck(mesh.workers[0].pid))
+        assert time.monotonic() - began < 30

@@ -1,9 +1,11 @@
 """The driver never waits for ever, and leaves nothing running."""
 
 import contextlib
+import errno
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import numpy as np
@@ -12,7 +14,10 @@ import pytest
 import zarr
 
 import skerry as sk
+from skerry.api import handle
+from skerry.driver.data import saving
 from skerry.io.formats import sandbox, silence
+from skerry.net import connections
 from skerry.net.watchdog import comes_true
 
 
@@ -96,3 +101,55 @@ def test_a_slow_file_that_keeps_answering_is_not_given_up(monkeypatch):
     monkeypatch.setattr(silence, "PATIENCE", 3)
     reads = "import time\nfor _ in range(14): time.sleep(0.5)"
     silence.unless_silent("slow.nc", lambda: sandbox.call(exec, reads), bool)
+
+
+def test_a_worker_whose_prints_nobody_reads_for_a_while_is_not_lost():
+    script = """if True:
+        import sys, skerry as sk
+        with sk.Mesh(1, deadline=2):
+            print("ready", flush=True)
+            sk.local_map(lambda comm: print("x" * 2**20) and None, placements=(sk.Shard(0),))
+    """
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script], **pipes) as driver:
+        driver.stdout.readline()
+        time.sleep(10)
+        _, printed = driver.communicate(timeout=120)
+    assert driver.returncode == 0 and printed.count(b"x") == 2**20, printed[-500:]
+
+
+@pytest.mark.measured
+def test_asking_a_silent_store_for_room_does_not_hide_a_dead_worker(tmp_path):
+    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+        sk.save(sk.ones(3), "x")
+        disks = [x for x in psutil.Process().children() if "store.disks" in " ".join(x.cmdline())]
+        psutil.Process(mesh.workers[0].pid).kill()
+        try:
+            for disk in disks:
+                disk.suspend()
+            with pytest.raises(sk.MeshError, match="killed"):
+                saving.has_room(mesh._program, 1)
+        finally:
+            for disk in disks:
+                disk.resume()
+
+
+def test_a_view_has_its_flags_while_the_meshs_thread_makes_a_root_of_it(monkeypatch):
+    def slowly(*arguments):
+        monkeypatch.undo()
+        roots.clear()
+        time.sleep(1)
+        return stand_in(*arguments)
+
+    with sk.Mesh(1):
+        roots, stand_in = [sk.ones((4, 6))], handle._stand_in
+        view = roots[0][:, ::2]
+        float(view.sum())
+        monkeypatch.setattr(handle, "_stand_in", slowly)
+        assert not view.flags.c_contiguous
+
+
+def test_an_address_that_has_gone_is_not_reported_as_a_lack_of_ports():
+    with pytest.raises(OSError) as raised:
+        connections.listen("192.0.2.1", range(20000, 20010))
+    assert raised.value.errno == errno.EADDRNOTAVAIL

@@ -134,7 +134,7 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
 
 
 def has_room(program: Program, nbytes: int) -> bool:
-    with contextlib.suppress(StoreError), store_of(program).catalog() as catalog:
+    with contextlib.suppress(StoreError), store_of(program).catalog(_check(program)) as catalog:
         room: float = sum(catalog.fleet.ask(catalog.answering(), "room").values())
         return room >= catalog.copies * nbytes
     return False

@@ -209,7 +209,7 @@ class CheckpointPolicy:
         estimate = _SAVE_LATENCY + sum(x.nbytes for x in unsafe) / _SAVE_RATE
         began = time.monotonic()
         # The job's own save, or the next checkpoint, must still fit beside this one.
-        if not self._has_room(2 * sum(x.spec.nbytes for x in unsafe)):
+        if not self.restartable(partial(self._has_room, 2 * sum(x.spec.nbytes for x in unsafe))):
             _log.warning("skerry: the store has too little room for this job to checkpoint")
         elif self.secure():
             self._slowness = (seconds := time.monotonic() - began) / estimate
