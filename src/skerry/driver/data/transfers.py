@@ -7,7 +7,7 @@ import math
 import pickle
 import threading
 import warnings
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
@@ -145,10 +145,11 @@ def download(value: Value) -> np.ndarray:
             f"({value.spec.nbytes} bytes) on the driver, whose limit is {format_bytes(room)}, most "
             f"of its free memory. A slice or a reduction of up to that size would fit; or save it"
         )
+    whole = np.empty(value.shape, value.dtype)
     if value.layout.partial or not value.layout.plain:
         (value,) = operations.apply(placing.readable, [value])
     step, layout = _download(value.spec), value.layout
-    out = np.empty(value.shape, value.dtype)
+    out = whole.reshape(value.shape)
     program, index, missing = value.program, 0, out.size
     # The workers fill one mailbox while the other is being emptied.
     mailboxes = _mailboxes(value.spec)
@@ -181,7 +182,30 @@ def download(value: Value) -> np.ndarray:
                 missing -= (count := read_next())
                 job.stage(count * out.itemsize)
     copying.wait()
-    return out
+    return whole
+
+
+def pieces_of(value: Value) -> Iterator[tuple[int, np.ndarray]]:
+    """A stored value of one dimension, a tile at a time, and where each begins. A tile lasts only
+    until the next is asked for. It must be within `restartable`, so that no worker is replaced."""
+    step, missing, turns = _download(value.spec), value.layout.size, itertools.count()
+    mailbox = _mailboxes(value.spec)[0]
+    with progress.job("keeping a copy", value.spec.nbytes) as job:
+        while missing:
+            replies = value.program.ask(step, [value], (next(turns), mailbox and mailbox.slot(0)))
+            if not replies:
+                raise MeshError("no worker sent the rest of this array, which is a bug in Skerry")
+            for rank, (box, tile) in replies.items():
+                if tile is None and mailbox:
+                    tile = mailbox.array(rank, extent(box), value.dtype)
+                yield value.layout.box(rank)[0].start + box[0].start, tile
+                missing -= tile.size
+                job.stage(tile.nbytes)
+
+
+def uploader(spec: Spec) -> Callable[[np.ndarray, Program], Value]:
+    """What uploads data for a recovery, and so keeps no further copy of it."""
+    return partial(_filled, spec)
 
 
 def _filled(spec: Spec, data: np.ndarray, program: Program) -> Value:
