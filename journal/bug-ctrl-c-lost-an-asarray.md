@@ -1,6 +1,6 @@
 # Ctrl-C loses an array that came from a large `asarray`
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -18,18 +18,18 @@ A pending node's copy is never dropped. Copies of more than 4 MiB that do not fi
 has taken, go to temporary files with no name and with a checksum. Keeping the operand on the workers was
 rejected: it would end writing in place, and so refuse jobs that fit today.
 
-With no store, an array can still be lost to Ctrl-C once its lineage has been dropped: after 100,000 calls,
-256 MiB of small arrays, or when the files have no more room. It then raises `PlanError`, as docs/failures.md
-says.
+With no store, a lineage that outgrew its bound was dropped, and a later Ctrl-C could then lose the array. Its live arrays now go
+to such files first, so they survive a crash too. Only one that the driver's disk cannot take is dropped, and it raises `PlanError` if it is
+cut short. To keep a second copy on the workers was rejected: a release would take it for a checkpoint, and with `spill=False` it has no room.
 
 ## Cost
 
 With no store, an `asarray` of over 256 MiB is also written to the driver's temporary folder, and those files
-may take 16 GiB, or half of the free room. This was not timed.
+may take 16 GiB, or half of the free room. Every 100,000 calls, such a mesh also copies its live arrays there, within the room for persisted ones. This was not timed.
 
 ## Tests
 
 tests/driver/recovery/cases_hangs.py: `ctrl_c_loses_a_large_asarray`,
 `cancelled_array_is_dropped_though_the_mesh_has_a_store`. tests/driver/recovery/test_kept_arrays.py: the two
 on the driver's disk.
-Still open, in tests/driver/recovery/cases_signals.py: `ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped`.
+tests/driver/recovery/cases_signals.py: `ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped`.

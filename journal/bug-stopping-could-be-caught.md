@@ -31,7 +31,8 @@ A `finally` may raise another error in the cancellation's place. If that comes o
 
 The driver breaks into the trial of a function in the same way, and forbears for 5 s. After that, and at once for Ctrl-C, it
 traces the frames that it unwinds (`net.catching.insist`). An `except` that would swallow the exception is skipped, and if a context
-manager or a `return` does so, it is raised again before the next line. Compiled code that clears it is outside all this.
+manager or a `return` does so, it is raised again before the next line. That never happens in a `finally` or at the end of a
+`with`. Compiled code that clears it is outside all this. The tracing was tried on Python 3.11, 3.12 and 3.13, and under coverage.py.
 
 ## Cost
 

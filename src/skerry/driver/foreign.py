@@ -13,6 +13,7 @@ import signal
 import sys
 import threading
 import traceback
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -46,6 +47,7 @@ class _BreakIn(NamedTuple):
 
 
 _requests: list[_BreakIn] = []
+_endings = deque[Callable[[], None]](maxlen=8)  # see `insist`
 
 
 def listen() -> bool:
@@ -134,7 +136,7 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
     def on_error(error: BaseException, frame: FrameType | None) -> None:
         """Nor may the function take Ctrl-C for a failure of its own."""
         if entries and not isinstance(error, Exception):
-            insist(error, _up_to(entries[0], frame))
+            _endings.append(insist(error, _up_to(entries[0], frame)))
 
     ended.acquire()
     try:
@@ -144,6 +146,8 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
     finally:
         ended.release()
         entries.clear()
+        while _endings:  # Each has ended already, unless the function has set a tracer of its own.
+            _endings.pop()()
         if has_failed:
             try:
                 look()
@@ -213,7 +217,7 @@ def _on_nudge(_: int, frame: FrameType | None) -> None:
     entry, error, is_urgent = _requests.pop()
     frames = _up_to(entry, frame)
     if frames and not _is_delicate(frames) and (is_urgent or not any(map(would_swallow, frames))):
-        insist(error, frames)
+        _endings.append(insist(error, frames))
         raise error
 
 

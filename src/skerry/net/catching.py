@@ -43,23 +43,28 @@ def chain_of(error: BaseException | None) -> list[BaseException]:
     return chain
 
 
-def insist(error: BaseException, frames: Sequence[FrameType]) -> None:
+def insist(error: BaseException, frames: Sequence[FrameType]) -> Callable[[], None]:
     """See to it that `error`, which is about to be raised in the first frame, leaves the last.
 
     Each `finally`, each `with` and each `except` that raises again runs as usual. An `except` that
     would swallow it is skipped, and if anything else does so, it is raised again at the next line.
+    That ends as the last frame does, or when the function that this returns is called.
     """
-    if frames:
-        _Insistence(error, frames)
+    return _Insistence(error, frames).end if frames else lambda: None
 
 
 class _Insistence:
     def __init__(self, error: BaseException, frames: Sequence[FrameType]) -> None:
         self._error, self._last, self._has_raised = error, id(frames[-1]), list[FrameType]()
-        tracer = sys.gettrace()
+        tracer, self._is_over = sys.gettrace(), False
         self._earlier: Any = getattr(tracer, "earlier", tracer)  # such as a debugger's
         for frame in frames:
             self._follow(frame, frozenset(_parsed(frame.f_code).handlers(frame.f_lasti)))
+
+    def end(self) -> None:
+        if not self._is_over:
+            self._is_over = True
+            sys.settrace(self._earlier)
 
     def _follow(self, frame: FrameType, handlers: frozenset[int]) -> None:
         """Python drops a trace function that raises, and stops tracing. That is our cue to start
@@ -77,17 +82,20 @@ class _Insistence:
     def _trace(self, handlers: frozenset[int], frame: FrameType, event: str, _: Any) -> None:
         code = _parsed(frame.f_code)
         place, name = code.step_at(frame.f_lasti)
+        if self._is_over:
+            return
         if event == "return":
             is_swallowed = name.startswith("RETURN_")
             if id(frame) == self._last:
-                sys.settrace(self._earlier)
+                self.end()
                 if is_swallowed:
                     raise self._error
                 return
         elif event != "line" or name == "PUSH_EXC_INFO":
             return
         elif not any(self._error is x for x in chain_of(sys.exception())):
-            is_swallowed = True
+            # A `finally` or the end of a `with` is outside its own block, and must not be skipped.
+            is_swallowed = not any(frame.f_lineno in code.cleanup_lines(x) for x in handlers)
         else:
             is_swallowed = place - 1 in handlers and self._would_go_on(frame, place - 1)
         if is_swallowed:
@@ -135,6 +143,13 @@ class _Code:
         rest = self._steps[start + 1 :]
         straight = itertools.takewhile(lambda x: x.opcode not in _JUMPS | _ENDS, rest)
         return rest[0].opname == "POP_TOP" or any(x.opname == "CHECK_EXC_MATCH" for x in straight)
+
+    def cleanup_lines(self, start: int) -> set[int | None]:
+        """The lines of a handler, if it is a `finally` or a `with`."""
+        offset = self._steps[start].offset
+        end = next(x.target for x in self._table if x.start <= offset < x.end)
+        steps = [] if self.has_clauses(start) else self._steps[start : self._places[end]]
+        return set(map(_line, steps))
 
     def goes_on(self, start: int, takes_all: Callable[[list[dis.Instruction]], bool]) -> bool:
         """Whether some path through a handler drops the exception."""

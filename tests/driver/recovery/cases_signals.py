@@ -27,7 +27,7 @@ from tests.driver.recovery.cases_hangs import (
     signal_at,
     within,
 )
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 
 def sweep(work, stride=1):
@@ -189,7 +189,6 @@ def trial_on_another_thread_hides_a_dead_worker():
         assert ends_on_a_thread(31, work), "no error 30 s after the worker was killed"
 
 
-@known_bug
 @case("promise", seconds=90)
 def ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped():
     """An array that was cut short is computed when it is next needed, even late in a long job."""

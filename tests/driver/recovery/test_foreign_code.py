@@ -49,6 +49,26 @@ def in_a_manager(log):
     log.append("fallback")
 
 
+def in_a_manager_within_cleanups(log):
+    with contextlib.ExitStack() as stack:
+        try:
+            with Swallowing():
+                ctrl_c()
+        finally:
+            stack.callback(log.append, "cleaned")
+    log.append("fallback")
+
+
+def in_a_generator(log):
+    def rows():
+        try:
+            yield bare(log)
+        except BaseException:
+            yield "fallback"
+
+    log.extend(rows())
+
+
 def by_returning(log):
     def load():
         try:
@@ -83,7 +103,17 @@ def raising_again(log):
 
 
 @pytest.mark.parametrize(
-    "function", [bare, nested, in_a_manager, by_returning, after_a_failed_cleanup, raising_again]
+    "function",
+    [
+        bare,
+        nested,
+        in_a_manager,
+        in_a_manager_within_cleanups,
+        in_a_generator,
+        by_returning,
+        after_a_failed_cleanup,
+        raising_again,
+    ],
 )
 def test_a_function_on_trial_cleans_up_after_ctrl_c_and_keeps_no_fallback(function):
     log, tracer = [], sys.gettrace()

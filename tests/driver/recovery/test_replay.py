@@ -204,6 +204,7 @@ def test_a_function_that_changes_its_answer_is_refused():
 
 
 def test_with_no_store_the_lineage_is_bounded_and_then_refuses(monkeypatch):
+    monkeypatch.setattr("skerry.driver.recovery.copies.MOST_ON_DISK", 0)  # nor room on the driver
     monkeypatch.setattr(lineage, "MOST_NODES", 400)
     monkeypatch.setattr("skerry.driver.program.BATCH_LENGTH", 512)
     with sk.Mesh((2,)) as mesh:

@@ -1,7 +1,8 @@
 """The driver's copies of arrays, from which they can be made again without a store.
 
 What `asarray` was given is kept in memory while the lineage has room, and after that in files with
-no name. So is an array that has been persisted from its files, if no store will take it.
+no name. So is an array that has been persisted from its files, or whose lineage has grown too long,
+if no store will take it.
 """
 
 import contextlib

@@ -274,6 +274,10 @@ class CheckpointPolicy:
         self._measure()
         self._move_copies_to_disk()
         if own.fullness > 0.75:
+            with self._program.aside():
+                checkpoint(self._program, own, self._unsourced(), copies.shelve, math.inf)
+            self._measure()
+        if own.fullness > 0.75:
             _log.info("skerry: the lineage was too large to keep, so recover() may refuse")
             for node in self._unsourced():
                 own.cut(node, None)
