@@ -26,7 +26,7 @@ A cut is also made wherever it frees as much as it stores, as each link of a cha
 functions, it is made even though it may lead to spill.
 
 Earlier batches say nothing of a new function or a much larger array. So the first call from each line that has a user's function
-brings the batches down to 4 calls, and they grow to at most 64 while such calls go on. An array four times as large brings them down to 32.
+brings the batches down to one call, and they grow to at most 64 while such calls go on. An array four times as large brings them down to 32.
 
 Work on a file that nothing has read is still not started until it is needed, since a selection may need little of it. The read,
 wait, save or write then sends it in short batches too, storing only what it needs most of, and can move to another job between any two.

@@ -1,6 +1,6 @@
 # A dead worker goes unreported while the driver plans or opens a file
 
-Kind: hang. State: fixed.
+Kind: hang. State: partly fixed.
 
 ## How it showed
 
@@ -33,7 +33,8 @@ could be given up. It is now counted in nanoseconds.
 ## Cost
 
 A thread for each long plan and each opening, which was not timed. A file that gives nothing for 22 s, as one
-on tape may, must be opened again. The driver handles SIGURG from the first mesh on, unless the script does.
+on tape may, must be opened again. The driver handles SIGURG from the first mesh on, unless the script does. It is sent only once a mesh has failed, and
+programs that the script starts do not inherit the handler.
 
 ## Tests
 
@@ -43,4 +44,4 @@ tests/driver/recovery/test_waiting.py: the two on a silent file, the one on a sl
 tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker`,
 `trial_of_xarrays_map_blocks_hides_a_dead_worker`. So are
 `xarrays_own_open_of_a_hung_file_hides_a_dead_worker` and `trial_on_another_thread_hides_a_dead_worker`.
-tests/driver/recovery/test_foreign_code.py.
+tests/driver/recovery/test_foreign_code.py. Still open, in cases_signals.py: `trial_in_compiled_code_hides_a_dead_worker`.

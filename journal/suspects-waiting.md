@@ -9,6 +9,7 @@
 | A firewall that rejects is blamed on nobody | Real, fixed | [Its entry](bug-wrong-machine-left-out.md) |
 | `Handle._mimic` is called without the lock | Real, fixed | [Its entry](bug-flags-of-a-lone-view.md) |
 | "No port is free", after a node died | Not seen again | Any failure to listen, as on an address that had gone, was reported in those words. It now says what it was: `test_an_address_that_has_gone_is_not_reported_as_a_lack_of_ports` |
+| A recovery on Ray waited 86 s | Not reproduced | With a node killed 12 s before, and with a spare node paused as well, recovery took 7 and 9 s. A holder does wait up to 90 s to remove a group that Ray is placing, which would fit |
 | Under MPI, a cut from a rank that waits for a disk | Real, fixed earlier | The agent gives such a rank a turn every second. `test_a_cut_that_only_mpi_sees_from_a_rank_that_runs_no_python` has one that uses no processor; no real disk was made to wait |
 | `Scratch.__del__` raises | Real, fixed earlier | The class has a default |
 | A recovery is refused for a user's `OSError` | Real, fixed earlier | [Its entry](bug-oserror-blocked-recovery.md) |

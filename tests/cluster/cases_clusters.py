@@ -469,6 +469,25 @@ def chain_that_suddenly_slows_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
+@case("promise", seconds=400, long=True)
+@isolated
+def chain_of_long_operations_that_is_saved_outlives_the_time_limit():
+    """So does one of a few operations that each take a seventh of the job, and ends in a save."""
+    import skerry as sk
+
+    def step(row):
+        spin(8)
+        return row + 1
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store=Path("saves").absolute().as_uri()):
+        x = rows(sk, (2, 8))
+        for _ in range(13):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        sk.save(x, "x")
+        assert float(sk.load("x").mean()) == 14
+
+
 @case("promise", seconds=300)
 @isolated
 def recovery_late_in_a_job_does_not_make_the_next_job_futile():

@@ -302,7 +302,9 @@ def quietest_cut(nodes: Sequence[Node]) -> tuple[int, int]:
                 node.nbytes
             )
     crossing = list(itertools.accumulate(changes))
-    cut = min(reversed(range(len(nodes) // 4, len(nodes) * 3 // 4 + 1)), key=crossing.__getitem__)
+    last_cut = len(nodes) * 3 // 4
+    first_cut = max(len(nodes) // 4, min(1, last_cut))
+    cut = min(reversed(range(first_cut, last_cut + 1)), key=crossing.__getitem__)
     # A call's results stay together, or each would come from another run of it.
     while cut < len(nodes) and type(nodes[cut].step) is Pick:
         cut += 1

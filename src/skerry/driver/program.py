@@ -442,10 +442,13 @@ class Program:
 
     def store_on_the_way(self, nodes: list[Node]) -> None:
         """Send a batch that makes these alone. Nobody has asked for them, so they may give way."""
+        self.graph.collect()
+        values = [Value(self, x) for x in nodes if x.holds]  # The program may drop one meanwhile.
         began, unasked = time.monotonic(), [node for node in nodes if not node.is_asked]
         try:
-            self._flush(nodes, [])
+            self._flush([x.node for x in values], [])
         finally:
+            values.clear()
             for node in unasked:
                 node.is_asked = False
         self.on_cut(time.monotonic() - began)

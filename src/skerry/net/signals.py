@@ -19,6 +19,7 @@ _OURS = f"{Path(__file__).parents[1]}/"
 _NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
 _SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
 _LOCKING = {f"{x}.__{y}__" for x in ("Condition", "_AcquireFutures") for y in ("enter", "exit")}
+_LOCKING |= {"Condition._acquire_restore"}
 _PAUSE = 0.01  # seconds before a signal is sent again
 
 
@@ -100,7 +101,13 @@ def _is_in(part: str, frame: FrameType | None) -> bool:
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:
-    return any(x.f_code.co_qualname in _LOCKING for x, _ in traceback.walk_stack(frame))
+    return any(map(_is_locking, (x for x, _ in traceback.walk_stack(frame))))
+
+
+def _is_locking(frame: FrameType) -> bool:
+    """A `Condition` gives its lock up just before the `try` in which it would take it again."""
+    name = frame.f_code.co_qualname
+    return name in _LOCKING or (name == "Condition.wait" and "gotit" not in frame.f_locals)
 
 
 def send_again(number: int) -> None:

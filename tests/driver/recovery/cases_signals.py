@@ -27,7 +27,7 @@ from tests.driver.recovery.cases_hangs import (
     signal_at,
     within,
 )
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 
 def sweep(work, stride=1):
@@ -187,6 +187,21 @@ def trial_on_another_thread_hides_a_dead_worker():
     with sk.Mesh(1) as mesh:
         pid, x = mesh.workers[0].pid, sk.ones((4, 4))
         assert ends_on_a_thread(31, work), "no error 30 s after the worker was killed"
+
+
+@known_bug
+@case("hang", seconds=90, measured=True, long=True)
+def trial_in_compiled_code_hides_a_dead_worker():
+    """A crash raises within 30 s, though the function on trial is in a call that ignores signals."""
+
+    def slowly(rows):
+        os.system(f"kill -9 {pid}; sleep 40")
+
+    with sk.Mesh(1) as mesh:
+        pid, began = mesh.workers[0].pid, time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            sk.apply_gufunc(slowly, "(i)->(i)", sk.ones((4, 4)))
+        assert time.monotonic() - began < 31, "no error 30 s after the worker was killed"
 
 
 @case("promise", seconds=90)
