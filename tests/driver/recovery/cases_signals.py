@@ -192,7 +192,7 @@ def trial_on_another_thread_hides_a_dead_worker():
 @known_bug
 @case("hang", seconds=90, measured=True, long=True)
 def trial_in_compiled_code_hides_a_dead_worker():
-    """A crash raises within 30 s, though the function on trial is in a call that ignores signals."""
+    """A crash raises within 30 s, though a function on trial is in a call that ignores signals."""
 
     def slowly(rows):
         os.system(f"kill -9 {pid}; sleep 40")
