@@ -713,6 +713,7 @@ def machine_behind_a_firewall_that_rejects_is_left_out():
         mesh.wait()
         for other in nodes.keys() - {faulty}:
             sh(f"ip a add 10.78.0.{faulty}/32 dev lo", nodes[other])  # where nothing listens
+            sh(f"ip a add 10.78.0.{other}/32 dev lo", nodes[faulty])
         assert float((x + x.T).sum()) == 2 * 300 * 300
         assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
 
