@@ -291,13 +291,14 @@ def test_damage_while_a_step_reads_never_becomes_a_value(tmp_path, is_streamed):
             sk.to_zarr(y[...] + 1, tmp_path / "y") if is_streamed else float(y.sum())
 
 
-def test_damage_to_an_operand_that_a_stage_writes_over_never_becomes_a_value(tmp_path):
+@pytest.mark.parametrize("step", [lambda x: sk.sort(sk.sin(x) + 2, axis=1), sk.sin])
+def test_damage_to_an_operand_that_a_stage_writes_over_never_becomes_a_value(tmp_path, step):
     with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
         x = sk.cumsum(sk.ones((2**13, 2**11)), axis=1).persist()
         (path,) = spill_files(mesh, tmp_path)
         with path.open("r+b", buffering=0) as file:
             first = file.read(8)
-            x = sk.sort(sk.sin(x) + 2, axis=1)
+            x = step(x)
             done = threading.Event()
 
             def damage_the_end():

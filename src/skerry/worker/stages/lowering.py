@@ -115,7 +115,9 @@ class Lowered:
         return {
             place: self._cells(slot)
             for place, slot in enumerate(slots)
-            if slot not in self._delayed
+            if (
+                slot not in self._delayed or _keeps_to_its_cell(self._boxes, slot, self._over[slot])
+            )
             and slots.count(slot) == 1
             and _is_cut_by_every_loop(self._boxes, self._cells(slot))
         }
