@@ -23,6 +23,7 @@ from skerry.plan.steps import Generate
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
 from skerry.worker.loops import trees
+from skerry.worker.spill import spill
 
 Starts = tuple[int, ...]  # of each group, or none if they are not consecutive stretches
 
@@ -106,6 +107,48 @@ def _in_place(
     return plan.returning(moved(ends, owned, joined, begun))
 
 
+def ends_of_groups(
+    x: np.ndarray,
+    codes: np.ndarray,
+    *,
+    reduced: int,
+    count: int,
+    last: bool,
+    skip_nan: bool,
+    least: int,
+    fill: Any,
+    dtype: np.dtype,
+) -> np.ndarray:
+    """The first or the `last` element of each group, along the last `reduced` dimensions.
+    A group with no elements, or with fewer than `least` that are not NaN, gets `fill`."""
+    kept = codes.shape[: codes.ndim - reduced]
+    batch, total = x.shape[: x.ndim - codes.ndim], count * math.prod(kept)
+    offsets = count * np.arange(math.prod(kept)).reshape(kept + (1,) * reduced)
+    flat = np.where(codes < 0, -1, codes + offsets).reshape(-1)
+    order = np.argsort(flat, stable=True)[np.count_nonzero(flat < 0) :]
+    sizes = np.bincount(flat + 1, minlength=total + 1)[1:]
+    groups = np.flatnonzero(sizes)
+    del flat
+    starts = (sizes.cumsum() - sizes)[groups]
+    out, is_short = np.zeros((*batch, total), dtype), np.ones((*batch, total), bool)
+    if len(order):
+        lines = x.reshape(*batch, codes.size).take(order, -1)
+        valid, places = lines == lines, np.arange(len(order))
+        if skip_nan:  # A group of NaNs is left with a place that is outside it.
+            places = np.where(valid, places, -1 if last else len(order))
+        chosen = (np.maximum if last else np.minimum).reduceat(places, starts, -1)
+        chosen = chosen.clip(starts, np.append(starts[1:], len(order)) - 1)
+        out[..., groups] = np.take_along_axis(
+            lines, np.broadcast_to(chosen, (*batch, len(groups))), -1
+        )
+        is_short[..., groups] = np.add.reduceat(valid, starts, -1, np.intp) < least
+    if is_short.any():
+        if fill is None:
+            raise ValueError("Filling is required but fill_value is None.")
+        out[is_short] = fill
+    return out.reshape(*batch, *kept, count)
+
+
 def _group_numbers(cuts: tuple[int, ...], positions: Positions) -> np.ndarray:
     """Generates the groups that each part meets. All but the first repeat the one before them."""
     (index,) = grid(positions)
@@ -165,7 +208,8 @@ class GroupReduce(Kernel):
         return _Totals(self, shapes[1], is_fresh=True)
 
     def _emptied(self, out: np.ndarray) -> np.ndarray:
-        out[...] = MONOIDS[self.monoid].of_nothing(out.dtype)
+        for part in spill.parts(out):
+            out[part] = MONOIDS[self.monoid].of_nothing(out.dtype)
         return out
 
 
@@ -201,7 +245,8 @@ class _Totals:
                 else:
                     out[...] = self._trees.pop(tuple(place)).total()
         if stop == self._rows and out.dtype.kind in "fc":
-            trees.tidy(out)
+            for part in spill.parts(out):
+                trees.tidy(out[part])
 
     def _add(self, out: np.ndarray, x: np.ndarray, codes: np.ndarray) -> None:
         kernel = self._kernel
