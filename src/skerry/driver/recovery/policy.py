@@ -120,6 +120,7 @@ class CheckpointPolicy:
             pins = [x.pin for node in nodes for x in (node, *node.sources)]
             return save(any(pin and pin.version.name == name for pin in pins))
 
+        self._program.approach([value.node for value in values])
         sources = self.restartable(attempt)
         self.lineage.withdraw(name)
         for value, source in zip(values, sources, strict=True):
@@ -216,7 +217,7 @@ class CheckpointPolicy:
         estimate = _SAVE_LATENCY + sum(x.nbytes for x in unsafe) / _SAVE_RATE
         began = time.monotonic()
         # The job's own save, or the next checkpoint, must still fit beside this one.
-        if not self._has_room(2 * sum(x.spec.nbytes for x in unsafe)):
+        if not self.restartable(partial(self._has_room, 2 * sum(x.spec.nbytes for x in unsafe))):
             _log.warning("skerry: the store has too little room for this job to checkpoint")
         elif self.secure():
             self._slowness = (seconds := time.monotonic() - began) / estimate
@@ -272,6 +273,10 @@ class CheckpointPolicy:
             node.cut()
         self._measure()
         self._move_copies_to_disk()
+        if own.fullness > 0.75:
+            with self._program.aside():
+                checkpoint(self._program, own, self._unsourced(), copies.shelve, math.inf)
+            self._measure()
         if own.fullness > 0.75:
             _log.info("skerry: the lineage was too large to keep, so recover() may refuse")
             for node in self._unsourced():
