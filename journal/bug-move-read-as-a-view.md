@@ -43,4 +43,4 @@ step takes up to two or three times as long.
 ## Tests
 
 `tests/plan/cases_bounds.py`: `a_reshape_that_moves_rows_passes_two_shards`, `adding_a_transpose_passes_two_shards`. `tests/driver/cases_core.py`:
-`sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards`. `tests/plan/test_moves.py`: the first five.
+`sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards`. `tests/plan/test_moves.py`: the first six.

@@ -15,7 +15,9 @@ from footprint import Footprint, shard_bytes
 import skerry as sk
 from skerry.driver.passes import hops
 from skerry.plan.policy import Policy
+from skerry.plan.stages import Stage
 from skerry.units import KiB, MiB
+from tests.driver.passes.support import steps, watching
 from tests.support.loops import threads
 
 S0, S1 = sk.Shard(0), sk.Shard(1)
@@ -123,6 +125,21 @@ def test_a_cancellation_in_the_middle_of_a_release_loses_nothing(name):
                 x.persist()
             canceller.join()
             assert np.array_equal(x.to_numpy(), EVERY[name](data, len(data)))
+
+
+def test_an_error_in_the_middle_of_a_release_spoils_only_its_own_result():
+    data = np.random.default_rng(0).integers(1, 9, (2406, 2406))
+    data[600, 7] = -1
+    with sk.Mesh(2) as mesh:
+        x = sk.asarray(data, placements=[S0])
+        with watching(mesh) as seen, mesh._program.lock:
+            x = np.pad(x, 1)
+            spoilt, x = 2**x, x + 1
+            mesh.wait()
+        assert any(x.released and len(x.results) == 2 for y in seen for x in steps(y, Stage))
+        with pytest.raises(ValueError, match="negative integer powers"):
+            spoilt.to_numpy()
+        assert np.array_equal(x.to_numpy(), np.pad(data, 1) + 1)
 
 
 def cancel_after(mesh, seconds):

@@ -49,12 +49,11 @@ class Exchanger:
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
-        are_stored = not any(isinstance(x, Lazy) for x in shards[: len(step.sources)])
-        releases = [
-            self._release(shards, index)
-            for index in range(len(step.sources))
-            if step.rounds.total > 1 and memory.is_donated(shards[index]) and are_stored
-        ]
+        donated: dict[int, list[int]] = {}  # the sources that are views of each buffer
+        for index in range(len(step.sources)):
+            if step.rounds.total > 1 and memory.is_donated(shards[index]):
+                donated.setdefault(memory.address(memory.owner(shards[index])), []).append(index)
+        releases = [self._release(shards, sharing) for sharing in donated.values()]
         growing = bool(releases) and not step.onto
         out = self._result(shards, growing)
         targets = [(piece, piece.target.of(out)) for piece in self._incoming]
@@ -73,10 +72,8 @@ class Exchanger:
                     release.after_round(index)
         return [out]
 
-    def _release(self, shards: list[Any], operand: int) -> Release:
-        """Other sources may be views of the same buffer, which is donated only once."""
-        buffer, sources = memory.owner(shards[operand]), shards[: len(self._step.sources)]
-        sharing = [k for k, x in enumerate(sources) if np.may_share_memory(x, buffer)] or [operand]
+    def _release(self, shards: list[Any], sharing: list[int]) -> Release:
+        operand = sharing[0]
 
         def reads(index: int) -> Iterator[np.ndarray]:
             return (view for k in sharing for view in self._reads(shards, k, index))

@@ -233,13 +233,14 @@ class Account:
         step, operands, freed, drops, scratch = term.step, [], {}, list[int](), 0
         reads = [lazy[x][0].inputs if x in lazy else [x] for x in term.operands]
         uses = Counter(x for inputs in reads for x in inputs)
-        if type(step) is Exchange and not step.onto:  # it releases a buffer once for all its views
+        # Such an exchange releases a buffer once, for all the views of it that it sends.
+        if type(step) is Exchange and step.reading is Reading.SHARDS and not step.onto:
             views = Counter(x.base for x, inputs in zip(term.operands, reads) if inputs == [x.base])
             uses.subtract({x: count - 1 for x, count in views.items()})
         for place, (x, inputs) in enumerate(zip(term.operands, reads, strict=True)):
             base = x.base if x in lazy else x
             if inputs == [base] and base in free and uses[base] == 1:
-                freed[place], uses[base] = base.nbytes, 0
+                freed[place] = base.nbytes * ([base] not in reads[:place])
             # The panels of one operand read it in turn, so a chunk between two is decoded once.
             key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
             operands.append(self._slot(key))
