@@ -13,6 +13,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.api import blocks
 from skerry.driver import hooks
 from skerry.driver.data import transfers
 from skerry.plan.operation import RULES
@@ -332,6 +333,26 @@ def test_long_series_in_chunks_give_each_chunk_its_halos(ample, chunks):
     got = sk.map_overlap(lambda a: np.roll(a, 2) - len(a), x, depth=2, boundary="wrap", dtype=float)
     lengths = np.repeat(x.chunks[0], x.chunks[0]) + 4
     assert (got.to_numpy() == np.roll(data, 2) - lengths).all()
+
+
+@pytest.mark.parametrize("shape", [(3,), (2, 2)], ids=str)
+def test_an_index_that_the_workers_make_changes_no_layout(meshes, shape):
+    """The cuts of a result decide the order of its sums."""
+    rng = np.random.default_rng(0)
+
+    def results(data, chunks, placements):
+        x = sk.asarray(data, device=meshes(shape), placements=placements).rechunk(chunks)
+        both = sk.map_blocks(np.cumsum, x, 0, dtype=float), sk.map_overlap(np.flip, x, depth={0: 2})
+        return [(y._spec, y.to_numpy().tobytes()) for y in both]
+
+    for _ in range(12):
+        lengths = tuple(rng.choice([[9], [8, 9], [3, 9, 20]][rng.integers(3)], rng.integers(1, 9)))
+        data = rng.random((sum(lengths), 1200))
+        options = [sk.Shard(0), sk.Shard(0), sk.Shard(1), sk.Replicate()]
+        given = data, (lengths, 600), [options[k] for k in rng.integers(4, size=len(shape))]
+        with mock.patch.object(blocks, "_LONGEST_INDEX", 0):
+            made = results(*given)
+        assert made == results(*given)
 
 
 @pytest.mark.parametrize(

@@ -208,8 +208,8 @@ def _overlapping_chunks(
         wide[axis] = tuple(map(len, spans))
         insides[axis] = [slice(a - s.start, b - s.start) for (a, b), s in zip(chunks, spans)]
         if before or after:
-            runs = [range(s.start + before, s.stop + before) for s in spans]
-            padded = [take_runs(x, runs, axis) for x in padded]
+            starts = [s.start + before for s in spans]
+            padded = [take_runs(x, starts, wide[axis], axis) for x in padded]
     dims = tuple(range(len(depths)))
     operands, result = [(x, dims) for x in padded], Result(dims, function.dtypes[0])
     return per_block(Trimmed(function, insides), operands, wide, [result], grid)[0]

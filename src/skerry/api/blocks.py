@@ -20,9 +20,9 @@ from skerry.api.functions.manipulation import concat, permute_dims, reshape
 from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
 from skerry.driver import operations
+from skerry.driver.data import transfers
 from skerry.errors import PlanError
 from skerry.layout import Shard
-from skerry.ops import views
 from skerry.ops.captured import Casting, WithConstants
 from skerry.ops.per_block import Blocks, Grid, Names, Positioned, Result
 
@@ -282,25 +282,22 @@ def _is_regular(lengths: Lengths) -> bool:
     return set(lengths[:-1]) <= {max(lengths)}
 
 
-def take_runs(x: Array, runs: Sequence[range], axis: int) -> Array:
-    """`take`, by stretches. The driver never makes an index that is as long as a long axis."""
-    runs = [run for run in runs if run]
-    lengths = np.array(list(map(len, runs)), np.intp)
-    shifts = np.array([run.start for run in runs], np.intp) - (lengths.cumsum() - lengths)
-    if (total := int(lengths.sum())) <= _LONGEST_INDEX:
-        return take(x, np.arange(total) + shifts.repeat(lengths), axis=axis)
-    return Array(operations.copy(operations.apply(views.picking, [x._get()], axis, tuple(runs))[0]))
+def take_runs(x: Array, starts: Any, lengths: Any, axis: int) -> Array:
+    """`take`, by stretches. Those that run past the end of the axis repeat its last element."""
+    starts, lengths = np.broadcast_arrays(np.array(starts, np.intp), np.array(lengths, np.intp))
+    if (total := int(lengths.sum())) > _LONGEST_INDEX and x.size:
+        starts = np.minimum(starts, x.shape[axis] - 1)[lengths > 0]
+        value = operations.resolve(x._get())
+        return Array(transfers.take_stretches(value, axis, starts, lengths[lengths > 0]))
+    index = np.arange(total) + (starts - (lengths.cumsum() - lengths)).repeat(lengths)
+    return take(x, np.minimum(index, x.shape[axis] - 1), axis=axis)
 
 
 def _split(x: Array, sides: Grid, cut: Names) -> Array:
     """The array as a batch of equal blocks, with one leading dimension for each of `cut`."""
     for axis, lengths in enumerate(sides.values()):
         if not _is_regular(lengths):
-            # A short block is filled up with whatever follows it, as if the array were a ring.
-            end, longest, runs = sum(lengths), max(lengths), list[range]()
-            for start in map(int, labels.bounds(lengths)[:-1]):
-                runs += range(start, min(start + longest, end)), range(start + longest - end)
-            x = take_runs(x, runs, axis)
+            x = take_runs(x, labels.bounds(lengths)[:-1], max(lengths), axis)
         elif missing := max(lengths) - lengths[-1]:
             x = pad(x, {axis: (0, missing)})
     x = reshape(x, [n for lengths in sides.values() for n in (len(lengths), max(lengths))])
@@ -320,8 +317,7 @@ def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
     x = reshape(permute_dims(x, order), [len(own) * max(own) for own in sides.values()])
     for axis, lengths in enumerate(sides.values()):
         if not _is_regular(lengths):
-            starts = itertools.count(0, max(lengths))
-            x = take_runs(x, [range(a, a + n) for a, n in zip(starts, lengths)], axis)
+            x = take_runs(x, np.arange(len(lengths)) * max(lengths), lengths, axis)
         elif sum(lengths) < x.shape[axis]:
             x = x[(*[slice(None)] * axis, slice(sum(lengths)))]
     return x

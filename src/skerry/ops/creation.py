@@ -90,6 +90,13 @@ def own_positions(positions: Positions, *_: object) -> np.ndarray:
     return grid(positions)[0]
 
 
+def stretches(positions: Positions, stops: np.ndarray, shifts: np.ndarray, last: int) -> Any:
+    """An index that rises by ones up to each of `stops`, is `shifts` from its own positions there,
+    and never passes `last`."""
+    (index,) = grid(positions)
+    return np.minimum(index + shifts[stops.searchsorted(index, "right")], last)
+
+
 def progression(positions: Positions, head: np.ndarray) -> Any:
     """As NumPy's arange does it: the first two elements are given, and set the step."""
     (index,) = grid(positions)

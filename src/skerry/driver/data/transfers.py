@@ -26,7 +26,7 @@ from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, extent, inside, tiles
 from skerry.net.mailbox import Mailbox
 from skerry.ops import indexing, placing, views
-from skerry.ops.creation import pick
+from skerry.ops.creation import pick, stretches
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Rule
@@ -82,6 +82,32 @@ def take(
     cuts = indexing.ascending_cuts(x.spec, dims, indices)
     once = indexing.is_permutation(x.spec, dims, indices)
     return apply_to_data(indexing.gather, [x, *indices], dims, place, cuts, once)
+
+
+def take_stretches(x: Value, axis: int, starts: np.ndarray, lengths: np.ndarray) -> Value:
+    """`take`, by an index that is too long for the driver, and so is made by the workers. It has
+    the same plan. Stretches that run past the end of the axis repeat its last element."""
+    program, dim, stops = x.program, x.layout.dims[axis], lengths.cumsum()
+    ends = np.minimum(starts + lengths, dim.size)
+    repeats = starts + lengths - ends
+    if not dim.axes and repeats.sum() + np.count_nonzero(starts[1:] != ends[:-1]) < _FEW_RUNS:
+        runs: list[range] = []
+        for start, end, more in zip(starts.tolist(), ends.tolist(), repeats.tolist(), strict=True):
+            start = runs.pop().start if runs and runs[-1].stop == start else start
+            runs += [range(start, end), *[range(end - 1, end)] * more]
+        return operations.copy(operations.apply(views.picking, [x], axis, tuple(runs))[0])
+    cuts = None
+    if dim.plain and dim.axes and (ends[:-1] - 1 <= starts[1:]).all():
+        before = (
+            stops[-1] if c == dim.size else (c - starts).clip(0, lengths).sum() for c in dim.cuts
+        )
+        cuts = indexing.cuts_if_even(dim, list(map(int, before)))
+    wanted = ShapeDtype((int(stops[-1]),), np.min_scalar_type(-dim.size - 1))
+    plan = plan_for(indexing.gather, (x.spec, wanted), program.policy, (axis,), axis, cuts, False)
+    if on_plan := hooks.on_plan.get():
+        on_plan(plan, ())
+    table = stops, starts - (stops - lengths), dim.size - 1
+    return program.run(plan, [x, operations.generate(program, plan.specs[1], stretches, *table)])[0]
 
 
 def _shuffles_wide_rows(x: Value, dims: tuple[int, ...], index: np.ndarray) -> bool:
