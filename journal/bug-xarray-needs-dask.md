@@ -1,10 +1,10 @@
 # `interp` and `compute=False` raise where Dask is not installed
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## How it showed
 
-With the `xarray` extra and SciPy alone, each raises an `ImportError` that names Dask. So did 212931b.
+With the `xarray` extra and SciPy alone, each raised an `ImportError` that names Dask.
 
 ## Cause
 
@@ -13,13 +13,13 @@ And what `compute=False` returns is Dask's `Delayed`. Our tests always had Dask.
 
 ## Fix
 
-None has been made. Installing Dask is enough, so the extra could require it. To do without, `interp` needs one more patch,
-and their list may only shrink.
+Without Dask, the patch of `chunk` leaves `interp`'s coordinates as they are, and the writers' patches return an object of ours
+that has `compute()`. No patch was added. That of `_datetime_nanreduce` was needless, as our dates can be cast, so there are 50 again.
 
 ## Cost
 
-None yet.
+None.
 
 ## Tests
 
-Expected to fail, in `tests/api/adapters/cases_adapters.py`: `interp_and_templates_need_no_dask`.
+tests/api/adapters/cases_adapters.py: `interp_and_templates_need_no_dask`. tests/api/adapters/test_without_dask.py.

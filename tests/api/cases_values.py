@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 
@@ -281,14 +281,9 @@ def cholesky_tells_whether_a_matrix_is_positive_definite():
         assert is_definite(-sk.eye(4)) == is_definite(-np.eye(4)), "no error was raised"
 
 
-@known_bug
 @case("wrong")
 def inv_tells_whether_a_batch_has_a_singular_matrix():
-    """A `try` around `inv` of a batch, whose result is never read, sees no error.
-
-    Only a single matrix is waited for. To wait for a batch would store all of its result, which
-    could no longer be streamed from a file, and scripts rely on that error coming at the read.
-    """
+    """A `try` around `inv` of a batch sees the error, though the result is never read."""
 
     def is_regular(matrices):
         try:

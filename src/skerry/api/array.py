@@ -14,8 +14,8 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 from numpy.typing import DTypeLike
 
+from skerry.api import catching, copies, forms
 from skerry.api import chunks as labels
-from skerry.api import copies, forms
 from skerry.api.calls import operands_of, operation, value_of
 from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
@@ -308,7 +308,12 @@ def by_rule(rule: Rule, operands: Sequence[Any], *params: Hashable, arguments: A
 
 def by_element(function: Any, *operands: Any) -> Array:
     """An elementwise function of arrays and scalars. Only inside an @operation."""
-    return Array(operations.elementwise(function, operands_of(operands)))
+    values = operands_of(operands)
+    result = Array(operations.elementwise(function, values))
+    is_power_of_integers = function is np.power and result.dtype.kind == "i"
+    if is_power_of_integers and isinstance(values[1], Value) and catching.is_caught(ValueError):
+        catching.raise_now(Array(operations.elementwise(function, values)))
+    return result
 
 
 def with_chunks(value: Value, operands: Sequence[Any], inputs: Any, output: Any) -> Array:

@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 sys.dont_write_bytecode = True  # or an edit within the same second could go unseen
@@ -423,7 +423,6 @@ with sk.Mesh(2):
 """
 
 
-@known_bug
 @case("promise")
 def interp_and_templates_need_no_dask():
     """docs/xarray.md lists both as working, and the `xarray` extra does not bring Dask."""

@@ -5,7 +5,6 @@ given the real target, and none of the protocol for real writes runs.
 """
 
 import functools
-import importlib
 import inspect
 import logging
 import os
@@ -14,6 +13,7 @@ from typing import Any
 
 import xarray
 
+from skerry.api.adapters.without_dask import delayed
 from skerry.api.adapters.wrapping import Function, array_in
 from skerry.api.files import check_write, refuse_to_clear_a_source
 from skerry.driver import looks
@@ -142,4 +142,4 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
     if call.get("multifile"):
         store = SimpleNamespace(sync=lambda: None, close=lambda: check() if is_later else None)
         return xarray.backends.common.ArrayWriter(), store
-    return importlib.import_module("dask").delayed(check)() if is_later else None
+    return delayed(check) if is_later else None

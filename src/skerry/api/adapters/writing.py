@@ -1,7 +1,6 @@
 """`target[region] = x`, for other libraries' files. The workers write wherever they can."""
 
 import contextlib
-import importlib
 import os
 import sys
 import traceback
@@ -10,6 +9,7 @@ from contextvars import ContextVar
 from types import FrameType
 from typing import Any
 
+from skerry.api.adapters.without_dask import delayed
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, write_by_workers, write_into
@@ -43,7 +43,8 @@ def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **k
     if kwargs.get("compute", True):
         return write_all()
     write = _filling(targets[0], write_all) if targets else write_all
-    return importlib.import_module("dask").delayed(DelayedWrite(write), "store", pure=False)()
+    file = getattr(targets[0], "datastore", None) if targets else None
+    return delayed(DelayedWrite(write), file and file.close)
 
 
 def _filling(target: Any, write: Callable[[], None]) -> Callable[[], None]:

@@ -5,7 +5,9 @@ These wrappers are put in place when xarray is first given one of our arrays.
 
 import copy
 import functools
+import itertools
 import math
+import traceback
 from collections.abc import Mapping
 from contextvars import ContextVar
 from typing import Any
@@ -15,9 +17,10 @@ import xarray
 from xarray.core import indexing
 
 from skerry.api import times, trends
+from skerry.api.adapters.without_dask import HAS_DASK
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
 from skerry.api.adapters.xarray_writers import staging_writer
-from skerry.api.array import Array
+from skerry.api.array import Array, caller
 from skerry.api.black_boxes import place_by_place
 from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
@@ -51,10 +54,16 @@ def _manager(original: Function, *args: Any) -> Any:
     return original(array_in(args))
 
 
-@wraps("xarray:Dataset.chunk", "xarray:Variable.chunk")
+@wraps("xarray:Dataset.chunk", "xarray:Variable.chunk", always=not HAS_DASK)
 def _chunk(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
     """`x.chunk(time=-1)` would wrap our array in one of Dask's. New chunks also replace those that
     a variable had in its file, so that `to_zarr` writes them."""
+    if mesh_of(self) is None:
+        # Beside any chunked array, `interp` chunks the coordinates, but uses them only for Dask's.
+        frames = itertools.islice(traceback.walk_stack(caller()), 2)  # one may be a comprehension
+        if any(frame.f_code is xarray.Dataset.interp.__code__ for frame, _ in frames):
+            return self
+        return original(self, *args, **kwargs)
     if kwargs.get("chunked_array_type") is None:
         kwargs |= _on(mesh_of(self))
     chunked = original(self, *args, **kwargs)
@@ -295,11 +304,6 @@ def _round_dates(original: Function, values: Any, name: str, freq: str) -> Any:
     rounded = xarray.core.accessor_dt._round_through_series_or_index
     call = functools.partial(rounded, name=name, freq=freq)
     return times.apply_gufunc(call, "()->()", values, output_dtypes=values.dtype)
-
-
-@wraps("xarray.core.duck_array_ops:_datetime_nanreduce")
-def _extreme_date(original: Function, array: Any, func: Any) -> Any:
-    return getattr(np, f"nan{func.__name__}")(array).to_numpy()
 
 
 @wraps("xarray:Variable._broadcast_indexes")

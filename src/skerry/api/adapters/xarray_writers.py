@@ -19,6 +19,7 @@ from xarray.backends.zarr import _choose_default_mode
 from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_looking
+from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
 from skerry.driver import interrupts
@@ -59,6 +60,7 @@ def _shared_in(data: Any) -> set[str]:
 
 
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
+@even_without_dask
 @unless_looking
 @interrupts.held_back_at_locks()
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -158,6 +160,7 @@ def staging_writer(store: Any, writer: Any) -> Any:
 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
+@even_without_dask
 @unless_looking
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := _arrays_of(data)):
@@ -231,6 +234,7 @@ def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
 
 
 @wraps(f"{_WRITERS}:save_mfdataset")
+@even_without_dask
 @unless_looking
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = _by_name(original, datasets, paths, *args, **kwargs)

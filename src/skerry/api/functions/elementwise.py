@@ -7,7 +7,7 @@ from typing import Any, Protocol, TypeVar, cast, overload
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
-from skerry.api import chunks
+from skerry.api import catching, chunks
 from skerry.api.array import Array, as_array, by_element
 from skerry.api.calls import operands_of, operation, operation_with, publish, value_of
 from skerry.api.functions import subscripts
@@ -41,7 +41,7 @@ def _function(ufunc: np.ufunc) -> _Ufunc[Array]:
         if len(operands) != ufunc.nin:
             raise TypeError(f"{ufunc.__name__} takes {ufunc.nin} operands, and got {len(operands)}")
         if out is None and ufunc.nout == 1:
-            return Array(operations.elementwise(ufunc, operands_of(operands)))
+            return by_element(ufunc, *operands)
         arrays = (Array(x) if isinstance(x, Value) else x for x in operands_of(operands))
         return ufunc(*arrays, **({} if out is None else {"out": out}))
 
@@ -160,8 +160,9 @@ def where(condition: Any, x1: Any = None, x2: Any = None, /) -> Any:
 
 
 def unless(x: Array, wrong: Array, error: type[Exception], message: str) -> Array:
-    """`x`, which carries `error` if any of `wrong` is true. Nothing is waited for."""
-    checked = by_element(Bound(local.unless, constants=(error, message)), x, wrong)
+    """`x`, which carries `error` if any of `wrong` is true."""
+    check = Bound(local.unless, constants=(error, message))
+    checked = catching.checked(error, lambda: by_element(check, x, wrong))
     return chunks.alike(checked, x) if checked.shape == x.shape else checked
 
 

@@ -272,7 +272,7 @@ argmin = variant("argmin", _index, "min", chunks=chunks.reduced)
 def _nan_index(
     is_max: bool, x: Array, /, axis: int | None = None, *, keepdims: bool = False
 ) -> Array:
-    """As in NumPy, a slice of nothing but NaN is an error. It is raised when the result is read."""
+    """As in NumPy, a slice of nothing but NaN is an error."""
     x, (find, fill) = reduced_once(x), (argmax, -np.inf) if is_max else (argmin, np.inf)
     index = find(_filled(fill)(x), axis, keepdims=keepdims)
     if x.dtype.kind not in "fc":

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.api import chunks, memory_order
+from skerry.api import catching, chunks, memory_order
 from skerry.api.array import Array, as_array, by_element
 from skerry.api.calls import operation, operation_with, value_of
 from skerry.api.functions.keys import Selection, fitted, put_back, rearranged, select
@@ -211,7 +211,8 @@ class Key:
             for x, axis in indices
         ]
         given = [x for x, (_, axis) in zip(checked, indices) if axis is not None]
-        if wait and (unknown := [x for x in given if isinstance(x, Value)]):
+        unknown = [x for x in given if isinstance(x, Value)]
+        if unknown and (wait or catching.is_caught(IndexError)):
             transfers.raise_errors_of(unknown)
         return checked, self.shape_with(shape)
 

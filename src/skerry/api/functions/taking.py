@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api import chunks, memory_order
+from skerry.api import catching, chunks, memory_order
 from skerry.api.arguments import integers
 from skerry.api.array import Array, as_array, by_element, by_rule
 from skerry.api.calls import operation, operation_with, publish, value_of
@@ -49,7 +49,7 @@ def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array
         return subscripts.get_by_arrays(x, _key_along(x, indices, axis))
     function = WithOptions(np.take_along_axis, (("axis", axis),))
     params = "take_along_axis", function, (axis,), axis, indices.shape[axis], x.dtype
-    return by_rule(blockwise.lines, [x, indices], *params)
+    return catching.checked(IndexError, lambda: by_rule(blockwise.lines, [x, indices], *params))
 
 
 @operation
@@ -102,7 +102,7 @@ def unravel_index(indices: Array, /, shape: Sequence[int], order: str = "C") -> 
         return unravel_index(indices, np.atleast_1d(shape).tolist()[::-1])[::-1]
     shape, flat = tuple(np.atleast_1d(shape).tolist()), operations.resolve(value_of(indices))
     digits = (Bound(elementwise.unravel_index, constants=(shape, d)) for d in range(len(shape)))
-    return tuple(Array(operations.elementwise(digit, [flat])) for digit in digits)
+    return tuple(_checked_index(digit, Array(flat)) for digit in digits)
 
 
 @operation
@@ -114,7 +114,11 @@ def ravel_multi_index(
         return ravel_multi_index(list(multi_index)[::-1], dims[::-1], modes)
     constants = tuple(dims), mode if isinstance(mode, str) else tuple(mode)
     function = Bound(elementwise.ravel_multi_index, constants=constants)
-    return by_element(function, *map(as_array, multi_index))
+    return _checked_index(function, *map(as_array, multi_index))
+
+
+def _checked_index(function: Bound, *indices: Array) -> Array:
+    return catching.checked(ValueError, lambda: by_element(function, *indices))
 
 
 def _is_fortran(order: str) -> bool:

@@ -43,9 +43,11 @@ class SVDResult(NamedTuple):
 
 @operation
 def cholesky(x: Array, /, *, upper: bool = False) -> Array:
-    """It waits, so that the call itself raises if a matrix is not positive definite."""
+    """It raises at once, but for a large batch that no `try` expects to fail, which is streamed."""
     n = side(x)
-    return waited_for(each(np.linalg.cholesky, [x], [(n, n)], upper=upper)[0])
+    (factor,) = each(np.linalg.cholesky, [x], [(n, n)], upper=upper)
+    is_large = factor.ndim > 2 and factor.nbytes > factor._program.policy.large
+    return factor if is_large else waited_for(factor)
 
 
 @operation

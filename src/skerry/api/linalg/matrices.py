@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.linalg import LinAlgError
 
+from skerry.api import catching
 from skerry.api.array import Array, batch_result
 from skerry.api.calls import value_of
 from skerry.driver import operations
@@ -19,8 +20,11 @@ from skerry.plan.kernel import ShapeDtype
 _COPIES: dict[Any, int] = {
     **{np.linalg.eig: 7, np.linalg.eigh: 5, np.linalg.qr: 4, np.linalg.solve: 5, np.linalg.svd: 8},
     **{np.linalg.inv: 4, np.linalg.cholesky: 3, np.linalg.det: 2, np.linalg.slogdet: 2},
-    **{np.linalg.eigvals: 2, np.linalg.eigvalsh: 2, np.linalg.svdvals: 2},
+    **{np.linalg.eigvals: 2, np.linalg.eigvalsh: 2, np.linalg.svdvals: 2, np.linalg.cond: 4},
 }
+_NEVER_RAISING = np.linalg.det, np.linalg.slogdet, np.linalg.qr
+# Scripts call these to learn whether a matrix is regular, or positive definite.
+_USUAL_TESTS = np.linalg.inv, np.linalg.solve, np.linalg.cholesky
 
 
 def sides(x: Array) -> tuple[int, int]:
@@ -74,7 +78,12 @@ def each(
     dtypes = (x.dtype if dtype is None else dtype for x in samples)
     results = tuple(ShapeDtype(*pair) for pair in zip(shapes, dtypes, strict=True))
     params = function.__name__, kernel, (2,) * len(values), results
+    is_caught = function not in _NEVER_RAISING and catching.is_caught(
+        LinAlgError, is_usual_test=function in _USUAL_TESTS
+    )
     try:
+        if is_caught:
+            catching.raise_now(Array(operations.apply(blockwise.batched, values, *params)[0]))
         made = operations.apply(blockwise.batched, values, *params)
     except PlanError as error:
         m, n = values[0].shape[-2:]

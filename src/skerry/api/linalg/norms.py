@@ -3,6 +3,8 @@
 import math
 from typing import Any
 
+import numpy as np
+
 from skerry.api.arguments import Axis, axes_in
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
@@ -10,7 +12,7 @@ from skerry.api.functions.elementwise import nan_to_num, sqrt
 from skerry.api.functions.manipulation import expand_dims, moveaxis
 from skerry.api.functions.reducing import squared
 from skerry.api.linalg.factorisations import svdvals
-from skerry.api.linalg.solving import inv
+from skerry.api.linalg.matrices import each, side, sides
 
 
 @operation
@@ -62,9 +64,11 @@ def norm(x: Array, /, ord: Any = None, axis: Axis = None, keepdims: bool = False
 
 @operation
 def cond(x: Array, /, p: Any = None) -> Array:
-    """With a `p` other than 2 or -2, a singular matrix is an error where NumPy gives infinity."""
+    if 0 in sides(x):
+        raise np.linalg.LinAlgError("cond is not defined on empty arrays")
     if p not in (None, 2, -2):
-        return matrix_norm(x, ord=p) * matrix_norm(inv(x), ord=p)
+        side(x)
+        return each(np.linalg.cond, [x], [()], p=p)[0]
     s = svdvals(x)
     ratio = s[..., -1] / s[..., 0] if p == -2 else s[..., 0] / s[..., -1]
     return nan_to_num(ratio, nan=math.inf, posinf=math.inf)

@@ -22,7 +22,7 @@ _ROUNDING = 1e-14  # of a tree of QRs, relative to the largest singular value
 
 @operation
 def inv(x: Array, /) -> Array:
-    """A single matrix that is singular raises at once. One of a batch raises at a later read."""
+    """A singular matrix raises at once if it is alone or a `try` expects it, and else at a read."""
     n = side(x)
     (inverse,) = each(np.linalg.inv, [x], [(n, n)])
     return waited_for(inverse) if inverse.ndim == 2 else inverse
@@ -30,7 +30,7 @@ def inv(x: Array, /) -> Array:
 
 @operation
 def solve(x1: Array, x2: Array, /) -> Array:
-    """A single matrix that is singular raises at once. One of a batch raises at a later read."""
+    """A singular matrix raises at once if it is alone or a `try` expects it, and else at a read."""
     n, b = side(x1), as_array(x2)
     columns = b[:, None] if b.ndim == 1 else b
     if sides(columns)[0] != n:

@@ -1,0 +1,66 @@
+"""What xarray's writers return for `compute=False`, where Dask is not installed.
+
+Each of them ends by importing Dask, only to wrap writes that are ours in a `Delayed`. All else has
+been done by then, so the failure of that import is taken for the end of the call.
+"""
+
+import functools
+import importlib
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import Any
+
+from xarray.namedarray.daskmanager import DaskManager
+
+from skerry.api.adapters.wrapping import Function
+
+HAS_DASK = DaskManager.available
+_made: ContextVar[list["LaterWrite"] | None] = ContextVar("made", default=None)
+
+
+class LaterWrite:
+    """As much of Dask's `Delayed` as a script without Dask can use."""
+
+    def __init__(self, *steps: Callable[[], Any]) -> None:
+        self._steps = steps
+
+    def compute(self, **ignored: Any) -> None:
+        for step in self._steps:
+            step()
+
+
+def delayed(write: Callable[[], None], close: Callable[[], None] | None = None) -> Any:
+    """A call that will `write`. With Dask, it is xarray that has the file closed afterwards."""
+    if HAS_DASK:
+        return importlib.import_module("dask").delayed(write, "store", pure=False)()
+    later = LaterWrite(write, *[close] if close else [])
+    if (made := _made.get()) is not None:
+        made.append(later)
+    return later
+
+
+def even_without_dask(wrapper: Function) -> Function:
+    """For the wrapper of one of xarray's writers."""
+
+    @functools.wraps(wrapper)
+    def with_lenient_original(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+        return wrapper(original if HAS_DASK else _lenient(original), *args, **kwargs)
+
+    return with_lenient_original
+
+
+def _lenient(writer: Function) -> Function:
+    @functools.wraps(writer)
+    def write(*args: Any, **kwargs: Any) -> Any:
+        made: list[LaterWrite] = []
+        token = _made.set(made)
+        try:
+            return writer(*args, **kwargs)
+        except ImportError as error:
+            if error.name != "dask" or not made:
+                raise
+            return LaterWrite(*(later.compute for later in made))
+        finally:
+            _made.reset(token)
+
+    return write

@@ -1,0 +1,133 @@
+"""An error in the data is raised by the call, wherever the script is ready to catch it."""
+
+import contextlib
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import zarr
+from numpy.linalg import LinAlgError
+
+import skerry as sk
+
+MISTAKES = {
+    "np.linalg.inv(z)": LinAlgError,
+    "np.linalg.solve(z, z)": LinAlgError,
+    "np.linalg.matrix_power(z, -2)": LinAlgError,
+    "np.linalg.eigvals(z / z)": LinAlgError,
+    "np.linalg.svd(z / z)": LinAlgError,
+    "np.linalg.pinv((z / z).reshape(-1, 3))": LinAlgError,
+    "np.polyfit(k / 0, k, 1)": LinAlgError,
+    "np.nanargmax(z / z, 0)": ValueError,
+    "np.average(k, weights=k * 0)": ZeroDivisionError,
+    "k ** (k - 1)": ValueError,
+    "np.power(2, k - 1)": ValueError,
+    "z[k + 1]": IndexError,
+    "np.take_along_axis(z, z.astype(int) + 3, 2)": IndexError,
+    "np.unravel_index(k, (2, 2))": ValueError,
+    "np.ravel_multi_index((k, k), (2, 2))": ValueError,
+    "np.choose(k, [k, k])": ValueError,
+}
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("call", MISTAKES)
+def test_a_result_that_is_never_read_raises_as_numpys_call_does(mesh, call):
+    for xp in np, sk:
+        names = {"np": np, "z": xp.zeros((40, 3, 3)), "k": xp.arange(40)}
+        with pytest.raises(MISTAKES[call]):
+            eval(call, names)
+
+
+def invert(matrices):
+    return np.linalg.inv(matrices)
+
+
+def by_a_handler_further_up(matrices):
+    try:
+        [invert(x) for x in [matrices]]
+    except (KeyError, np.linalg.LinAlgError):
+        return True
+
+
+def by_a_handler_for_everything(matrices):
+    try:
+        invert(matrices)
+    except Exception:
+        return True
+
+
+def by_a_bare_handler(matrices):
+    try:
+        np.linalg.eigvals(matrices + np.nan)
+    except:  # noqa: E722
+        return True
+
+
+def by_a_handler_that_is_a_variable(matrices, kinds=(ValueError,)):
+    try:
+        invert(matrices)
+    except kinds:
+        return True
+
+
+def by_suppress(matrices):
+    with contextlib.suppress(LinAlgError):
+        invert(matrices)
+        return False
+    return True
+
+
+@pytest.mark.parametrize(
+    "is_caught",
+    [
+        by_a_handler_further_up,
+        by_a_handler_for_everything,
+        by_a_bare_handler,
+        by_a_handler_that_is_a_variable,
+        by_suppress,
+    ],
+)
+def test_every_way_of_catching_sees_the_error(mesh, is_caught):
+    matrices = sk.tile(sk.eye(3), (5000, 1, 1))
+    matrices[4321] = 1
+    assert is_caught(matrices)
+
+
+def test_a_script_with_no_source_sees_the_error():
+    script = (
+        "import numpy as np, skerry as sk\n"
+        "with sk.Mesh(2):\n"
+        "    try: np.linalg.inv(sk.zeros((9, 2, 2)))\n"
+        "    except np.linalg.LinAlgError: print('singular')"
+    )
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "singular\n"
+
+
+def test_a_handler_that_cannot_see_the_error_leaves_it_to_the_read(mesh):
+    try:
+        inverse = invert(sk.zeros((9, 2, 2)))
+    except KeyError:
+        pytest.fail("no key was looked up")
+    with pytest.raises(LinAlgError):
+        inverse.to_numpy()
+
+
+@pytest.mark.parametrize("function", [np.linalg.inv, np.linalg.cholesky])
+def test_a_batch_larger_than_memory_is_still_streamed(tmp_path, function):
+    count, path = 2**18, tmp_path / "batch.zarr"  # 128 MiB
+    zarr.create_array(path, shape=(count, 8, 8), chunks=(2**11, 8, 8), dtype="f8")
+    with sk.Mesh(2, memory_limit="32 MiB", spill=False):
+        matrices, total = sk.open_zarr(path) + np.eye(8), None
+        with contextlib.suppress(LinAlgError):
+            total = float(function(matrices).sum())
+    assert total == 8 * count
+
+
+@pytest.mark.parametrize("order", [1, -1, np.inf, "fro"])
+def test_a_singular_matrix_has_an_infinite_condition(mesh, order):
+    data = np.stack([np.eye(3) + 1, np.ones((3, 3)), np.full((3, 3), 1e200) + 1e200 * np.eye(3)])
+    with np.errstate(all="ignore"):
+        expected = np.linalg.cond(data, order)
+    np.testing.assert_allclose(np.linalg.cond(sk.asarray(data), order).to_numpy(), expected)
