@@ -18,15 +18,15 @@ A call waits for its error if the script is ready to catch it, which `api/catchi
 first made and thrown away, so that a batch of any size is streamed. Where no handler expects the error, it ends the script at
 the next read, and no value comes of it. To wait at every call would read each archive twice, and scripts catch the error around a read.
 
-`cholesky` waits in any case, but for a batch of over 64 MiB, and so do `inv` and `solve` of one matrix. A scalar that may not fit a signed integer is
+`cholesky` waits in any case, and so do `inv` and `solve` of one matrix, or on another thread than the main one. A scalar that may not fit a signed integer is
 read first. `maximum.at` and `minimum.at` refuse a value that would wrap. `cond` is NumPy's own.
 
-A handler for every `Exception` counts only in the function that makes the call, except for `inv`, `solve` and `cholesky`.
+A handler for every `Exception` counts only in the function that makes the call, except for `inv` and `solve`.
 Further up it mostly guards a whole program, which would then wait at each index. It still sees the error at a read.
 
 ## Cost
 
-Under such a handler, a call takes a round trip and does its work twice. Every call that can meet such an error walks the stack,
+Under such a handler, a call takes a round trip and does its work twice, as `cholesky` of over 64 MiB always does. Every call that can meet such an error walks the stack,
 and parses a file once for each line that is inside a `try` or `with`.
 
 ## Tests

@@ -14,7 +14,7 @@ got the same order when one worker held the whole dimension. An `Exchange` is to
 ## Fix
 
 Only `Widening`, which serves halos, reverses intervals. A selection's regions always ascend. The length from which a tree is used is now
-`Policy.long_axis`, and a third of the small random programs over files lower it to 1.
+`Policy.long_axis`, and a third of the small random programs of every kind lower it to 1.
 
 ## Cost
 
@@ -24,3 +24,4 @@ None.
 
 `tests/driver/cases_core.py`: `first_and_last_rows_are_swapped_on_a_long_mesh_axis`.
 `tests/driver/passes/test_selections.py`: `test_both_ends_of_what_one_worker_holds_keep_their_order`.
+`tests/programs/test_random_programs.py`: `test_programs_reach_the_paths_for_long_mesh_axes`.

@@ -4,7 +4,7 @@ Kind: wrong. State: fixed.
 
 ## How it showed
 
-A constant had a `std` of 24 `eps` of its mean, and a real spread of under 4 `eps` came out as zero.
+A constant had a `std` of 24 `eps` of its mean, and a real spread of under 4 `eps` came out as zero. So did one along a split dimension, of maps of over 262,144 elements.
 
 ## Cause
 
@@ -17,9 +17,9 @@ Each square is split in two halves, whose sums are exact for nearly equal terms.
 
 ## Cost
 
-One more sum by group, if a group has over 32 terms.
+One more sum by group, if a group, or such a dimension, has over 32 terms.
 
 ## Tests
 
 tests/api/cases_values.py: `constant_float32_group_has_no_spread_among_many_groups`.
-tests/api/test_hard_values.py: `test_a_large_group_of_singles_keeps_a_tiny_spread`.
+tests/api/test_hard_values.py: `test_a_large_group_of_singles_keeps_a_tiny_spread`, `test_a_long_series_of_large_maps_keeps_a_tiny_spread`.

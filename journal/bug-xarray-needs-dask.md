@@ -14,7 +14,8 @@ And what `compute=False` returns is Dask's `Delayed`. Our tests always had Dask.
 ## Fix
 
 Without Dask, the patch of `chunk` leaves `interp`'s coordinates as they are, and the writers' patches return an object of ours
-that has `compute()`. No patch was added. That of `_datetime_nanreduce` was needless, as our dates can be cast, so there are 50 again.
+that has `compute()`. No patch was added. Two were retired, so there are 50 again: our own `astype` now gives floats where xarray asks for booleans
+as objects. That of `_datetime_nanreduce` cannot go, as pandas would gather the dates to look for gaps.
 
 ## Cost
 

@@ -30,7 +30,7 @@ All are fixed. One refusal is new and stays: a block's coordinate of floats does
 ## Tests that the fixes changed
 
 - `MOST_PATCHES`, 50 to 51, is **looser**, against its own comment. The patch mends a wrong answer, and the only other
-  way is to recognise one of xarray's frames. Another patch [has since been retired](bug-xarray-needs-dask.md), and it is 50 again.
+  way is to recognise one of xarray's frames. Two others [have since been retired](bug-xarray-needs-dask.md), and it is 50 again.
 - The tests that now invert a batch of one are as strict. They need an error that comes at a read, and assert what they did.
 - The warm-up in `test_three_dimensions_on_an_odd_mesh` keeps the bounds, and moves under 1 MiB. It leaves out only
   what a worker's first link costs once.

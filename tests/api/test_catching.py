@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -72,6 +73,21 @@ def by_a_handler_that_is_a_variable(matrices, kinds=(ValueError,)):
         return True
 
 
+def by_a_handler_around_a_generator(matrices):
+    def inverses():
+        yield invert(matrices)
+
+    try:
+        next(inverses())
+    except LinAlgError:
+        return True
+
+
+def by_a_future(matrices):
+    with ThreadPoolExecutor() as pool:
+        return isinstance(pool.submit(invert, matrices).exception(), LinAlgError)
+
+
 def by_suppress(matrices):
     with contextlib.suppress(LinAlgError):
         invert(matrices)
@@ -86,6 +102,8 @@ def by_suppress(matrices):
         by_a_handler_for_everything,
         by_a_bare_handler,
         by_a_handler_that_is_a_variable,
+        by_a_handler_around_a_generator,
+        by_a_future,
         by_suppress,
     ],
 )
@@ -95,14 +113,26 @@ def test_every_way_of_catching_sees_the_error(mesh, is_caught):
     assert is_caught(matrices)
 
 
-def test_a_script_with_no_source_sees_the_error():
+@pytest.mark.parametrize("runner", [[], ["-m", "IPython", "--HistoryManager.enabled=False"]])
+def test_a_command_or_a_notebooks_cell_sees_the_error(runner):
     script = (
         "import numpy as np, skerry as sk\n"
         "with sk.Mesh(2):\n"
         "    try: np.linalg.inv(sk.zeros((9, 2, 2)))\n"
         "    except np.linalg.LinAlgError: print('singular')"
     )
-    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "singular\n"
+    assert "singular" in subprocess.check_output([sys.executable, *runner, "-c", script], text=True)
+
+
+def test_a_trial_changes_no_bit_and_uses_up_no_draws(mesh):
+    def solved():
+        rng = sk.random.default_rng(0)
+        x = rng.normal(size=(300, 4, 50))
+        return np.linalg.solve(x @ x.mT, rng.normal(size=4)).sum(0) + rng.normal(size=4)
+
+    plain = solved()
+    with contextlib.suppress(LinAlgError):
+        assert solved().to_numpy().tobytes() == plain.to_numpy().tobytes()
 
 
 def test_a_handler_that_cannot_see_the_error_leaves_it_to_the_read(mesh):

@@ -191,6 +191,36 @@ def test_a_large_group_of_singles_keeps_a_tiny_spread(mesh):
     np.testing.assert_allclose(spread.to_numpy(), data.astype(float).std(), rtol=0.05)
 
 
+def test_a_long_series_of_large_maps_keeps_a_tiny_spread(meshes):
+    series = (np.spacing(np.float32(511)) * (np.arange(99) % 3 - 1) + 511).astype("f4")
+    maps = np.broadcast_to(series[:, None], (99, 2**18 + 1))
+    spread = sk.asarray(maps, device=meshes((2,)), placements=[Shard(0)]).std(0)
+    np.testing.assert_allclose(spread.to_numpy(), series.std(dtype="f8"), rtol=0.05)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "c8"])
+def test_a_matrix_with_an_infinity_does_not_hang_its_worker(mesh, dtype):
+    data = np.random.default_rng(0).normal(size=(6, 4, 4)).astype(dtype)
+    data[0, 0, 0] = np.inf
+    inverses = np.linalg.pinv(sk.asarray(data)).to_numpy()
+    assert np.isnan(inverses[0]).all()
+    np.testing.assert_allclose(inverses[1:], np.linalg.pinv(data[1:]), rtol=1e-3)
+
+
+@pytest.mark.parametrize("rcond", [1, 2])
+def test_a_cut_off_that_would_leave_nothing_is_lapacks(mesh, rcond):
+    t = np.arange(20.0)
+    fitted = np.polyfit(sk.asarray(t), 2 * t + 1, 1, rcond=rcond)
+    np.testing.assert_allclose(fitted.to_numpy(), np.polyfit(t, 2 * t + 1, 1, rcond=rcond))
+
+
+def test_the_covariance_of_a_long_complex_fit_is_numpys(mesh):
+    t, y = np.random.default_rng(0).normal(size=(2, 20_000))
+    expected = np.polyfit(t * (1 + 2j), y, 1, cov=True)[1]
+    found = np.polyfit(sk.asarray(t * (1 + 2j)), y, 1, cov=True)[1]
+    np.testing.assert_allclose(found.to_numpy(), expected, atol=1e-12)
+
+
 def test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was(mesh):
     counts, large = sk.zeros(4, np.int16), sk.ones(70_000, int).sum()
     with pytest.raises(ValueError, match="NaN"):

@@ -11,6 +11,8 @@ from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
 import skerry as sk
+from skerry.driver import hooks
+from skerry.plan.exchange import TreeGather
 from tests.programs import campaign
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
 from tests.support.programs.archived import generate_archived
@@ -84,6 +86,18 @@ def test_files_thin_slices_and_memory_limits_change_no_bit(big, thorough):
     with twins((2, 2)) as meshes:
         for seed in range((2 if big else 6) * (50 if thorough else 1)):
             examine_archived(*meshes, generate_archived(seed, big=big))
+
+
+@pytest.mark.parametrize("make", [generate, generate_staged, generate_archived])
+def test_programs_reach_the_paths_for_long_mesh_axes(meshes, make):
+    """On a real mesh, those need an axis of over 64 workers."""
+    calls = []
+    for program in (x for x in map(make, range(1, 200, 2)) if x.policy.long_axis == 1):
+        with hooks.setting(hooks.on_plan, lambda plan, _: calls.extend(plan.calls)):
+            run(program, meshes((2, 3)))
+        if any(isinstance(call.step, TreeGather) for call in calls):
+            return
+    pytest.fail("no program gathered by a tree")
 
 
 @pytest.mark.parametrize("name", ["prediction", "refusal", "more room"])

@@ -13,6 +13,7 @@ import inspect
 import linecache
 import re
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
 from typing import Any
@@ -46,6 +47,8 @@ def is_caught(error: type[Exception], *, is_usual_test: bool = False) -> bool:
     call `is_usual_test` of its operand. A package's handler counts if it names that very error, and
     the error is not one of Python's own, which packages catch for many other reasons.
     """
+    if is_usual_test and threading.current_thread() is not threading.main_thread():
+        return True  # the handler may be around a future's result, which is on another stack
     frame: FrameType | None = sys._getframe(1)
     is_nearest, name = True, None if hasattr(builtins, error.__name__) else error.__name__
     while frame:

@@ -8,14 +8,13 @@ from skerry.api import namespace
 from skerry.api.array import Array
 from skerry.api.calls import operation
 from skerry.api.functions.reducing import largest_group, reduce_by_group, sum_and_count_by_group
-from skerry.ops.moments import are_single, halves, scatter_from_sums
+from skerry.ops.moments import SHORT_RUN, are_single, halves, scatter_from_sums
 
 sk: Any = namespace
 
 # Each may also begin with "nan", to skip NaNs.
 STATISTICS = ("count", "sum", "prod", "min", "max", "any", "all", "mean", "var", "std")
 _SHORT = 128  # terms, which NumPy too adds one after another in their own precision
-_SHORT_RUN = 32  # squares, whose sum drifts too little to hide a spread
 
 
 @operation
@@ -71,7 +70,7 @@ def _statistic(
         return mean
     if are_single(x.dtype, np.dtype(dtype or x.dtype)):
         square = x.astype(wide) ** 2
-        if largest_group(codes) <= _SHORT_RUN:
+        if largest_group(codes) <= SHORT_RUN:
             scatter = scatter_from_sums(totals, total("sum", square, 0), number, number)
         else:
             high, low = (total("sum", half, 0) for half in halves(square))

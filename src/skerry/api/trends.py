@@ -1,8 +1,9 @@
 """Fitting a straight line to every series of an array that has gaps, without moving the series.
 
 Each series has a design matrix of its own: the rows at which it has a value. Its normal equations
-are five sums along the series, so one pass over maps gives them all. They square the condition of
-the problem, which is harmless only for a line, and only if times are taken from their middle.
+are a few sums along the series, so one pass over maps gives them all. Their rounding would be
+magnified by the square of the problem's condition. So times are counted in whole steps, whose
+squares add up exactly, and only what is left over of each step is rounded.
 """
 
 from typing import Any
@@ -16,8 +17,7 @@ from skerry.api.functions.reducing import is_split, reduced_once
 
 sk: Any = namespace
 
-# A series with only two neighbouring values loses about the square of its steps in roundings.
-_MOST_STEPS = 2**17
+_MOST_STEPS = 2**17  # the sum of whose squares is still exact
 _WORST_CONDITION = 1e6  # beyond it, NumPy may take two neighbouring rows for one
 
 
@@ -31,22 +31,43 @@ def suits(design: np.ndarray, x: Array) -> bool:
     return bool(is_even and np.linalg.cond(design) < _WORST_CONDITION)
 
 
+def _in_steps(times: np.ndarray) -> tuple[float, float, np.ndarray, np.ndarray]:
+    """A middle time, a step, and each time's distance from the middle in whole steps and a rest."""
+    ordered = np.sort(times)
+    span, centre = ordered[-1] - ordered[0], ordered[len(times) // 2]
+    unit = span / np.rint(span / np.diff(ordered).min())
+    steps = (times - centre) / unit
+    rest = steps - (whole := np.rint(steps))
+    is_only_rounding = abs(rest).max() * unit <= 4 * np.spacing(abs(times).max())
+    return centre, unit, whole, 0 * rest if is_only_rounding else rest
+
+
 @operation
 def fit_with_gaps(design: np.ndarray, x: Array) -> tuple[Array, Array]:
     """The coefficients and the residuals that `np.linalg.lstsq` gives for each series along the
     first dimension, less its NaNs. The design's second column is constant."""
-    centre, level, present = design[:, 0].mean(), design[0, 1], x == x
-    steps = design[:, 0] - centre
-    powers = sk.asarray(np.stack([np.ones_like(steps), steps, steps**2]), device=x.mesh)
-    count, sum_t, sum_tt = reduced_once(sk.tensordot(powers, present, 1))
-    sum_x, sum_tx = reduced_once(sk.tensordot(powers[:2], sk.where(present, x, 0), 1))
-    mean_t, mean_x = sum_t / count, sum_x / count
-    place = mean_t + centre
+    level, present = design[0, 1], x == x
+    centre, unit, whole, rest = _in_steps(design[:, 0])
+    ones, is_even = np.ones_like(whole), not rest.any()
+
+    def sums(rows: list[np.ndarray], terms: Array) -> Array:
+        return reduced_once(sk.tensordot(sk.asarray(np.stack(rows), device=x.mesh), terms, 1))
+
+    more = [] if is_even else [rest, rest * (2 * whole + rest)]
+    count, sum_w, sum_ww, *others = sums([ones, whole, whole**2, *more], present)
+    sum_rest, sum_rest_of_squares = others or (0, 0)
+    sum_x, sum_tx = sums([ones, whole + rest], sk.where(present, x, 0))
+    # Each series' times are measured from the whole step that is nearest to their mean.
+    near, mean_x = sk.rint(sum_w / count), sum_x / count
+    sum_t = sum_w - count * near + sum_rest
+    sum_tt = (
+        sum_ww - near * (2 * sum_w - count * near) + (sum_rest_of_squares - 2 * near * sum_rest)
+    )
+    per_step = (sum_tx - near * sum_x - sum_t * mean_x) / (sum_tt - sum_t * sum_t / count)
+    place = (near + sum_t / count) * unit + centre
     # Of the lines through a single value, NumPy gives the one with the smallest coefficients.
     is_single, least = count == 1, mean_x / (place**2 + level**2)
-    slope = sk.where(
-        is_single, least * place, (sum_tx - sum_t * mean_x) / (sum_tt - sum_t * mean_t)
-    )
+    slope = sk.where(is_single, least * place, per_step / unit)
     intercept = sk.where(is_single, least * level, (mean_x - slope * place) / level)
     curve = sk.tensordot(
         sk.asarray(design, device=x.mesh), terms := sk.stack([slope, intercept]), 1

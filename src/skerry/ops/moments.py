@@ -4,6 +4,8 @@ from typing import Any
 
 import numpy as np
 
+SHORT_RUN = 32  # squares, whose sum drifts too little to hide a spread
+
 
 def are_single(*dtypes: np.dtype) -> bool:
     return all(dtype.kind == "f" and dtype.itemsize <= 4 for dtype in dtypes)

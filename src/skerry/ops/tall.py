@@ -200,6 +200,17 @@ class Reflect(Kernel):
         return [out]
 
 
+def svd(x: np.ndarray, **options: Any) -> Any:
+    """NumPy's, but a matrix that has an infinity gives NaNs. LAPACK may never return from one."""
+    infinite = np.isinf(x).any((-2, -1))
+    if not infinite.any():
+        return np.linalg.svd(x, **options)
+    factors = np.linalg.svd(np.where(infinite[..., None, None], 0, x), **options)
+    for factor in factors:
+        factor[infinite] = np.nan
+    return factors
+
+
 def _room_for(x: Local, rows: slice) -> np.ndarray:
     return memory.empty((rows.stop - rows.start, x.shape[1]), _double(x.dtype))
 

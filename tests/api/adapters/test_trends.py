@@ -29,3 +29,18 @@ def test_every_pattern_of_gaps(meshes, times, dtype):
     ours = plain.copy(data=sk.asarray(data, device=meshes((3,)), placements=[sk.Shard(0)]))
     fitted, wanted = (x.polyfit("time", 1, skipna=True, full=True) for x in (ours, plain))
     xr.testing.assert_allclose(fitted.compute(), wanted, rtol=1e-7, atol=1e-18)
+
+
+@pytest.mark.parametrize("jitter", [0, 0.1])
+def test_a_short_record_at_the_end_of_a_long_series_is_fitted_as_well_as_by_numpy(meshes, jitter):
+    count, rng = 80_000, np.random.default_rng(2)
+    times, data = (
+        np.arange(count) + rng.uniform(-jitter, jitter, count),
+        np.full((count, 6), np.nan),
+    )
+    for length, series in enumerate(data.T, 2):
+        series[-length:] = 3 * (times[-length:] - count) + 20
+    plain = xr.DataArray(data, {"time": times}, ("time", "x"))
+    ours = plain.copy(data=sk.asarray(data, device=meshes((3,)), placements=[sk.Shard(0)]))
+    slopes = ours.polyfit("time", 1, skipna=True).polyfit_coefficients.sel(degree=1)
+    np.testing.assert_allclose(slopes.values, 3, rtol=1e-9)

@@ -33,6 +33,7 @@ from tests.support.programs.writing import (
     Program,
     execute,
     generate,
+    with_long_axes,
 )
 from tests.support.stages import recut
 
@@ -192,7 +193,7 @@ def generate_staged(seed: int) -> Program:
     policy = Policy(shard_above=0, tile=draw.choice([3, 8, 16, 40, 100, 256, 700]))
     if draw.random() < 0.3:
         policy = policy._replace(floor=draw.choice([256, 4096]), tiny=64)
-    return Program(seed, policy, tuple(lines))
+    return Program(seed, with_long_axes(policy, seed), tuple(lines))
 
 
 def examine_staged(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> bool:

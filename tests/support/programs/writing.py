@@ -179,7 +179,13 @@ def generate(seed: int, *, big: bool | None = None, length: int = 14) -> Program
         draw.arrays = [name for name in draw.arrays if name in draw.scope]
     # Small tiles give small arrays the stages, halos and carried sums of large ones.
     policy = policy if draw.big else policy._replace(tile=(2, 7, 32, 100, policy.tile)[seed % 5])
+    policy = policy if draw.big else with_long_axes(policy, seed)
     return Program(seed, policy, tuple(lines))
+
+
+def with_long_axes(policy: Policy, seed: int) -> Policy:
+    """For a third of the seeds, every mesh axis takes the paths of one with hundreds of workers."""
+    return policy._replace(long_axis=1) if seed % 3 == 1 and policy != Policy() else policy
 
 
 def execute(line: Line, scope: dict[str, Any]) -> None:

@@ -27,7 +27,7 @@ from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.files import chunks_to_write
 from skerry.api.functions.reducing import is_split
-from skerry.api.linalg.solving import nan_unless_finite
+from skerry.api.linalg.solving import cut_off, nan_unless_finite
 from skerry.api.wrappers import is_sparse, is_wrapper, passing_on
 
 _OVER_WINDOWS = "mean", "sum", "min", "max", "std", "var"
@@ -259,21 +259,6 @@ def _filled_by_shifts(x: Array, n: int, axis: int) -> Array:
     return set_labels(filled, labels_of(x))
 
 
-@wraps("xarray.core.dtypes:result_type")
-def _shared_dtype(original: Function, *args: Any, **kwargs: Any) -> Any:
-    """To mask booleans with NaN, xarray makes objects of them. On a mesh they become floats."""
-    dtype = original(*args, **kwargs)
-    kinds = (np.result_type(getattr(x, "dtype", type(x))).kind for x in args)
-    return np.dtype(float) if dtype == "O" and set(kinds) <= set("biuf") else dtype
-
-
-@wraps("xarray.core.duck_array_ops:astype")
-def _booleans_with_gaps(original: Function, data: Any, dtype: Any, **kwargs: Any) -> Any:
-    """And so they do before a shift, a pad or a rolling window."""
-    masking = isinstance(data, Array) and data.dtype == bool and np.dtype(dtype) == "O"
-    return original(data, np.dtype(float) if masking else dtype, **kwargs)
-
-
 @wraps("xarray.core.duck_array_ops:lazy_array_equiv")
 def _same_coordinates(original: Function, arr1: Any, arr2: Any) -> bool | None:
     """Unless it is told that two operands' coordinates are equal, xarray loads them to compare."""
@@ -312,6 +297,11 @@ def _round_dates(original: Function, values: Any, name: str, freq: str) -> Any:
     rounded = xarray.core.accessor_dt._round_through_series_or_index
     call = functools.partial(rounded, name=name, freq=freq)
     return times.apply_gufunc(call, "()->()", values, output_dtypes=values.dtype)
+
+
+@wraps("xarray.core.duck_array_ops:_datetime_nanreduce")
+def _extreme_date(original: Function, array: Any, func: Any) -> Any:
+    return getattr(np, f"nan{func.__name__}")(array).to_numpy()
 
 
 @wraps("xarray:Variable._broadcast_indexes")
@@ -395,7 +385,7 @@ def _fit(
         return original(design, x, rcond=rcond, skipna=skipna)
     nputils: Any = xarray.core.nputils
     length, order = design.shape
-    rcond = length * np.finfo(float).eps if rcond is None else rcond
+    rcond = length * np.finfo(float).eps if rcond is None else cut_off(rcond)
     # The factors are kept apart, for the reason that `linalg.solving.least_squares` gives.
     u, singular, vh = np.linalg.svd(design, full_matrices=False)
     rank = np.count_nonzero(kept := singular > rcond * singular[0])

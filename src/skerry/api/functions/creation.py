@@ -10,7 +10,7 @@ from numpy.typing import DTypeLike
 
 from skerry.api import chunks, memory_order
 from skerry.api.arguments import DType, integers
-from skerry.api.array import Array, by_rule, read_number
+from skerry.api.array import Array, by_rule, caller, is_called_by, read_number
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
 from skerry.api.functions.elementwise import floor, where
 from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack, standing
@@ -96,7 +96,8 @@ def astype(
     device: _Device = None,
 ) -> Array:
     _check_device(device)
-    value, dtype = value_of(x), operations.checked_dtype(np.dtype(dtype))
+    value = value_of(x)
+    dtype = operations.checked_dtype(_without_objects(value.dtype, np.dtype(dtype)))
     if dtype == value.dtype and not copy:
         return x if isinstance(x, Array) else Array(value)
     np.empty(0, value.dtype).astype(dtype, casting=casting)  # for NumPy's errors and warnings
@@ -106,6 +107,14 @@ def astype(
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense
     return _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
+
+
+def _without_objects(old: np.dtype, new: np.dtype) -> np.dtype:
+    """To mask booleans with NaN, xarray makes objects of them, and its `asarray` does the same to
+    any numbers that join them. On a mesh they become floats."""
+    if new.kind != "O" or old.kind not in "biuf" or not is_called_by("xarray"):
+        return new
+    return np.dtype(float) if old.kind == "b" or caller().f_code.co_name == "asarray" else new
 
 
 @operation_with(chunks=chunks.like_first, order=memory_order.as_asked(1, "K"))

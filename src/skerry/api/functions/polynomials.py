@@ -9,7 +9,7 @@ from skerry.api.calls import operation, publish
 from skerry.api.functions.creation import zeros_like
 from skerry.api.functions.reducing import squared
 from skerry.api.linalg.norms import vector_norm
-from skerry.api.linalg.solving import inv, least_squares, shortened
+from skerry.api.linalg.solving import cut_off, inv, least_squares, shortened
 from skerry.ops.placing import spreading
 
 
@@ -57,14 +57,15 @@ def polyfit(
         return rows if w is None else rows.astype(np.result_type(rows.dtype, float), copy=False) * w
 
     powers = np.arange(int(deg), -1.0, -1)
-    terms, right = shortened(weighted(x[:, None] ** powers), weighted(columns))
+    design = weighted(x[:, None] ** powers)
+    terms, right = shortened(design, weighted(columns))
     scale = vector_norm(terms, axis=0)
     eps = np.finfo(np.result_type(x.dtype, 0.0)).eps
     rcond = float(len(x) * eps) if rcond is None else rcond
     if len(terms) == len(x):  # `y` may be far larger than `terms`, so it is not weighted itself
-        solution, singular = least_squares(terms / scale, columns, rcond, w)
+        solution, singular = least_squares(terms / scale, columns, cut_off(rcond), w)
     else:
-        solution, singular = least_squares(terms / scale, right, rcond)
+        solution, singular = least_squares(terms / scale, right, cut_off(rcond))
     coefficients = solution / scale[:, None] if y.ndim == 2 else solution[:, 0] / scale
     if not (full or cov):
         return coefficients
@@ -72,13 +73,15 @@ def polyfit(
     beside = by_rule(spreading, [x[:, None], curve])
     for coefficient in coefficients:
         curve = curve * beside + coefficient
-    residuals, scaled = squared(weighted(curve - columns)).sum(0), terms / scale
+    residuals = squared(weighted(curve - columns)).sum(0)
     if full:  # as in NumPy, the shape of the residuals depends on the rank, so this waits
-        rank = (singular > rcond * singular[0]).sum(dtype=np.int32)
+        rank = (singular > cut_off(rcond) * singular[0]).sum(dtype=np.int32)
         exact = len(x) <= deg + 1 or (not x.mesh.dry_run and int(rank) <= deg)
         return coefficients, residuals[:0] if exact else residuals, rank, singular, rcond
     if cov != "unscaled" and len(x) <= deg + 1:
         raise ValueError("the number of data points must exceed order to scale the covariance")
+    # NumPy takes no conjugate here, so a complex design's triangle cannot stand in for it.
+    scaled = (design if design.dtype.kind == "c" else terms) / scale
     base = inv(scaled.T @ scaled) / (scale[:, None] * scale)
     spread = 1 if cov == "unscaled" else residuals / (len(x) - deg - 1)
     return coefficients, (base if y.ndim == 1 else base[..., None]) * spread

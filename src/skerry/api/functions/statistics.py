@@ -20,8 +20,7 @@ from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.layout import MONOIDS
 from skerry.ops import creation, scans
-from skerry.ops.grouping import BLOCK
-from skerry.ops.moments import are_single, scatter_from_sums
+from skerry.ops.moments import SHORT_RUN, are_single, halves, scatter_from_sums
 from skerry.ops.windows import Rolling, RollingMoment
 
 _LARGE_MAP = 2**18  # elements
@@ -244,9 +243,10 @@ def _scatter(x: Array, axis: Axis, keepdims: bool, count: Any) -> Array:
     held = math.prod(n for d, n in enumerate(x._spec.layout.local_shape(0)) if d not in axes)
     if x.size > _LARGE_MAP * reducing.count_along(x, axis) and 2 * held > _LARGE_MAP:
         codes = np.zeros(x.shape[first := builtins.max(axes, key=x.shape.__getitem__)], np.int8)
+        sums, run = (sums, len(codes)) if len(codes) <= SHORT_RUN else ([wide, *halves(sums[1])], 0)
         sums = [reducing.reduce_by_group("sum", terms, codes, 1, first) for terms in sums]
-        run = builtins.min(len(codes), BLOCK)
-    total, squares = (reduced_once(sum(terms, axes, keepdims=keepdims)) for terms in sums)
+    total, squares, *low = (reduced_once(sum(terms, axes, keepdims=keepdims)) for terms in sums)
+    squares = squares + low[0] if low else squares
     return Array(scatter_from_sums(total, squares, count, run)._get())
 
 

@@ -43,10 +43,10 @@ class SVDResult(NamedTuple):
 
 @operation
 def cholesky(x: Array, /, *, upper: bool = False) -> Array:
-    """It raises at once, but for a large batch that no `try` expects to fail, which is streamed."""
-    n = side(x)
-    (factor,) = each(np.linalg.cholesky, [x], [(n, n)], upper=upper)
-    is_large = factor.ndim > 2 and factor.nbytes > factor._program.policy.large
+    """It waits, so that the call itself raises if a matrix is not positive definite."""
+    n, x = side(x), as_array(x)
+    is_large = x.ndim > 2 and x.nbytes > x._program.policy.large  # and so should not be stored
+    (factor,) = each(np.linalg.cholesky, [x], [(n, n)], is_tried=is_large, upper=upper)
     return factor if is_large else waited_for(factor)
 
 

@@ -12,7 +12,7 @@ from skerry.api.calls import value_of
 from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.errors import PlanError
-from skerry.ops import blockwise
+from skerry.ops import blockwise, tall
 from skerry.ops.blockwise import WithOptions
 from skerry.plan.kernel import ShapeDtype
 
@@ -23,6 +23,7 @@ _COPIES: dict[Any, int] = {
     **{np.linalg.eigvals: 2, np.linalg.eigvalsh: 2, np.linalg.svdvals: 2, np.linalg.cond: 4},
 }
 _NEVER_RAISING = np.linalg.det, np.linalg.slogdet, np.linalg.qr
+_GUARDED: dict[Any, Callable[..., Any]] = {np.linalg.svd: tall.svd}
 # Scripts call these to learn whether a matrix is regular, or positive definite.
 _USUAL_TESTS = np.linalg.inv, np.linalg.solve, np.linalg.cholesky
 
@@ -63,26 +64,27 @@ def each(
     matrices: Sequence[Array],
     shapes: Sequence[tuple[int, ...]],
     dtype: np.dtype | None = None,
+    is_tried: bool = False,
     **options: Any,
 ) -> list[Array]:
     """Apply a NumPy function to each matrix of a batch. `shapes` are its results' for one.
 
-    `dtype` is for a function whose results' dtype depends on the data.
+    `dtype` is for a function whose results' dtype depends on the data. If it `is_tried`, or the
+    script would catch its error, it is first run only to see whether it raises.
     """
     values = [value_of(x) for x in matrices]
     itemsize = 16 if any(x.dtype.kind == "c" for x in values) else 8  # NumPy works in doubles
     workspace = itemsize * _COPIES[function]
-    kernel = WithOptions(function, tuple(options.items()), workspace)
+    kernel = WithOptions(_GUARDED.get(function, function), tuple(options.items()), workspace)
     sample = kernel(*(np.ones((1, 1), x.dtype) for x in values))
     samples = sample if isinstance(sample, tuple) else (sample,)
     dtypes = (x.dtype if dtype is None else dtype for x in samples)
     results = tuple(ShapeDtype(*pair) for pair in zip(shapes, dtypes, strict=True))
     params = function.__name__, kernel, (2,) * len(values), results
-    is_caught = function not in _NEVER_RAISING and catching.is_caught(
-        LinAlgError, is_usual_test=function in _USUAL_TESTS
-    )
+    if not is_tried and function not in _NEVER_RAISING:
+        is_tried = catching.is_caught(LinAlgError, is_usual_test=function in _USUAL_TESTS)
     try:
-        if is_caught:
+        if is_tried:
             catching.raise_now(Array(operations.apply(blockwise.batched, values, *params)[0]))
         made = operations.apply(blockwise.batched, values, *params)
     except PlanError as error:

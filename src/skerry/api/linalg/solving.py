@@ -88,8 +88,7 @@ def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Arr
     # As in NumPy, the work is in double precision. In single, a long problem would lose its rank.
     dtype = np.result_type(a.dtype, b.dtype)
     short, right = shortened(a.astype(np.result_type(dtype, np.float64), copy=False), columns)
-    eps = np.finfo(np.float64).eps
-    rcond = max(m, n) * eps if rcond is None else rcond if 0 < rcond < 1 else eps
+    rcond = max(m, n) * np.finfo(np.float64).eps if rcond is None else cut_off(rcond)
     x, s = least_squares(short, right, rcond)
     rank = _significant(s, rcond).sum(dtype=np.int32)
     s = s.astype(np.finfo(dtype).dtype, copy=False)
@@ -100,6 +99,11 @@ def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Arr
         residuals = (abs(columns - a @ x) ** 2).sum(0).astype(s.dtype, copy=False)
     x = x.astype(dtype, copy=False)  # only now, as the residuals would magnify its rounding
     return x[:, 0] if b.ndim == 1 else x, residuals, rank, s
+
+
+def cut_off(rcond: float) -> float:
+    """LAPACK takes any `rcond` that is not between 0 and 1 to mean the machine's precision."""
+    return rcond if 0 < rcond < 1 else float(np.finfo(np.float64).eps)
 
 
 def least_squares(
@@ -161,4 +165,4 @@ def _each_column(a: Array, b: Array) -> Array:
     return apply_gufunc(solved, "(n,n),(n)->(n)", a, b, axes=[(0, 1), -2, -2], output_dtypes=dtype)
 
 
-publish(globals(), but=["least_squares", "nan_unless_finite", "shortened"])
+publish(globals(), but=["cut_off", "least_squares", "nan_unless_finite", "shortened"])
