@@ -94,6 +94,22 @@ def test_a_fit_over_years_is_as_accurate_as_numpys(mesh, columns, weighted):
     assert abs(np.vander(years, 5) @ fitted - exact).max() < 1e-3
 
 
+@pytest.mark.parametrize(
+    ("expression", "dtype"),
+    [("np.fmax(x, y)", "f8"), ("np.fmin(x, y)", "f4"), ("x.cumsum(0)", "f4"), ("x * y + x", "c8")],
+)
+def test_the_signs_of_nans_do_not_depend_on_the_tiles(mesh, monkeypatch, expression, dtype):
+    parts = np.random.default_rng(1).choice([np.nan, -np.nan, np.inf, -np.inf, 1], (4, 46, 70))
+    data, bits = parts[:2].astype(dtype), set()
+    if data.dtype.kind == "c":
+        data.imag = parts[2:]
+    for tile in 7, 100, 2**16:
+        monkeypatch.setattr(mesh._program, "policy", mesh._program.policy._replace(tile=tile))
+        x, y = (sk.asarray(own, placements=(Shard(0), Shard(1))) for own in data)
+        bits.add((+eval(expression, {"np": np, "x": x, "y": y})).to_numpy().tobytes())
+    assert len(bits) == 1
+
+
 @pytest.mark.parametrize("dtype", ["c8", "c16"])
 def test_the_nans_of_a_complex_square_do_not_depend_on_the_selection(mesh, dtype):
     parts = np.random.default_rng(0).choice([np.nan, -np.nan, np.inf, 1], (60, 2 * 703))

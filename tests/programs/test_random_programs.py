@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import tempfile
 import threading
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from skerry.plan.exchange import TreeGather
 from tests.programs import campaign
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
 from tests.support.programs.archived import generate_archived
+from tests.support.programs.archives import Trial
 from tests.support.programs.checks import KINDS, examine_archived, twins
 from tests.support.programs.staged import examine_staged, generate_staged
 
@@ -89,14 +91,20 @@ def test_files_thin_slices_and_memory_limits_change_no_bit(big, thorough):
 
 
 @pytest.mark.parametrize("make", [generate, generate_staged, generate_archived])
-def test_programs_reach_the_paths_for_long_mesh_axes(meshes, make):
+def test_programs_reach_the_paths_for_long_mesh_axes(make, tmp_path):
     """On a real mesh, those need an axis of over 64 workers."""
     calls = []
-    for program in (x for x in map(make, range(1, 200, 2)) if x.policy.long_axis == 1):
-        with hooks.setting(hooks.on_plan, lambda plan, _: calls.extend(plan.calls)):
-            run(program, meshes((2, 3)))
-        if any(isinstance(call.step, TreeGather) for call in calls):
-            return
+    with (
+        sk.Mesh((2, 2), store=(tmp_path / "store").as_uri()) as mesh,
+        hooks.setting(hooks.on_plan, lambda plan, _: calls.extend(plan.calls)),
+    ):
+        for program in (x for x in map(make, range(1, 200, 2)) if x.policy.long_axis == 1):
+            if make is generate_archived:
+                Trial(program, tempfile.mkdtemp(dir=tmp_path)).run(mesh)
+            else:
+                run(program, mesh)
+            if any(isinstance(call.step, TreeGather) for call in calls):
+                return
     pytest.fail("no program gathered by a tree")
 
 

@@ -16,6 +16,7 @@ from skerry.plan import Draft, Offer, Operands, Operation, Plan, Policy, resolve
 from skerry.plan.exchange import Exchange, Source, maps_along
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype
 from skerry.worker.lazy import Local, read, stored
+from skerry.worker.loops import trees
 
 _THINNEST = 8  # with thinner shards than this, the totals are nearly as large as the array
 _WIDE = 512
@@ -103,6 +104,7 @@ class Scan(Filling):
                 combine.accumulate(tile, axis, work, tile)
             if work != out.dtype:
                 out[box] = tile
+            trees.tidy(out[box])
             if box[axis].stop < out.shape[axis]:
                 last = tile[(slice(None),) * axis + (slice(-1, None),)]
                 running[key] = last if work == out.dtype else last.copy()

@@ -26,6 +26,11 @@ SIMPLE: dict[Any, str] = {
 }
 # On real numbers no choice of NumPy's loops can change these. Its loops differ on max(0.0, -0.0).
 _EXACT = {*SIMPLE, np.where} - {np.maximum, np.minimum}
+# For these kinds of result, NumPy's vector and scalar loops differ on which of two NaNs they keep.
+_NANS_OF_EITHER_SIGN: dict[Any, str] = {
+    **dict.fromkeys((np.add, np.subtract, np.multiply, np.divide, np.square), "c"),
+    **dict.fromkeys((np.fmax, np.fmin), "fc"),
+}
 
 
 @dataclass(frozen=True)
@@ -60,8 +65,9 @@ def call(function: Function, operands: Sequence[Any], shape: tuple[int, ...], ex
         for x in operands
     ]
     result, plain = function(*flat), getattr(function, "func", function)
-    if plain is np.square and result.dtype.kind == "c":  # whose loops give NaNs of either sign
-        for part in result.real, result.imag:
+    kinds = _NANS_OF_EITHER_SIGN.get(plain) if type(plain) is np.ufunc else None
+    if kinds and result.dtype.kind in kinds:
+        for part in (result.real, result.imag) if result.dtype.kind == "c" else (result,):
             np.copyto(part, np.nan, where=np.isnan(part))
     if plain in (np.fmax, np.fmin) and result.dtype.kind == "f":
         # Of two zeros, NumPy's vector loop takes one and its scalar loop the other.

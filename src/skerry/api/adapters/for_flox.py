@@ -18,6 +18,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from skerry.api import times
 from skerry.api.adapters.wrapping import Function, mesh_of, sk, wraps
 from skerry.api.array import Array
+from skerry.api.chunks import labels_of, set_labels
 from skerry.api.grouping import STATISTICS, reduce_groups
 from skerry.ops.quantiles import Quantiles
 
@@ -261,4 +262,6 @@ def _scan(original: Function, array: Any, *by: Any, axis: Any = -1, **options: A
     dtype = call(np.ones((2,) * x.ndim, x.dtype), np.zeros((2,) * codes.ndim, np.intp)).dtype
     whole = max(codes.ndim, x.ndim - axis)
     ours, theirs = (",".join(f"n{d}" for d in range(n, 0, -1)) for n in (whole, codes.ndim))
-    return times.apply_gufunc(call, f"({ours}),({theirs})->({ours})", x, codes, output_dtypes=dtype)
+    signature = f"({ours}),({theirs})->({ours})"
+    scanned = times.apply_gufunc(call, signature, x, codes, output_dtypes=dtype)
+    return set_labels(scanned, labels_of(x))
