@@ -71,7 +71,14 @@ class StageRunner:
         """The results, and the error of each member that raised. Its elements are then zeros."""
         # A cancellation may have left an input on disk, unknown to the driver.
         released = [k for k in self.stage.released if shards[k].size and not pages_of(shards[k])]
-        allocate = memory.untouched if released and not self._untiled else memory.empty
+        if released and releasing.only_reorders(self.stage):
+            return [releasing.reordered(self.stage, shards[0], self.worker.rank)], {}
+        return self._store(shards, arguments, [] if self._untiled else released)
+
+    def _store(
+        self, shards: list[np.ndarray], arguments: Sequence[Any], released: list[int]
+    ) -> tuple[list[np.ndarray], dict[int, Exception]]:
+        allocate = memory.untouched if released else memory.empty
         outs = [
             allocate(*wanted) if given is None else np.ndarray(*wanted, shards[given])
             for wanted, given in zip(self.wanted, self.stage.over, strict=True)
@@ -90,7 +97,7 @@ class StageRunner:
         for k, cells in lowered.written_once().items() if spill.mapped else ():
             for run in runs if pages_of(outs[k]) else ():
                 run.spilled.append((outs[k], cells, None if self.stage.over[k] is None else set()))
-        if lowered.calls and allocate is memory.untouched:
+        if lowered.calls and released:
             growing = {k: x for k, x in enumerate(outs) if self.stage.over[k] is None}
             for tiles in releasing.in_rounds(form, parts, blocks, released, growing):
                 self._share(runs, tiles)
