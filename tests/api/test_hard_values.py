@@ -201,6 +201,22 @@ def test_a_views_layout_does_not_show_whether_it_was_read_while_its_base_lay_els
     assert layout(True) == layout(False)
 
 
+@pytest.mark.parametrize("write", ["x[0] = 1", "x *= 2", "x[...] = other.T"])
+@pytest.mark.parametrize("is_turned", [True, False])
+def test_a_products_bits_do_not_show_whether_a_base_was_collected(mesh, is_turned, write):
+    data = np.random.default_rng(0).normal(size=(2, 70, 140)).view(complex)
+
+    def bits(is_collected):
+        base, other = map(sk.asarray, data)
+        x = base.T if is_turned else base[::-1]
+        if is_collected:
+            del base
+        exec(write, {"x": x, "other": other})
+        return (x @ data[1, :, :1]).to_numpy().tobytes()
+
+    assert bits(True) == bits(False)
+
+
 def test_a_large_group_of_singles_keeps_a_tiny_spread(mesh):
     data = np.float32(288) + np.spacing(np.float32(288)) * (np.arange(40_000) % 4).astype("f4")
     spread = reduce_groups(sk.asarray(data), np.zeros(40_000, int), 1, "std")
@@ -228,6 +244,15 @@ def test_a_cut_off_that_would_leave_nothing_is_lapacks(mesh, rcond):
     t = np.arange(20.0)
     fitted = np.polyfit(sk.asarray(t), 2 * t + 1, 1, rcond=rcond)
     np.testing.assert_allclose(fitted.to_numpy(), np.polyfit(t, 2 * t + 1, 1, rcond=rcond))
+
+
+@pytest.mark.parametrize(
+    "call", ["np.gradient(x, m)", "x.astype('m8[s]') + m.astype('m8[s]')", "x.astype('m8[s]') * m"]
+)
+def test_a_mask_is_not_dropped(mesh, call):
+    masked = np.ma.masked_equal([0, 1, -999, 4], -999)
+    with pytest.raises(TypeError, match="mask would be lost"):
+        eval(call, {"np": np, "x": sk.arange(4), "m": masked})
 
 
 def test_the_covariance_of_a_long_complex_fit_is_numpys(mesh):

@@ -171,7 +171,7 @@ class Handle:
             raise ValueError(
                 "this array was given up by redistribute(donate=True); use that call's result"
             )
-        value = self._through(self._chain)
+        value = self._through(self._chain).as_written()
         if self._keeps_layout and not (self._windows or value.layout.partial):
             value = operations.align(value, _settled(value, self._spec))
         self._keeps_layout = bool(self._chain)
@@ -252,7 +252,7 @@ class Handle:
             written[len(wholes)] = new
             new = view.put(wholes.pop(), new)
         if chain or self._was_view:
-            new = operations.align(new, _settled(root))
+            new = operations.align(new, _settled(root)).as_written()
         if family:
             family.replace_root(new)
         if not self._chain:
@@ -272,7 +272,7 @@ class Handle:
         ) and not usual.layout.partial:
             value = operations.align(operations.resolve(elements), usual.layout)
             self._family.fresh.add(id(self))
-            self._value, self._spec = detached(value), value.spec
+            self._value, self._spec = detached(value).as_written(), value.spec
 
     def _become_root(self) -> None:
         if self._chain:

@@ -84,7 +84,7 @@ class Node:
 class Value:
     """The program's handle on one immutable distributed value."""
 
-    __slots__ = ("__weakref__", "_drop", "deferred", "node", "program", "spec")
+    __slots__ = ("__weakref__", "_drop", "deferred", "is_transposed", "node", "program", "spec")
 
     def __init__(self, program: "Program", node: Node) -> None:
         graph = program.graph
@@ -92,6 +92,8 @@ class Value:
         self._drop = partial(graph.released.append, node)
         self.program, self.node, self.spec = program, node, node.step.results[0]
         self.deferred: Deferred | None = None
+        # Whether the program made it by moving another's last dimension, stored since or not.
+        self.is_transposed = node.step.transposes
 
     # A finaliser that ran any Python could be where Ctrl-C lands, and would swallow it.
     __del__ = property(attrgetter("_drop"))
@@ -114,10 +116,14 @@ class Value:
         even while it is a view of a larger one, since that depends on what memory allowed."""
         return self.deferred is not None or not self.node.step.view
 
-    @property
-    def is_transposed(self) -> bool:
-        """Whether the program made it by moving another's last dimension, stored since or not."""
-        return self.node.step.transposes
+    def as_written(self) -> "Value":
+        """The same elements, for a view that has been written to. Whether those come through a
+        transpose depends on when its base was collected, which must not decide a product's bits."""
+        if not self.is_transposed:
+            return self
+        twin = Value(self.program, self.node)
+        twin.deferred, twin.is_transposed = self.deferred, False
+        return twin
 
 
 class Graph:

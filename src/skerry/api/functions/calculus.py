@@ -17,6 +17,7 @@ from skerry.api.functions.elementwise import isfinite, unless, where
 from skerry.api.functions.manipulation import atleast_1d, broadcast_to, concat, roll, stretch
 from skerry.api.functions.padding import pad
 from skerry.api.lib.stride_tricks import sliding_window_view
+from skerry.api.wrappers import unmasked
 from skerry.driver import operations
 from skerry.driver.deferred import detached
 
@@ -167,7 +168,7 @@ def _steps(spacing: Any, length: int) -> Any:
         return spacing
     if np.shape(spacing) != (length,):
         raise ValueError("distances must be scalars, or 1d and as long as their dimension")
-    points = spacing if isinstance(spacing, Array) else np.asarray(spacing)
+    points = spacing if isinstance(spacing, Array) else np.asarray(unmasked(spacing))
     steps = np.diff(points.astype(float) if points.dtype.kind in "iu" else points)
     known = not isinstance(steps, Array) or not steps.mesh.dry_run
     return steps[0] if known and (steps == steps[0]).all() else as_array(steps)
