@@ -6,7 +6,7 @@ Kind: wrong. State: fixed.
 
 `round` of a scalar had another digit. `einsum` and `polyfit` gave infinities for NaN. A complex NaN lost its
 other part in `median` and `unique`. `beta` and `dirichlet` of tiny parameters were NaN, and `beta(1e-3, 5)`
-had no subnormal values. `interp` of `float32` stayed `float32`. `gradient` dropped the mask of its spacing, which it now refuses.
+had no subnormal values. `interp` of `float32` stayed `float32`. The masks of dates, of durations and of `gradient`'s spacing were dropped, and are now refused as others are.
 
 ## Cause
 

@@ -24,4 +24,5 @@ Tests are in tests/api/test_hard_values.py, unless a file is named.
   group with an infinity or on `any` of NaN, we give NumPy's. Medians and quantiles of durations are refused.
 - Chunks are Dask's wherever the user asked for them. They differ where Dask chooses its own: after `rolling`, `interp`, `pad`, `reindex` and a group-by.
 - 33 fits and factorisations of 20 tall matrices, scaled from 1e-310 to 1e303 or lacking rank. They found [the cut-off](bug-inaccurate-fits.md) and [a hang](bug-svd-of-an-infinity.md).
-- Every NumPy function of one or two arrays, for shared memory, masked operands and some 60 keywords. Only `gradient` took a masked spacing, which it now refuses.
+- Every NumPy function of one or two arrays, for shared memory, masked operands and some 60 keywords. Only `gradient`, and functions of times, [dropped a mask](bug-small-differences.md).
+- Seven uses of a view after each of eight writes, with its base kept, collected early or collected late, gave the same bits.

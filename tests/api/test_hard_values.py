@@ -247,12 +247,14 @@ def test_a_cut_off_that_would_leave_nothing_is_lapacks(mesh, rcond):
 
 
 @pytest.mark.parametrize(
-    "call", ["np.gradient(x, m)", "x.astype('m8[s]') + m.astype('m8[s]')", "x.astype('m8[s]') * m"]
+    "call",
+    ["np.gradient(x, m)", "t + masked", "t * m", "sk.asarray(masked)", "np.stack([t, masked])"],
 )
 def test_a_mask_is_not_dropped(mesh, call):
-    masked = np.ma.masked_equal([0, 1, -999, 4], -999)
+    x, m = sk.arange(4), np.ma.masked_equal([0, 1, -999, 4], -999)
+    names = {"x": x, "m": m, "t": x.astype("m8[s]"), "masked": m.astype("m8[s]")}
     with pytest.raises(TypeError, match="mask would be lost"):
-        eval(call, {"np": np, "x": sk.arange(4), "m": masked})
+        eval(call, names | {"np": np, "sk": sk})
 
 
 def test_the_covariance_of_a_long_complex_fit_is_numpys(mesh):

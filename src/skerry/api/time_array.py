@@ -13,6 +13,7 @@ import numpy as np
 from skerry.api import lazy
 from skerry.api.array import TYPE_NAME, Array
 from skerry.api.handle import Handle
+from skerry.api.wrappers import unmasked
 from skerry.driver import looks
 
 _NAMED = re.compile(r"([<=]?[mM]8|datetime64|timedelta64)(\[\w+\])?")
@@ -75,7 +76,7 @@ def ticks_of(x: Any) -> Any:
     """What the mesh holds of an array, ours or NumPy's: `x` itself, unless it is of times."""
     if isinstance(x, TimeArray):
         return x.ticks
-    return np.asarray(as_numpys(x)).view(np.int64) if time_dtype(x) else x
+    return np.asarray(as_numpys(unmasked(x))).view(np.int64) if time_dtype(x) else x
 
 
 def held_as(dtype: np.dtype) -> np.dtype:

@@ -87,7 +87,7 @@ def _taker(function: Function, arguments: Sequence[Any]) -> Function | None:
 def _array(x: Any) -> Any:
     if isinstance(x, (list, tuple)):
         return np.asarray([_array(item) for item in x])
-    return x if isinstance(x, Array) else np.asarray(as_numpys(x))
+    return x if isinstance(x, Array) else np.asarray(as_numpys(wrappers.unmasked(x)))
 
 
 def _ticks(x: Any, dtype: np.dtype) -> Any:
@@ -131,7 +131,7 @@ def _assigned(call: _Call) -> None:
 def _cast(call: _Call) -> Array:
     """`asarray` and `astype`."""
     x, dtype = call[call.first], call["dtype"]
-    x = x if isinstance(x, Array) else np.asarray(x, dtype)
+    x = x if isinstance(x, Array) else np.asarray(wrappers.unmasked(x), dtype)
     casting = call.get("casting", "unsafe")
     dtype = np.empty(0, x.dtype).astype(x.dtype if dtype is None else dtype, casting=casting).dtype
     if dtype != x.dtype:
