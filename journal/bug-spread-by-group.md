@@ -17,7 +17,7 @@ Each square is split in two halves, whose sums are exact for nearly equal terms.
 
 ## Cost
 
-One more sum by group, if a group, or such a dimension, has over 32 terms.
+One more sum by group, if a group, or such a dimension, has over 32 terms. For ten years of daily maps of 720 by 1,440, `std` then plans 59 MiB a worker for 51, and moves half as much again.
 
 ## Tests
 
