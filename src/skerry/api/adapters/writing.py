@@ -1,7 +1,6 @@
 """`target[region] = x`, for other libraries' files. The workers write wherever they can."""
 
 import contextlib
-import importlib
 import os
 import sys
 import traceback
@@ -11,6 +10,7 @@ from functools import partial
 from types import FrameType
 from typing import Any, TypeVar
 
+from skerry.api.adapters.without_dask import delayed
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, write_by_workers, write_into
@@ -46,7 +46,8 @@ def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **k
         return write_all()
     write = _filling(targets[0], write_all) if targets else write_all
     write = partial(as_errand, path_behind(targets[0]) if targets else None, sources, write)
-    return importlib.import_module("dask").delayed(DelayedWrite(write), "store", pure=False)()
+    file = getattr(targets[0], "datastore", None) if targets else None
+    return delayed(DelayedWrite(write), file and file.close)
 
 
 def as_errand(path: Any, arrays: Sequence[Array], write: Callable[[], _T]) -> _T:
