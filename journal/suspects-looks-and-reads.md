@@ -8,5 +8,5 @@
 | `concat` reads files again after `persist()` | Real, and fixed | `test_slices_and_joins_come_from_memory_and_lie_as_the_files_would` |
 | A change within one tick of the kernel's clock is not seen | Real, and fixed. The test's sleep has gone | [Its entry](bug-stale-description.md) |
 | One bad source costs a recovering mesh every array | Real, and fixed. The checker's excuse has gone | [Its entry](bug-one-source-costs-every-array.md) |
-| A negative or huge length in a header raises `ValueError` or `OverflowError` | Real, and fixed by `File.check` | FUZZ |
+| A negative or huge length in a header raises `ValueError` or `OverflowError` | Real. The huge had been fixed, and the negative now is | `test_a_negative_length_is_refused`. On new seeds it had failed 4 of 15,000 NetCDF 3 files. Now 30,000 of those pass, as do 3,000 of NetCDF 4 and 20,000 of Zarr |
 | `xr.open_dataset` opens files in the driver | Real, and open for coordinates | [Its entry](bug-netcdf-index-crash.md) |
