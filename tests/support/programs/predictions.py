@@ -138,7 +138,10 @@ def predict(trial: Trial, like: sk.Mesh, limit: int, spill: bool) -> Counts:
 
 def measure(trial: Trial, mesh: sk.Mesh, limit: int, spill: bool) -> Counts:
     # The lock keeps the idle thread's batches out, so that batches end where a dry run's do.
-    with mesh._program.lock, _counting(mesh) as ranks, limited(mesh, limit, spill):
+    # A dry run takes no checkpoints, which come by the clock too. Once a small array from a file
+    # has had one, it is spilled where it would have been read again.
+    unsecured = mock.patch.object(mesh._program.checkpoints, "_checkpoint", lambda *_, **__: {})
+    with mesh._program.lock, unsecured, _counting(mesh) as ranks, limited(mesh, limit, spill):
         before = _counts(mesh.stats(), 0, 0)
         trial.assert_like_numpy(trial.run(mesh, sink="to_zarr"))
         after = mesh.stats()
