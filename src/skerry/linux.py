@@ -114,6 +114,23 @@ def is_in_memory(folder: str) -> bool:
     return not _libc.statfs(os.fsencode(folder), status) and status[0] in (0x01021994, 0x858458F6)
 
 
+def has_writers(file: int) -> bool | None:
+    """Whether any process has a file open for writing, or None if the kernel will not say.
+
+    It grants a lease only if none has. NFS and SMB also refuse one for reasons of their own.
+    """
+    status = (ctypes.c_long * 32)()
+    if _libc.fstatfs(file, status) or status[0] in (0x6969, 0xFF534D42, 0xFE534D42):
+        return None
+    try:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGWINCH)  # or a writer that came would kill us
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except OSError as error:
+        return error.errno == errno.EAGAIN or None
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    return False
+
+
 def has_lasting_inodes(path: str) -> bool:
     """Whether a file has one number on every machine, and keeps it. FUSE, SMB, 9P and overlays may
     make their own up."""
@@ -168,6 +185,14 @@ def is_stopped(pid: int) -> bool:
     """A stopped process cannot end by itself, so waiting for it would only delay a recovery."""
     with contextlib.suppress(OSError):
         return stat_of(pid)[0] in "Tt"
+    return False
+
+
+def waits_to_print(pid: int) -> bool:
+    """Whether a child is held up by the output that it shares with us, as behind a pager."""
+    with contextlib.suppress(OSError, IndexError, ValueError):
+        descriptor = int(Path(f"/proc/{pid}/syscall").read_text().split()[1], 16)
+        return descriptor in (1, 2) and not select.select([], [descriptor], [], 0)[1]
     return False
 
 

@@ -94,6 +94,22 @@ def test_a_fit_over_years_is_as_accurate_as_numpys(mesh, columns, weighted):
     assert abs(np.vander(years, 5) @ fitted - exact).max() < 1e-3
 
 
+@pytest.mark.parametrize(
+    ("expression", "dtype"),
+    [("np.fmax(x, y)", "f8"), ("np.fmin(x, y)", "f4"), ("x.cumsum(0)", "f4"), ("x * y + x", "c8")],
+)
+def test_the_signs_of_nans_do_not_depend_on_the_tiles(mesh, monkeypatch, expression, dtype):
+    parts = np.random.default_rng(1).choice([np.nan, -np.nan, np.inf, -np.inf, 1], (4, 46, 70))
+    data, bits = parts[:2].astype(dtype), set()
+    if data.dtype.kind == "c":
+        data.imag = parts[2:]
+    for tile in 7, 100, 2**16:
+        monkeypatch.setattr(mesh._program, "policy", mesh._program.policy._replace(tile=tile))
+        x, y = (sk.asarray(own, placements=(Shard(0), Shard(1))) for own in data)
+        bits.add((+eval(expression, {"np": np, "x": x, "y": y})).to_numpy().tobytes())
+    assert len(bits) == 1
+
+
 @pytest.mark.parametrize("dtype", ["c8", "c16"])
 def test_the_nans_of_a_complex_square_do_not_depend_on_the_selection(mesh, dtype):
     parts = np.random.default_rng(0).choice([np.nan, -np.nan, np.inf, 1], (60, 2 * 703))
@@ -185,10 +201,67 @@ def test_a_views_layout_does_not_show_whether_it_was_read_while_its_base_lay_els
     assert layout(True) == layout(False)
 
 
+@pytest.mark.parametrize("write", ["x[0] = 1", "x *= 2", "x[...] = other.T"])
+@pytest.mark.parametrize("is_turned", [True, False])
+def test_a_products_bits_do_not_show_whether_a_base_was_collected(mesh, is_turned, write):
+    data = np.random.default_rng(0).normal(size=(2, 70, 140)).view(complex)
+
+    def bits(is_collected):
+        base, other = map(sk.asarray, data)
+        x = base.T if is_turned else base[::-1]
+        if is_collected:
+            del base
+        exec(write, {"x": x, "other": other})
+        return (x @ data[1, :, :1]).to_numpy().tobytes()
+
+    assert bits(True) == bits(False)
+
+
 def test_a_large_group_of_singles_keeps_a_tiny_spread(mesh):
     data = np.float32(288) + np.spacing(np.float32(288)) * (np.arange(40_000) % 4).astype("f4")
     spread = reduce_groups(sk.asarray(data), np.zeros(40_000, int), 1, "std")
     np.testing.assert_allclose(spread.to_numpy(), data.astype(float).std(), rtol=0.05)
+
+
+def test_a_long_series_of_large_maps_keeps_a_tiny_spread(meshes):
+    series = (np.spacing(np.float32(511)) * (np.arange(99) % 3 - 1) + 511).astype("f4")
+    maps = np.broadcast_to(series[:, None], (99, 2**18 + 1))
+    spread = sk.asarray(maps, device=meshes((2,)), placements=[Shard(0)]).std(0)
+    np.testing.assert_allclose(spread.to_numpy(), series.std(dtype="f8"), rtol=0.05)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "c8"])
+def test_a_matrix_with_an_infinity_does_not_hang_its_worker(mesh, dtype):
+    data = np.random.default_rng(0).normal(size=(6, 4, 4)).astype(dtype)
+    data[0, 0, 0] = np.inf
+    inverses = np.linalg.pinv(sk.asarray(data)).to_numpy()
+    assert np.isnan(inverses[0]).all()
+    np.testing.assert_allclose(inverses[1:], np.linalg.pinv(data[1:]), rtol=1e-3)
+
+
+@pytest.mark.parametrize("rcond", [1, 2])
+def test_a_cut_off_that_would_leave_nothing_is_lapacks(mesh, rcond):
+    t = np.arange(20.0)
+    fitted = np.polyfit(sk.asarray(t), 2 * t + 1, 1, rcond=rcond)
+    np.testing.assert_allclose(fitted.to_numpy(), np.polyfit(t, 2 * t + 1, 1, rcond=rcond))
+
+
+@pytest.mark.parametrize(
+    "call",
+    ["np.gradient(x, m)", "t + masked", "t * m", "sk.asarray(masked)", "np.stack([t, masked])"],
+)
+def test_a_mask_is_not_dropped(mesh, call):
+    x, m = sk.arange(4), np.ma.masked_equal([0, 1, -999, 4], -999)
+    names = {"x": x, "m": m, "t": x.astype("m8[s]"), "masked": m.astype("m8[s]")}
+    with pytest.raises(TypeError, match="mask would be lost"):
+        eval(call, names | {"np": np, "sk": sk})
+
+
+def test_the_covariance_of_a_long_complex_fit_is_numpys(mesh):
+    t, y = np.random.default_rng(0).normal(size=(2, 20_000))
+    expected = np.polyfit(t * (1 + 2j), y, 1, cov=True)[1]
+    found = np.polyfit(sk.asarray(t * (1 + 2j)), y, 1, cov=True)[1]
+    np.testing.assert_allclose(found.to_numpy(), expected, atol=1e-12)
 
 
 def test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was(mesh):

@@ -6,11 +6,13 @@ Each case asserts what is right. The power cuts need root, a loop device and mkf
 import contextlib
 import fcntl
 import gc
+import itertools
 import os
 import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 import warnings
@@ -23,6 +25,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.io.formats import errands
 from tests.support.cases import Skipped, case, known_bug, main
 
 warnings.simplefilter("ignore")
@@ -409,6 +412,65 @@ def spill_that_is_damaged_while_it_is_written_over_is_noticed():
             assert least == 1, f"the least of numbers from 1 up is {least}"
 
 
+def _with_a_new_file_damaged(operation):
+    """`operation` of the numbers from 1 up, unless it raises. The start of the first spill file
+    that it makes is zeroed once its middle has been written."""
+    count = 2**23
+    with sk.Mesh(2, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:
+        x = (sk.arange(count) * 7919 % count + 1.0).persist()
+        old, has_ended = {os.stat(path).st_ino for path in spill_files(mesh)}, threading.Event()
+
+        def damage():
+            while not has_ended.is_set():
+                for path in spill_files(mesh):
+                    with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
+                        status = os.fstat(descriptor := file.fileno())
+                        is_begun = any(os.pread(descriptor, 8, status.st_size // 4))
+                        if status.st_ino not in old and is_begun:
+                            return os.pwrite(descriptor, bytes(4096), 0)
+            return None
+
+        harm = pool.submit(damage)
+        try:
+            return np.asarray(operation(x).persist())
+        except sk.StoreError:
+            return None
+        finally:
+            has_ended.set()
+            harm.result()
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_a_sort_is_noticed():
+    """A sort raises, or is right."""
+    result = _with_a_new_file_damaged(sk.sort)
+    assert result is None or (result == np.arange(1, 2**23 + 1)).all(), "its elements have changed"
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_unique_is_noticed():
+    """So is `unique`."""
+    result = _with_a_new_file_damaged(sk.unique_values)
+    assert result is None or np.array_equal(result, np.arange(1, 2**23 + 1)), "values have changed"
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_during_a_selection_is_noticed():
+    """So is indexing, by a mask or by numbers."""
+    for select in (lambda x: x[x > 5], lambda x: x[x.astype(int) - 1]):
+        result = _with_a_new_file_damaged(select)
+        assert result is None or result.min() >= 1, "a zero has been selected"
+
+
+@known_bug
+@case("wrong", seconds=90)
+def spill_that_is_damaged_while_counts_are_added_to_it_is_noticed():
+    """Cause: a step that adds to its result, or writes over part of it, in any order, is sealed
+    only as it ends. Fix: check and seal the runs that each batch touches."""
+    result = _with_a_new_file_damaged(lambda x: sk.bincount(x.astype(int))[1:])
+    assert result is None or result.min() == 1, "a number has not been counted"
+
+
 @case("wrong", seconds=90)
 def spill_that_is_damaged_during_the_scan_of_one_long_line_is_noticed():
     """The start of a result is damaged on disk while its end is being computed."""
@@ -437,14 +499,9 @@ def spill_that_is_damaged_during_the_scan_of_one_long_line_is_noticed():
             assert least == 1, f"the least of numbers from 1 up is {least}"
 
 
-@known_bug
 @case("hang", seconds=120)
 def a_write_to_a_frozen_file_system_raises_within_30_s():
-    """As one to a silent object store does.
-
-    Cause: the driver makes its drafts and publishes them in the caller's thread, with no deadline.
-    A thread that was given up would go on publishing at the thaw, after its write had raised.
-    """
+    """As one to a silent object store does."""
     with drive(), sk.Mesh((1,)), ThreadPoolExecutor() as threads:
         x = sk.ones(9)
         subprocess.run(["fsfreeze", "--freeze", "drive"], check=True)
@@ -455,6 +512,80 @@ def a_write_to_a_frozen_file_system_raises_within_30_s():
             raise AssertionError("the write had neither returned nor raised after 32 s") from None
         finally:
             subprocess.run(["fsfreeze", "--unfreeze", "drive"], check=True)
+
+
+@contextlib.contextmanager
+def thawed_at_the_end():
+    """It gives a function that freezes the drive."""
+    try:
+        yield lambda: subprocess.run(["fsfreeze", "--freeze", "drive"], check=True)
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", "drive"])
+        until(lambda: not any(Path("drive").rglob("*skerry*")))
+
+
+def holding(value, kind=np):
+    return xr.Dataset({"sst": ("x", kind.full(8, float(value)))})
+
+
+WRITES = {
+    "w.zarr": lambda path: holding(2, sk).to_zarr(path, mode="w"),
+    "r+.zarr": lambda path: holding(2, sk).to_zarr(path, mode="r+"),
+    "w.nc": lambda path: holding(2, sk).to_netcdf(path),
+    "a.nc": lambda path: holding(2, sk).to_netcdf(path, mode="a"),
+}
+
+
+@case("hang", seconds=240)
+def a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new():
+    """It freezes just before the write would be published, or just after that has begun. The write
+    raises, and says truly what will be there after the thaw."""
+    errands.PATIENCE, begin = 1.0, errands.begin_publishing
+    with drive(), sk.Mesh((1,)):
+        for (name, write), is_late in itertools.product(WRITES.items(), (False, True)):
+            path = f"drive/{is_late}-{name}"
+            holding(1).to_zarr(path) if name.endswith("zarr") else holding(1).to_netcdf(path)
+            with thawed_at_the_end() as freeze:
+
+                def frozen(is_late=is_late, freeze=freeze):
+                    if is_late:
+                        begin()
+                    freeze()
+                    errands.probe("drive")  # it stands for any call that changes a file
+                    begin()
+
+                with mock.patch.object(errands, "begin_publishing", frozen):
+                    try:
+                        write(path)
+                        raise AssertionError("the write returned")
+                    except sk.StoreError as error:
+                        assert ("will be finished" if is_late else "given up") in str(error)
+            assert xr.load_dataset(path).equals(holding(1 + is_late)), path
+
+
+@case("hang", seconds=120, measured=True)
+def ctrl_c_ends_a_netcdf_write_to_a_frozen_file_system():
+    """It freezes while xarray itself is using the file. The mesh can be used at once."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    store, pressed = xr.backends.NetCDF4DataStore.store, []
+    with drive(), sk.Mesh((1,)):
+        holding(1).to_netcdf("drive/a.nc")
+        with thawed_at_the_end() as freeze:
+
+            def frozen(*arguments, **options):
+                freeze()
+                threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+                (thaw := threading.Timer(20, os.system, ["fsfreeze -u drive"])).daemon = True
+                thaw.start()
+                pressed.append(time.monotonic())
+                store(*arguments, **options)
+
+            patch = mock.patch.object(xr.backends.NetCDF4DataStore, "store", frozen)
+            with patch, contextlib.suppress(KeyboardInterrupt):
+                holding(2, sk).to_netcdf("drive/a.nc")
+            assert float(sk.ones(3).sum()) == 3
+            assert (seconds := time.monotonic() - pressed[0]) < 15, f"it took {seconds:.0f} s"
+        assert xr.load_dataset("drive/a.nc").equals(holding(1))
 
 
 if __name__ == "__main__":

@@ -40,6 +40,7 @@ class Node:
     name: int | None = None  # under which the workers hold it
     on_disk = False  # and whether it has been spilled
     last_name = -1  # under which they were last told to drop it
+    batch = -1  # the first name of the batch that first stored it
     holds = 0
     seen = False  # it has been computed, and not kept
     is_asked = False  # it was required of a batch, and not stored only because there was room
@@ -85,7 +86,7 @@ class Node:
 class Value:
     """The program's handle on one immutable distributed value."""
 
-    __slots__ = ("__weakref__", "_drop", "deferred", "node", "program", "spec")
+    __slots__ = ("__weakref__", "_drop", "deferred", "is_transposed", "node", "program", "spec")
 
     def __init__(self, program: "Program", node: Node) -> None:
         graph = program.graph
@@ -93,6 +94,8 @@ class Value:
         self._drop = partial(graph.released.append, node)
         self.program, self.node, self.spec = program, node, node.step.results[0]
         self.deferred: Deferred | None = None
+        # Whether the program made it by moving another's last dimension, stored since or not.
+        self.is_transposed = node.step.transposes
 
     # A finaliser that ran any Python could be where Ctrl-C lands, and would swallow it.
     __del__ = property(attrgetter("_drop"))
@@ -115,10 +118,14 @@ class Value:
         even while it is a view of a larger one, since that depends on what memory allowed."""
         return self.deferred is not None or not self.node.step.view
 
-    @property
-    def is_transposed(self) -> bool:
-        """Whether the program made it by moving another's last dimension, stored since or not."""
-        return self.node.step.transposes
+    def as_written(self) -> "Value":
+        """The same elements, for a view that has been written to. Whether those come through a
+        transpose depends on when its base was collected, which must not decide a product's bits."""
+        if not self.is_transposed:
+            return self
+        twin = Value(self.program, self.node)
+        twin.deferred, twin.is_transposed = self.deferred, False
+        return twin
 
 
 class Graph:
@@ -176,8 +183,10 @@ class Graph:
             else:
                 self._forget(node)
 
-    def store(self, node: Node, name: int) -> None:
+    def store(self, node: Node, name: int, batch: int = -1) -> None:
         """The workers are about to compute it, and keep it."""
+        if node.batch < 0:
+            node.batch = batch
         assert node.holds > 0 or not node.operands, "only a held value holds its operands"
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
@@ -306,7 +315,9 @@ def quietest_cut(nodes: Sequence[Node]) -> tuple[int, int]:
                 node.nbytes
             )
     crossing = list(itertools.accumulate(changes))
-    cut = min(reversed(range(len(nodes) // 4, len(nodes) * 3 // 4 + 1)), key=crossing.__getitem__)
+    last_cut = len(nodes) * 3 // 4
+    first_cut = max(len(nodes) // 4, min(1, last_cut))
+    cut = min(reversed(range(first_cut, last_cut + 1)), key=crossing.__getitem__)
     # A call's results stay together, or each would come from another run of it.
     while cut < len(nodes) and type(nodes[cut].step) is Pick:
         cut += 1

@@ -1,33 +1,28 @@
 """Holding signals' handlers, Ctrl-C's among them, back from a moment that they would spoil."""
 
 import contextlib
-import functools
 import signal
 import sys
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from types import FrameType
 from typing import Any
 
 OnError = Callable[[BaseException, FrameType | None], None]
 
-_OURS = f"{Path(__file__).parents[1]}/"
 # Those that people, timers and batch systems send to a running program.
 _NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
 _SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
 _LOCKING = {f"{x}.__{y}__" for x in ("Condition", "_AcquireFutures") for y in ("enter", "exit")}
+_LOCKING |= {"Condition._acquire_restore"}
 _PAUSE = 0.01  # seconds before a signal is sent again
 
 
-def held_back(only_in: str = "") -> contextlib.AbstractContextManager[None]:
-    """A signal during the block takes effect at its end. So the block must not wait for long.
-
-    Given part of a path, a signal waits only until the code there has returned or has called ours.
-    """
-    return _diverted(functools.partial(_is_in, only_in) if only_in else None)
+def held_back() -> contextlib.AbstractContextManager[None]:
+    """A signal during the block takes effect at its end. So the block must not wait for long."""
+    return _diverted(None)
 
 
 @contextlib.contextmanager
@@ -93,14 +88,14 @@ def _diverted(
                     stack.callback(signal.raise_signal, number)
 
 
-def _is_in(part: str, frame: FrameType | None) -> bool:
-    stack = (x.f_code.co_filename for x, _ in traceback.walk_stack(frame))
-    files = (x for x in stack if x != __file__)  # An inner block may have passed the signal on.
-    return part in next((x for x in files if part in x or _OURS in x), "")
-
-
 def is_at_a_lock(frame: FrameType | None) -> bool:
-    return any(x.f_code.co_qualname in _LOCKING for x, _ in traceback.walk_stack(frame))
+    return any(map(_is_locking, (x for x, _ in traceback.walk_stack(frame))))
+
+
+def _is_locking(frame: FrameType) -> bool:
+    """A `Condition` gives its lock up just before the `try` in which it would take it again."""
+    name = frame.f_code.co_qualname
+    return name in _LOCKING or (name == "Condition.wait" and "gotit" not in frame.f_locals)
 
 
 def send_again(number: int) -> None:

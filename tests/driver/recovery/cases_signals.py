@@ -190,6 +190,20 @@ def trial_on_another_thread_hides_a_dead_worker():
 
 
 @known_bug
+@case("hang", seconds=90, measured=True, long=True)
+def trial_in_compiled_code_hides_a_dead_worker():
+    """A crash raises within 30 s, though a function on trial is in a call that ignores signals."""
+
+    def slowly(rows):
+        os.system(f"kill -9 {pid}; sleep 40")
+
+    with sk.Mesh(1) as mesh:
+        pid, began = mesh.workers[0].pid, time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            sk.apply_gufunc(slowly, "(i)->(i)", sk.ones((4, 4)))
+        assert time.monotonic() - began < 31, "no error 30 s after the worker was killed"
+
+
 @case("promise", seconds=90)
 def ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped():
     """An array that was cut short is computed when it is next needed, even late in a long job."""

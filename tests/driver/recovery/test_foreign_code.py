@@ -49,6 +49,26 @@ def in_a_manager(log):
     log.append("fallback")
 
 
+def in_a_manager_within_cleanups(log):
+    with contextlib.ExitStack() as stack:
+        try:
+            with Swallowing():
+                ctrl_c()
+        finally:
+            stack.callback(log.append, "cleaned")
+    log.append("fallback")
+
+
+def in_a_generator(log):
+    def rows():
+        try:
+            yield bare(log)
+        except BaseException:
+            yield "fallback"
+
+    log.extend(rows())
+
+
 def by_returning(log):
     def load():
         try:
@@ -83,7 +103,17 @@ def raising_again(log):
 
 
 @pytest.mark.parametrize(
-    "function", [bare, nested, in_a_manager, by_returning, after_a_failed_cleanup, raising_again]
+    "function",
+    [
+        bare,
+        nested,
+        in_a_manager,
+        in_a_manager_within_cleanups,
+        in_a_generator,
+        by_returning,
+        after_a_failed_cleanup,
+        raising_again,
+    ],
 )
 def test_a_function_on_trial_cleans_up_after_ctrl_c_and_keeps_no_fallback(function):
     log, tracer = [], sys.gettrace()
@@ -127,3 +157,33 @@ def test_a_worker_whose_function_swallowed_a_failed_cleanup_runs_no_more(tmp_pat
         (tmp_path / "open").touch()
         with pytest.raises(RuntimeError, match="caught the cancellation"):
             float(y.sum())
+
+
+class Stuck:
+    """Such as an array of another library's, whose file server has gone."""
+
+    def __init__(self, pid):
+        self.pid = pid
+
+    def wait(self, *_, **__):
+        os.kill(self.pid, signal.SIGKILL)
+        time.sleep(60)
+
+    __array__ = __reduce__ = wait
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize(
+    "use",
+    [
+        sk.asarray,
+        pytest.param(lambda stuck: sk.add(sk.ones(2), stuck), marks=pytest.mark.long),
+        lambda stuck: sk.apply_gufunc(lambda x: stuck and x, "(i)->(i)", sk.ones(2)),
+    ],
+)
+def test_an_argument_that_never_answers_does_not_hide_a_dead_worker(use):
+    with sk.Mesh(1) as mesh:
+        began = time.monotonic()
+        with pytest.raises(sk.MeshError, match="killed"):
+            use(Stuck(mesh.workers[0].pid))
+        assert time.monotonic() - began < 30

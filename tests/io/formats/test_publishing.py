@@ -22,7 +22,7 @@ from fsspec.implementations.local import LocalFileSystem
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import folders, trees
+from skerry.io.formats import errands, folders, trees
 from skerry.io.formats.metadata_last import MetadataLast
 from skerry.io.formats.targets import ZarrTarget
 from tests.io.formats.test_failed_writes import SKERRY, overlapping
@@ -303,6 +303,10 @@ def test_an_object_too_large_to_copy_is_sent_again(mesh, objects, monkeypatch):
     for values in OLD, OLD + 1:
         sk.to_zarr(sk.asarray(values), objects, overwrite=True)
     assert_array_equal(zarr.open_array(objects)[...], OLD + 1)
+    several_parts = np.arange(2_500_000)
+    options = {"chunks": several_parts.shape, "compressors": None, "overwrite": True}
+    sk.to_zarr(sk.asarray(several_parts), objects, **options)
+    assert_array_equal(zarr.open_array(objects)[...], several_parts)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root, to make another person's link")
@@ -323,9 +327,10 @@ def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
     target, waits = archive(tmp_path / "out"), []
 
     def interrupt(*_):
-        waits.append(None)
-        signal.raise_signal(signal.SIGINT)
-        return True
+        if threading.current_thread() not in waits:
+            waits.append(threading.current_thread())
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        return False
 
     monkeypatch.setattr(folders.Silence, "is_too_long", interrupt)
     earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -339,6 +344,7 @@ def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
     finally:
         signal.signal(signal.SIGINT, earlier)
     assert len(waits) == len(KINDS)
+    assert not list(target.rglob(".skerry-draft-*"))
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD))
 
 
@@ -347,7 +353,10 @@ def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
 def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, monkeypatch, kind):
     """The handler raises as one for a time limit does."""
 
+    has_rung = threading.Semaphore(0)
+
     def ring(*_):
+        has_rung.release()
         raise TimeoutError
 
     (write, right), earlier = KINDS[kind], signal.signal(signal.SIGUSR1, ring)
@@ -356,8 +365,9 @@ def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, mo
             target, steps = archive(tmp_path / str(moment)), itertools.count()
 
             def strike(steps=steps, moment=moment):
-                if threading.current_thread() is threading.main_thread() and next(steps) == moment:
-                    signal.raise_signal(signal.SIGUSR1)
+                if errands.is_under_way() and next(steps) == moment:
+                    signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+                    assert has_rung.acquire(timeout=60)
 
             with before_each_step(monkeypatch, strike), contextlib.suppress(OSError):
                 write(target)

@@ -12,6 +12,7 @@ import operator
 import posixpath
 import warnings
 from collections.abc import AsyncIterator, Callable, Container, Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import zarr
@@ -19,15 +20,15 @@ from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath, WrapperStore
 
 from skerry.errors import StoreError
-from skerry.io.formats import discretion, groups, staging, trees, zarrs
+from skerry.io.formats import discretion, errands, groups, packing, staging, trees, zarrs
 from skerry.io.formats.folders import UNDO, planted_link
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, join
-from skerry.io.formats.zarrs import METADATA
+from skerry.io.formats.zarrs import METADATA, metadata_in_order
 
 _OF_ARRAYS = ".zarray", "zarr.json"
+_OF_NODES = *_OF_ARRAYS, ".zgroup"
 _COPIES = "consolidated_metadata"
-Guard = Callable[[], contextlib.AbstractContextManager[object]]
 Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, by key
 
 
@@ -77,7 +78,8 @@ class MetadataLast(WrapperStore[Any]):
             if key not in self._seen:
                 self._seen[key] = self.tree.read(key)
                 _check_is_current(self.tree, array, self._seen[key])
-            self._drafts[array.path] = ChunkDraft(self.tree, array, _shape(key, self._seen[key]))
+            begin = partial(ChunkDraft, self.tree, array, _shape(key, self._seen[key]))
+            self.tree.attend(lambda: self._drafts.setdefault(array.path, begin()))
         return self._drafts[array.path].stage(array, region)
 
     def overwritten(self) -> list[str]:
@@ -172,11 +174,14 @@ class MetadataLast(WrapperStore[Any]):
         held = self._held.items()
         return {key: x for key, x in held if x is not None and key.startswith(join(prefix, ""))}
 
-    def commit(self, prefix: str = "", uninterrupted: Guard = contextlib.nullcontext) -> None:
-        """Publish all. Given the draft of a whole node, it only completes that draft.
+    def commit(self, prefix: str = "") -> None:
+        """Publish all. Given the draft of a whole node, it only completes that draft."""
+        self.tree.attend(partial(self._commit, prefix))
+        self._held.clear()
+        self.is_holding = False
+        self._discard_drafts()
 
-        `uninterrupted` keeps signals out of the part that changes what readers see.
-        """
+    def _commit(self, prefix: str) -> None:
         if prefix:
             held = self._held_under(prefix)
             for key in metadata_in_order(held):
@@ -187,12 +192,9 @@ class MetadataLast(WrapperStore[Any]):
             # Down to the arrays' own group, which another job may have as the root of its store.
             with trees.claimed(self.tree, [*self._drafts] or nodes, groups.outside(self._store)):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
-                self._publish(uninterrupted)
-        self._held.clear()
-        self.is_holding = False
-        self._discard_drafts()
+                self._publish()
 
-    def _publish(self, uninterrupted: Guard) -> None:
+    def _publish(self) -> None:
         self._is_publishing = True
         for folder, draft in self._drafts.items():
             self.tree.check_is_untouched(draft.key)
@@ -208,8 +210,8 @@ class MetadataLast(WrapperStore[Any]):
         with _prepared(self.tree, changes, any(x is not None for x in grown.values())) as write:
             for draft in drafts:
                 draft.check_is_whole()
-            with uninterrupted():
-                self._move_in(drafts, write, grown)
+            errands.begin_publishing()
+            self._move_in(drafts, write, grown)
 
     def _move_in(
         self, drafts: list[ChunkDraft], write_metadata: Callable[[], None], grown: dict[str, Any]
@@ -258,6 +260,8 @@ class MetadataLast(WrapperStore[Any]):
         for key, ours in self._held_under("").items():
             folder, name = posixpath.split(key)
             before, now = self._seen[key], self.tree.read(key)
+            if before is None and name in _OF_NODES:
+                self._refuse_another_kind(folder, name)
             if (shape := _shape(key, ours)) is not None and shape != _shape(key, now):
                 grown[folder] = _shape(key, now)
                 if now is None:
@@ -275,8 +279,29 @@ class MetadataLast(WrapperStore[Any]):
                 raise _overtaken(self.tree, folder)
             if grown and key not in self._held and _shape(key, now) != list(draft.array.shape):
                 raise _overtaken(self.tree, folder)  # our new arrays would be too short
+            self._check_is_decoded_alike(draft.array)
             draft.merge(_shape(key, now))
         return grown
+
+    def _check_is_decoded_alike(self, array: Any) -> None:
+        """Our values were packed for the attributes that we saw, or that we are about to write."""
+        key = join(array.path, ".zattrs" if array.metadata.zarr_format == 2 else "zarr.json")
+
+        def attributes(content: bytes | None) -> Any:
+            document = json.loads(content or b"{}")
+            return document if key.endswith(".zattrs") else document.get("attributes", {})
+
+        if self.tree.version(_key_of(array)) is not None:
+            known = [array.attrs, *([attributes(self._seen[key])] if key in self._held else [])]
+            now = _decoding(attributes(self.tree.read(key)))
+            if not any(_same(now, _decoding(x)) for x in known):
+                raise _overtaken(self.tree, array.path)
+
+    def _refuse_another_kind(self, folder: str, name: str) -> None:
+        """One that was made meanwhile in Zarr's other version would hide ours, or be hidden."""
+        for key in (join(folder, other) for other in _OF_NODES if other != name):
+            if self._seen.get(key) is None and self.tree.version(key) is not None:
+                raise _overtaken(self.tree, folder)
 
     def _merged(self, key: str, before: bytes | None, now: bytes | None, ours: bytes) -> bytes:
         """Of our attributes, it has those that we have changed and nobody else has."""
@@ -336,21 +361,14 @@ class MetadataLast(WrapperStore[Any]):
             raise
 
     def _discard_drafts(self) -> None:
-        drafts, self._drafts = self._drafts, {}
-
         def discard() -> None:
+            drafts, self._drafts = self._drafts, {}
             if self._replacement:
                 self._replacement[2].abandon()
             for draft in drafts.values():
                 draft.discard()
 
         self.tree.clear_up(discard)
-
-
-def metadata_in_order(keys: Iterable[str]) -> list[str]:
-    """For writing: a group comes after its members, and a node after its attributes."""
-    names = {key: name for key in keys if (name := posixpath.basename(key)) in METADATA}
-    return sorted(names, key=lambda key: (-key.count("/"), METADATA.index(names[key])))
 
 
 def consolidate(
@@ -522,6 +540,13 @@ def _encoding(array: Any) -> dict[str, Any]:
     files = array.metadata.to_buffer_dict(default_buffer_prototype())
     document = json.loads(files[posixpath.basename(_key_of(array))].to_bytes())
     return _layout(document, "shape", "dimension_names")
+
+
+def _decoding(attributes: Any) -> dict[str, Any]:
+    """Those that say what a stored number stands for."""
+    are_dates = " since " in str(attributes.get("units"))
+    names = *packing.ATTRIBUTES, *(("units", "calendar") if are_dates else ())
+    return {name: attributes[name] for name in names if name in attributes}
 
 
 def _merged_attributes(old: Any, theirs: Any, ours: Any) -> dict[str, Any]:
