@@ -14,4 +14,4 @@
 | Their memory is never `VmHWM` | Added | Each run beside a dry run checks it. But their shards are small beside the margin of 64 MiB, so the real check is `tests/plan/test_limit.py`. [What it caught](bug-workspaces-not-counted.md) |
 | The excuse for a transform's workspace | Narrowed | The refused step must be the transform |
 | Seven fail as a kill comes just before a chunk is deleted | The harness is mended | It waits for the recovery if a later line spoils a file |
-| 46 differ from their dry runs, and 20 are refused under a larger limit | Partly replayed | Seeds 31000041, 31000362 and 24400212 pass, though lifting the caps may have changed what they draw. The other seeds were not kept. Seed 42000021 showed a cause of the differences in spill: a real run checkpoints small arrays, by the clock or at a save, and one that came from a file is then spilled rather than read again. A dry run has no checkpoints, so the run beside it now takes none. @CAMPAIGN@ |
+| 46 differ from their dry runs, and 20 are refused under a larger limit | Partly replayed | Seeds 31000041, 31000362 and 24400212 pass, though lifting the caps may have changed what they draw. The other seeds were not kept. Seed 42000021 showed a cause of the differences in spill: a real run checkpoints small arrays, by the clock or at a save, and one that came from a file is then spilled rather than read again. A dry run has no checkpoints, so the run beside it now takes none. Only 353 new programs have run with the caps lifted, and the two seeds named here were all that failed. That is too few to say that `make programs` no longer fails by chance |

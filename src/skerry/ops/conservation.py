@@ -98,9 +98,11 @@ def _any(group: Group, is_spilled: bool) -> bool:
 
 def _check(group: Group, out: np.ndarray, expected: int) -> None:
     spill.finish(out)  # first, so that no damage falls between this check and the checksums
-    change = np.array([(_bits_in(out) - expected) % 2**64], np.uint64)
-    if group.all_reduce(change, np.add)[0]:
-        spill.error = spill.error or spill.damaged("its elements are not those that were written")
+    own = np.array([(_bits_in(out) - expected) % 2**64, bool(spill.error)], np.uint64)
+    change, errors = group.all_reduce(own, np.add)
+    # A rank whose disk was full has sent zeros. Its own error spoils the result, and says why.
+    if change and not errors:
+        spill.error = spill.damaged("its elements are not those that were written")
 
 
 def _bits_in(x: np.ndarray) -> int:

@@ -267,9 +267,11 @@ class Account:
         added = 0 if step.borrows else sum(x.shard_bytes for x in step.results)
         added -= step.reuses([None if x in lazy else x.spec for x in term.operands], freed)
         ends = tuple(operands), tuple(results), tuple(freed), tuple(drops)
+        return Scheduled(step, (term.call,), *ends, 0), added, scratch + self._scratch(unit, step)
+
+    def _scratch(self, unit: Unit, step: Step) -> int:
         is_spilled = not self._on_disk.isdisjoint(unit.results)
-        scratch += step.scratch_when_spilled(self._batch.limit) if is_spilled else step.scratch
-        return Scheduled(step, (term.call,), *ends, 0), added, scratch
+        return step.scratch_when_spilled(self._batch.limit) if is_spilled else step.scratch
 
     def _set_up(self, term: Term, group: Group, tiles: Tiling, slot: int) -> int:
         """Emit a lazy operand, and give its scratch."""
