@@ -23,6 +23,7 @@ read first. `maximum.at` and `minimum.at` refuse a value that would wrap. `cond`
 
 A handler for every `Exception` counts only in the function that makes the call, except for `inv` and `solve`.
 Further up it mostly guards a whole program, which would then wait at each index. It still sees the error at a read.
+So does a handler that the source does not show, as inside a context manager of the user's own.
 
 ## Cost
 

@@ -68,7 +68,7 @@ def is_caught(error: type[Exception], *, is_usual_test: bool = False) -> bool:
 def _kinds_caught_in(frame: FrameType, error: type[Exception]) -> Iterator[type]:
     """A clause that cannot be worked out is taken to name `error`, as waiting is always safe."""
     if frame.f_code.co_exceptiontable:
-        for name in _names_caught(frame.f_code, frame.f_code.co_filename, frame.f_lineno):
+        for name in _names_caught(frame.f_code, frame.f_code.co_filename, frame.f_lineno or 0):
             named = _look_up(name, frame)
             for kind in named if isinstance(named, tuple) else [named]:
                 yield kind if isinstance(kind, type) else error
