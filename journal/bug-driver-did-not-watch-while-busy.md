@@ -1,6 +1,6 @@
 # A dead worker goes unreported while the driver plans or opens a file
 
-Kind: hang. State: fixed.
+Kind: hang. State: partly fixed.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ behind stops after its present pass. An opening in which nothing arrives for 22 
 removal of old checkpoints looks too.
 
 Other people's code is the business of `driver/foreign.py`. On the main thread a signal breaks into it, 5 s after the
-failure at the latest. That goes for the trial of a function, and for xarray's own `open_...` functions, which run before any of
+failure at the latest. That goes for the trial of a function, for an argument that is slow to be converted or pickled, and for xarray's own `open_...` functions, which run before any of
 our code: the mesh's thread knows from their frames that they will give it their arrays. No signal reaches another thread,
 so a trial there runs on a thread of its own, whose operations the caller does for it, and which can be left behind.
 
@@ -33,7 +33,8 @@ could be given up. It is now counted in nanoseconds.
 ## Cost
 
 A thread for each long plan and each opening, which was not timed. A file that gives nothing for 22 s, as one
-on tape may, must be opened again. The driver handles SIGURG from the first mesh on, unless the script does.
+on tape may, must be opened again. The driver handles SIGURG from the first mesh on, unless the script does. It is sent only once a mesh has failed, and
+programs that the script starts do not inherit the handler.
 
 ## Tests
 
@@ -43,4 +44,4 @@ tests/driver/recovery/test_waiting.py: the two on a silent file, the one on a sl
 tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker`,
 `trial_of_xarrays_map_blocks_hides_a_dead_worker`. So are
 `xarrays_own_open_of_a_hung_file_hides_a_dead_worker` and `trial_on_another_thread_hides_a_dead_worker`.
-tests/driver/recovery/test_foreign_code.py.
+tests/driver/recovery/test_foreign_code.py. Still open, in cases_signals.py: `trial_in_compiled_code_hides_a_dead_worker`.

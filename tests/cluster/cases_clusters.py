@@ -22,7 +22,7 @@ import traceback
 from importlib.util import find_spec
 from pathlib import Path
 
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 SLURM = """\
 ClusterName=lab
@@ -427,7 +427,6 @@ def chain_of_short_operations_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
-@known_bug
 @case("promise", seconds=300, long=True)
 @isolated
 def chain_on_an_unread_file_outlives_the_time_limit():
@@ -449,7 +448,6 @@ def chain_on_an_unread_file_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
-@known_bug
 @case("promise", seconds=300, long=True)
 @isolated
 def chain_that_fills_the_memory_outlives_the_time_limit():
@@ -468,7 +466,6 @@ def chain_that_fills_the_memory_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
-@known_bug
 @case("promise", seconds=300, long=True)
 @isolated
 def chain_that_suddenly_slows_outlives_the_time_limit():
@@ -488,6 +485,25 @@ def chain_that_suddenly_slows_outlives_the_time_limit():
         for _ in range(400):
             x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
         assert float(x.mean()) == 401
+
+
+@case("promise", seconds=400, long=True)
+@isolated
+def chain_of_long_operations_that_is_saved_outlives_the_time_limit():
+    """So does one of a few operations that each take a seventh of the job, and ends in a save."""
+    import skerry as sk
+
+    def step(row):
+        spin(8)
+        return row + 1
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store=Path("saves").absolute().as_uri()):
+        x = rows(sk, (2, 8))
+        for _ in range(13):
+            x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
+        sk.save(x, "x")
+        assert float(sk.load("x").mean()) == 14
 
 
 @case("promise", seconds=300)
@@ -565,7 +581,6 @@ def machine_that_is_cut_off_from_its_one_partner_is_left_out():
         assert f"n{faulty}" not in left, f"n{faulty} is cut off, and the mesh is on {left}"
 
 
-@known_bug
 @case("promise", seconds=200)
 @isolated
 def recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut():
@@ -664,7 +679,6 @@ def submission_with_a_comment_that_timed_out_leaves_no_job():
     assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
 
 
-@known_bug
 @case("promise", seconds=120, long=True)
 @isolated
 def cut_during_local_map_with_a_short_timeout_is_recovered_from():
@@ -701,6 +715,24 @@ def recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach():
         with contextlib.suppress(sk.MeshError):
             float((x + x.T).sum())
         mesh.recover()
+        assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
+
+
+@case("promise", seconds=200)
+@isolated
+def machine_behind_a_firewall_that_rejects_is_left_out():
+    """A firewall that refuses calls, where a cut would drop them, costs no more than a cut does."""
+    import skerry as sk
+
+    nodes = slurm(4)
+    options = {"machines": 3, "spares": 1, "on_failure": "recover", "deadline": 2}
+    with sk.Mesh(3, cluster="slurm", **options) as mesh:
+        x, faulty = rows(sk, (300, 300)), int(mesh.workers[2].machine[1:])
+        mesh.wait()
+        for other in nodes.keys() - {faulty}:
+            sh(f"ip a add 10.78.0.{faulty}/32 dev lo", nodes[other])  # where nothing listens
+            sh(f"ip a add 10.78.0.{other}/32 dev lo", nodes[faulty])
+        assert float((x + x.T).sum()) == 2 * 300 * 300
         assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
 
 

@@ -40,6 +40,7 @@ class Node:
     name: int | None = None  # under which the workers hold it
     on_disk = False  # and whether it has been spilled
     last_name = -1  # under which they were last told to drop it
+    batch = -1  # the first name of the batch that first stored it
     holds = 0
     seen = False  # it has been computed, and not kept
     is_asked = False  # it was required of a batch, and not stored only because there was room
@@ -182,8 +183,10 @@ class Graph:
             else:
                 self._forget(node)
 
-    def store(self, node: Node, name: int) -> None:
+    def store(self, node: Node, name: int, batch: int = -1) -> None:
         """The workers are about to compute it, and keep it."""
+        if node.batch < 0:
+            node.batch = batch
         assert node.holds > 0 or not node.operands, "only a held value holds its operands"
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
@@ -312,7 +315,9 @@ def quietest_cut(nodes: Sequence[Node]) -> tuple[int, int]:
                 node.nbytes
             )
     crossing = list(itertools.accumulate(changes))
-    cut = min(reversed(range(len(nodes) // 4, len(nodes) * 3 // 4 + 1)), key=crossing.__getitem__)
+    last_cut = len(nodes) * 3 // 4
+    first_cut = max(len(nodes) // 4, min(1, last_cut))
+    cut = min(reversed(range(first_cut, last_cut + 1)), key=crossing.__getitem__)
     # A call's results stay together, or each would come from another run of it.
     while cut < len(nodes) and type(nodes[cut].step) is Pick:
         cut += 1

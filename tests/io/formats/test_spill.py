@@ -291,13 +291,14 @@ def test_damage_while_a_step_reads_never_becomes_a_value(tmp_path, is_streamed):
             sk.to_zarr(y[...] + 1, tmp_path / "y") if is_streamed else float(y.sum())
 
 
-def test_damage_to_an_operand_that_a_stage_writes_over_never_becomes_a_value(tmp_path):
+@pytest.mark.parametrize("step", [lambda x: sk.sort(sk.sin(x) + 2, axis=1), sk.sin])
+def test_damage_to_an_operand_that_a_stage_writes_over_never_becomes_a_value(tmp_path, step):
     with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
         x = sk.cumsum(sk.ones((2**13, 2**11)), axis=1).persist()
         (path,) = spill_files(mesh, tmp_path)
         with path.open("r+b", buffering=0) as file:
             first = file.read(8)
-            x = sk.sort(sk.sin(x) + 2, axis=1)
+            x = step(x)
             done = threading.Event()
 
             def damage_the_end():
@@ -335,5 +336,36 @@ def test_damage_ahead_of_a_scan_in_place_is_noticed(tmp_path):
     disk.seal(line)
     for box in disk.in_order(line, tiles(line.shape), line):
         line[box], line[2**20] = 1, 5
-    disk.seal(line)
-    assert disk.damage([line[3 * 2**19 :]])
+    assert "is damaged" in str(disk.error)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "f2", "c8", "i1"])
+def test_nor_do_sorts(tmp_path, dtype):
+    rng = np.random.default_rng(0)
+    data = rng.integers(-99, 99, 2**23 // np.dtype(dtype).itemsize + 3).astype(dtype)
+    if dtype != "i1":
+        data[::5], data[1::7], data[2::11] = -0.0, np.nan, -np.nan
+    with sk.Mesh(2, memory_limit="6 MiB", spill=tmp_path) as mesh:
+        x = sk.asarray(data)
+        assert np.array_equal(sk.sort(x).to_numpy(), np.sort(data, stable=True), equal_nan=True)
+        assert np.array_equal(sk.argsort(x).to_numpy(), np.argsort(data, stable=True))
+        assert np.isin(x, x).sum() == np.count_nonzero(data == data)
+        assert mesh.stats().bytes_spilled
+
+
+def test_nor_do_selections(tmp_path):
+    rng = np.random.default_rng(0)
+    data, rows = rng.random((2**11, 2**10)), rng.integers(0, 2**11, 3000)
+    data[::3, ::5] = np.nan
+    selections = [
+        lambda x: x[x > 0.1],
+        lambda x: x[rows],
+        lambda x: x[:, rows % 1000],
+        lambda x: x[rows % 7 * 9, ::2][x[0, rows % 1000] > 0.1],
+        lambda x: np.repeat(x, rows[: 2**11] % 3, 0),
+        lambda x: np.argwhere(x > 0.3),
+    ]
+    with sk.Mesh(2, memory_limit="8 MiB", spill=tmp_path):
+        x = sk.asarray(data)
+        for select in selections:
+            assert np.array_equal(select(x).to_numpy(), select(data), equal_nan=True)
