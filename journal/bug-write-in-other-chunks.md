@@ -16,7 +16,8 @@ The whole array was redistributed beside the original.
 takes 1.2 to 1.3 shards of 128 MB, most of the excess being blocks on their way to the disk. What is read from files as it goes, or is too large to keep,
 still goes in one step, as it holds no first copy. `to_numpy` reads a flattened array with a dimension for each factor, and so moves nothing: 1.06 shards.
 
-A writer with only one chunk has nothing to cut. Nor, as in `save`, is a dimension cut that was flattened from over 16 parts, since planning that compares every pair of them.
+A writer with only one chunk has nothing to cut. Planning slabs of a dimension that was flattened compares every pair of its parts, which takes 1 s for 64 and 46 s
+for 512. So beyond 64, a write takes plain slices in turn. `save` cannot, as its blocks have their homes, and moves such a line whole; its limit was 16 parts.
 
 ## Cost
 

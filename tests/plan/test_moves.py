@@ -13,6 +13,7 @@ import zarr
 from footprint import Footprint, shard_bytes
 
 import skerry as sk
+from skerry.driver.data import sinks
 from skerry.driver.passes import hops
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage
@@ -197,6 +198,21 @@ def test_slabs_fill_just_the_region_that_is_written(meshes, monkeypatch, tmp_pat
                 path, region=dict(zip("ab", key)), safe_chunks=False, consolidated=False
             )
             assert np.array_equal(zarr.open_array(path / "x")[...], whole)
+
+
+def test_a_line_that_was_flattened_from_many_parts_is_written_in_slices(
+    meshes, monkeypatch, tmp_path
+):
+    with sk.Mesh((8, 16), dry_run=True) as mesh:
+        x = sk.random.default_rng(0).random((16_384, 32_768), placements=[S0, S1]).persist()
+        sk.to_zarr(x.ravel(), tmp_path / "planned", chunks=(100_000,))
+        assert mesh.stats().peak_bytes < 1.6 * shard_bytes(x)
+    mesh, data = meshes((2, 3)), drawn(1501)
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=16 * KiB))
+    monkeypatch.setattr(sinks, "MOST_FACTORED_PARTS", 1)
+    with mesh.as_default():
+        x = sk.asarray(data, placements=[S0, S1])
+        assert np.array_equal(to_zarr(x.ravel(), tmp_path / "out")[...], data.ravel())
 
 
 def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch, tmp_path):

@@ -241,17 +241,8 @@ class Account:
     def _whole(self, unit: Unit, free: list[Term]) -> tuple[Scheduled, int, int]:
         """Likewise. Each lazy operand is an instruction of its own, which only sets it up."""
         (term,), lazy = unit.members, unit.lazy
-        step, operands, freed, drops, scratch = term.step, [], {}, list[int](), 0
-        reads = [lazy[x][0].inputs if x in lazy else [x] for x in term.operands]
-        uses = Counter(x for inputs in reads for x in inputs)
-        # Such an exchange releases a buffer once, for all the views of it that it sends.
-        if type(step) is Exchange and step.reading is Reading.SHARDS and not step.onto:
-            views = Counter(x.base for x, inputs in zip(term.operands, reads) if inputs == [x.base])
-            uses.subtract({x: count - 1 for x, count in views.items()})
-        for place, (x, inputs) in enumerate(zip(term.operands, reads, strict=True)):
-            base = x.base if x in lazy else x
-            if inputs == [base] and base in free and uses[base] == 1:
-                freed[place] = base.nbytes * ([base] not in reads[:place])
+        step, operands, freed, drops, scratch = term.step, [], _freed(unit, free), list[int](), 0
+        for place, x in enumerate(term.operands):
             # The panels of one operand read it in turn, so a chunk between two is decoded once.
             key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
             operands.append(self._slot(key))
@@ -286,6 +277,22 @@ class Account:
         slots = [self._slot(picks.get(k, (term, "result", k))) for k in range(len(term.results))]
         self._unread += [slot for k, slot in enumerate(slots) if k not in picks]
         return slots
+
+
+def _freed(unit: Unit, dying: list[Term]) -> dict[int, int]:
+    """The places of the operands that are donated to a whole step, and the bytes of each."""
+    (term,), lazy = unit.members, unit.lazy
+    reads = [lazy[x][0].inputs if x in lazy else [x] for x in term.operands]
+    bases = [x.base if x in lazy else x for x in term.operands]
+    uses, step = Counter(x for inputs in reads for x in inputs), term.step
+    views = Counter(base for base, inputs in zip(bases, reads) if inputs == [base])
+    # Such an exchange releases a buffer once, for all the views of it that it sends.
+    may_share = type(step) is Exchange and step.reading is Reading.SHARDS and not step.onto
+    return {
+        place: base.nbytes * ([base] not in reads[:place])
+        for place, (base, inputs) in enumerate(zip(bases, reads, strict=True))
+        if inputs == [base] and base in dying and uses[base] == (views[base] if may_share else 1)
+    }
 
 
 def _is_panel(unit: Unit, source: Term) -> bool:

@@ -17,7 +17,7 @@ _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its byt
 _SMALLEST_CHUNK, _LARGEST_CHUNK = 1 * MiB, 4 * MiB
 _MOST_SOURCES = 32  # shards that are gathered to make up one block, however small they are
 _SLABS = 8  # into which a block is cut, at most
-MOST_FACTORED_PARTS = 16
+MOST_FACTORED_PARTS = 64
 _SLACK = 1.15  # reading this much too much is cheaper than an exchange
 
 
