@@ -15,7 +15,8 @@ lines set options, and ran those. It could not see the script, nor the order of 
 ## Fix
 
 [State is carried, and lines are not replayed](state-not-lines.md). That also brings what the script sets, and a changed
-constant now takes effect where it was refused.
+constant now takes effect where it was refused. A cache that the setter empties is put aside on a worker while the setting holds, as it
+gave answers for the old one, and an option that is given a default when first needed is no longer taken for a flag.
 
 What a compiled library keeps for itself cannot be read. If a module sets that, workers import the module, and if the script does,
 the function is refused. The script's line is known only by a name such as `set_gain`. Refusing for every call whose result is

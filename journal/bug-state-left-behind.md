@@ -15,7 +15,7 @@ Pickling drops the first few, and copies a package's own objects. The rest were 
 ## Fix
 
 Each is now sent. See `memos.py`, `residents.py` and `options.py` in `ops/shipping`. A cache is sent up to 1 MiB, and a worker computes
-the rest again.
+the rest again, and [whatever sets something up](bug-set-up-on-first-use.md).
 
 ## Cost
 

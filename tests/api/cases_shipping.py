@@ -5,6 +5,7 @@ import importlib
 import os
 import shutil
 import socket
+import struct
 import subprocess
 import sys
 from importlib.util import find_spec
@@ -278,19 +279,80 @@ def applied_after_calling_a_server(last_line):
                 return count
 
 
-@known_bug
 @case("wrong")
 def call_that_an_imported_module_makes_to_a_server_is_not_repeated():
-    """Cause: ops/shipping/harmless.py cannot tell a request that changes something from a read."""
+    """The request may change something, so it is made once, or the function is refused."""
     assert applied_after_calling_a_server("") == 1
+
+
+@case("lost")
+def library_that_empties_a_file_after_a_call_to_a_server_is_stopped():
+    """A file is safe from what an import does after it has used the network."""
+    applied_after_calling_a_server("LIBRARY.truncate(b'results.txt', ctypes.c_long(0))")
+    assert Path("results.txt").read_text() == "a day's work"
 
 
 @known_bug
 @case("lost")
-def library_that_empties_a_file_after_a_call_to_a_server_is_stopped():
-    """Cause: a rehearsal has no network, so it ends before the harm."""
-    applied_after_calling_a_server("LIBRARY.truncate(b'results.txt', ctypes.c_long(0))")
+def library_that_empties_a_file_only_if_its_server_answers_is_stopped():
+    """Cause: a rehearsal reaches no server, so it takes another branch, and ends with no error."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        place = struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", port, 127, 0, 0, 1)
+        Path("client.py").write_text(
+            "import ctypes\nLIBRARY = ctypes.CDLL(None)\n"
+            f"if not LIBRARY.connect(LIBRARY.socket(2, 1, 0), {place!r}, 16):\n"
+            "    LIBRARY.truncate(b'results.txt', ctypes.c_long(0))\n"
+            "def answer():\n    return LIBRARY.abs(-2)\n"
+        )
+        sys.path.insert(0, os.getcwd())
+        client = importlib.import_module("client")
+        Path("results.txt").write_text("a day's work")
+        answer_of_workers(client.answer)
     assert Path("results.txt").read_text() == "a day's work"
+
+
+def answer_of_workers(answer):
+    """None if the function is refused."""
+    with sk.Mesh(2), contextlib.suppress(RuntimeError, TypeError):
+        y = sk.apply_gufunc(lambda a: a * answer(), "()->()", sk.ones(4), output_dtypes=float)
+        return float(y.max())
+
+
+@known_bug
+@case("wrong")
+def option_of_an_object_that_is_made_when_first_needed_holds():
+    """Cause: ops/shipping/settings.py changes a worker's own such object, and it has none yet."""
+    (folder := Path("site-packages").absolute()).mkdir()
+    (folder / "sea.py").write_text(
+        "class Options:\n    depth = 1\n_options = None\n"
+        "def options():\n    global _options\n"
+        "    if _options is None:\n        _options = Options()\n    return _options\n"
+    )
+    sys.path.append(str(folder))
+    sea = importlib.import_module("sea")
+    sea.options().depth = 2
+    assert answer_of_workers(lambda: sea.options().depth) in (2, None)
+
+
+@known_bug
+@case("wrong")
+def set_up_behind_a_flag_of_the_users_is_done_on_workers():
+    """The function sets something up in C on its first call, and the script has called it.
+
+    Cause: a module of the user's is sent with all its globals as they are, the flag among them.
+    """
+    Path("model.py").write_text(
+        "import ctypes\nis_ready = False\n"
+        "def answer():\n    global is_ready\n    library = ctypes.CDLL(None)\n"
+        "    if not is_ready:\n        library.setenv(b'MODEL_IS_READY', b'1', 1)\n"
+        "        is_ready = True\n"
+        "    return 1 + bool(library.getenv(b'MODEL_IS_READY'))\n"
+    )
+    sys.path.insert(0, os.getcwd())
+    model = importlib.import_module("model")
+    assert model.answer() == 2
+    assert answer_of_workers(model.answer) in (2, None)
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ import os
 import pickle
 import random
 import shutil
+import socket
 import subprocess
 import sys
 import textwrap
@@ -17,6 +18,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.linux import is_readable
 from skerry.ops.shipping import surroundings
 
 
@@ -231,6 +233,40 @@ def test_an_imported_module_may_keep_a_cache_and_a_log(mesh, module, tmp_path):
     assert mapped(imported.scale) == imported.scale(1) == mapped(imported.scale) == 2
 
 
+IN_C = """
+_socket = LIBRARY.socket(socket.AF_INET, socket.SOCK_STREAM, 0)
+_place = struct.pack('=H', socket.AF_INET) + struct.pack('!H4B8x', PORT, 127, 0, 0, 1)
+assert not LIBRARY.connect(_socket, _place, len(_place))
+os.close(_socket)
+del _socket
+"""
+FORGIVEN = "try: socket.create_connection(('127.0.0.1', PORT)).close()\nexcept Exception: pass"
+
+
+@pytest.mark.parametrize("call", [IN_C, FORGIVEN], ids=["in C", "forgiven"])
+def test_an_import_on_a_worker_calls_no_server(mesh, module, call):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        setup = f"import socket, struct\nPORT = {server.getsockname()[1]}\n{call}"
+        client = module(IMPORTED.format(setup, 2), "client")
+        server.accept()[0].close()
+        with pytest.raises(RuntimeError, match="that would use the network again"):
+            mapped(client.scale)
+        assert not is_readable(server, 0)
+
+
+def test_a_module_that_only_workers_import_finds_no_files_of_its_rehearsal(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "late.py").write_text(f"import os\nos.mkdir({str(tmp_path / 'out')!r})\nN = 2")
+
+    def scale(a):
+        import late
+
+        return a * late.N
+
+    with sk.Mesh(1):
+        assert mapped(scale) == 2
+
+
 def test_an_imported_module_logs_its_set_up_once_and_its_work_always(mesh, module, tmp_path):
     setup = f"""
 import logging
@@ -253,8 +289,10 @@ LOG.warning('ready')
         "import tempfile\nwith tempfile.NamedTemporaryFile() as _f: _f.write(b'x')\ndel _f",
         "import ctypes.util, netCDF4, matplotlib.pyplot\nctypes.util.find_library('m')",
         "print('ready', flush=True)\nos.makedirs('results', exist_ok=True)",
+        "import getpass, socket, ssl, urllib3, uuid\ngetpass.getuser(), uuid.uuid1()\n"
+        "with socket.socket() as _port: _port.bind(('127.0.0.1', 0))\ndel _port",
     ],
-    ids=["git", "database", "temporary", "packages", "print"],
+    ids=["git", "database", "temporary", "packages", "print", "sockets"],
 )
 def test_an_import_that_harms_nothing_is_let_run(mesh, module, tmp_path, monkeypatch, setup):
     monkeypatch.chdir(tmp_path)

@@ -1,10 +1,13 @@
 """A function sees an installed package as the script has it, however that keeps its state."""
 
+import functools
 import importlib
 import itertools
+import os
 import shutil
 import subprocess
 import sys
+import threading
 
 import pytest
 
@@ -106,6 +109,36 @@ WAYS = {
         "def answer():\n old = _n\n put(9)\n put(old)\n return old",
         "p.put(2)",
     ),
+    "default when first needed": (
+        "_n = None\ndef put(n):\n global _n\n _n = n\n"
+        "def answer():\n global _n\n if _n is None: _n = 1\n return _n",
+        "p.put(2)",
+    ),
+    "dict when first needed": (
+        "_o = None\ndef options():\n global _o\n if _o is None: _o = {'n': 1}\n return _o\n"
+        "def answer(): return options()['n']",
+        "p.options()['n'] = 2",
+    ),
+    "set only if it differs": (
+        "_n = 1\ndef _put(n):\n global _n\n if n != _n: _n = n\ndef put(n): _put(n)\n"
+        "def answer():\n old = _n\n _put(9)\n _put(old)\n return old",
+        "p.put(2)",
+    ),
+    "behind a cached function": (
+        "import functools\n_n = 1\n_times = functools.cache(lambda k: k * _n)\n"
+        "def put(n):\n global _n\n _n = n\n _times.cache_clear()\ndef answer(): return _times(1)",
+        "p.put(2)",
+    ),
+    "behind a table": (
+        "import numpy\n_n, _T = 1, {}\ndef put(n):\n global _n\n _n = n\n _T.clear()\n"
+        "def answer():\n if 1 not in _T: _T[1] = numpy.full(10**5, _n)\n return _T[1][0]",
+        "p.put(2)",
+    ),
+    "behind a value": (
+        "_n, _t = 1, None\ndef put(n):\n global _n, _t\n _n = n\n _t = None\n"
+        "def answer():\n global _t\n if _t is None: _t = _n\n return _t",
+        "p.put(2)",
+    ),
 }
 
 
@@ -127,6 +160,11 @@ def test_what_the_script_changes_in_a_package_takes_effect(mesh, module, way):  
     assert package.answer() == mapped(before) == 2
 
 
+# It stands for a library in C, which knows only in this process that it has been started.
+SET_UP = (
+    "import sys\ndef start(): sys._xoptions.update({__name__: None})\n"
+    "def started(): return int(__name__ in sys._xoptions)\n"
+)
 # Whichever side has used it first, `answer()` is 1.
 LAZY = {
     "flag": "_ready, _T = False, []\ndef answer():\n global _ready\n"
@@ -146,6 +184,23 @@ LAZY = {
     "def answer(): return int(all(T[x.n] is x for x in L) and T['a'].n == 'a')",
     "object": "class C:\n _ready = False\n def __init__(s): s._t = {}\n def get(s):\n"
     "  if not s._ready: s._t['n'], s._ready = 1, True\n  return s._t['n']\nanswer = C().get",
+    "name of what is loaded": SET_UP + "_now = None\ndef _use(x):\n global _now\n"
+    " if _now != x:\n  start()\n  _now = x\ndef answer(): return _use('a') or started()",
+    "set of what is loaded": SET_UP + "_done = set()\ndef answer():\n"
+    " if 'a' not in _done:\n  start()\n  _done.add('a')\n return started()",
+    "flag in a dict": SET_UP + "_is = {'ready': False}\ndef answer():\n"
+    " if not _is['ready']:\n  start()\n  _is['ready'] = True\n return started()",
+    "key of a table": "import numpy\n_n, _t = 0, numpy.zeros(10**5)\ndef _table(n):\n"
+    " global _n, _t\n if _n != n:\n  _t = numpy.full(10**5, n)\n  _n = n\n return _t\n"
+    "def answer(): return _table(1)[0]",
+    "name with a process": "import os\n_at = f'in-{os.getpid()}.npy'\n"
+    "def answer(): return int(_at == f'in-{os.getpid()}.npy')",
+    "unique name": "import uuid\n_at = uuid.uuid4().hex\n__own = _at\n"
+    "def answer(): return int(__own == _at)",
+    "scratch folder": "import os, pathlib, tempfile\n"
+    "_at = pathlib.Path(tempfile.mkdtemp(dir=os.path.dirname(__file__)))\n"
+    "(_at / str(os.getpid())).touch()\n"
+    "def answer(): return int((_at / str(os.getpid())).exists())",
 }
 
 
@@ -156,6 +211,62 @@ def test_what_a_package_keeps_for_itself_is_left_alone(mesh, module, way, first)
     for _ in range(2):
         assert first == "workers" or package.answer() == 1
         assert mapped(lambda a: a * package.answer()) == 1
+
+
+@pytest.mark.parametrize(
+    "made, answer",
+    [
+        ("p.start()", "ready() or p.started()"),
+        ("p.start() or p", "ready().started()"),
+        ("os.open(__file__, 0)", "os.pread(ready(), 6, 0) == b'import'"),
+        ("open(__file__)", "os.pread(ready().fileno(), 6, 0) == b'import'"),
+    ],
+)
+def test_a_worker_makes_a_call_that_is_cached_to_be_made_once(mesh, module, made, answer):  # noqa: F811
+    text = f"import functools, os, {installed(module, SET_UP).__name__} as p\n"
+    text += f"ready = functools.cache(lambda: {made})\ndef scale(a): return a * ({answer})"
+    physics = module(text)
+    assert physics.scale(1) == mapped(physics.scale) == 1
+    if "open" in made:
+        physics.ready().close() if made[:4] == "open" else os.close(physics.ready())
+
+
+def test_a_worker_calls_no_cached_function_in_vain(mesh, module, tmp_path):  # noqa: F811
+    text = f"""
+        import functools, pathlib, tempfile
+        @functools.cache
+        def submit(): return len(tempfile.mkdtemp(dir={str(tmp_path)!r}, prefix="job"))
+        def answer(submits=False): return submit() if submits else 1
+    """
+    (package := installed(module, text)).submit()
+    assert mapped(lambda a: a * package.answer()) == len(list(tmp_path.glob("job*"))) == 1
+
+
+def test_the_driver_calls_no_cached_function_to_read_it(mesh, monkeypatch):
+    xarray = importlib.import_module("xarray")
+    monkeypatch.setattr(xarray, "fetch", functools.cache(os.getcwd), raising=False)
+    assert mapped(lambda a: a if a.size else xarray.fetch()) == 1
+    assert xarray.fetch.cache_info().misses == 0
+
+
+def test_another_thread_may_be_using_the_package(mesh, module):  # noqa: F811
+    text = """
+        SEEN = set()
+        def work(stop):
+            while not stop.is_set():
+                SEEN.add(len(SEEN))
+                len(SEEN) < 1900 or SEEN.difference_update(range(1000, 1900))
+        def answer(): return int(len(SEEN) >= 0)
+    """
+    package, stop, interval = installed(module, text), threading.Event(), sys.getswitchinterval()
+    (thread := threading.Thread(target=package.work, args=[stop])).start()
+    sys.setswitchinterval(1e-5)
+    try:
+        assert all(mapped(lambda a: a * package.answer()) == 1 for _ in range(3))
+    finally:
+        sys.setswitchinterval(interval)
+        stop.set()
+        thread.join()
 
 
 def test_a_large_array_that_has_been_changed_is_refused(mesh, module):  # noqa: F811

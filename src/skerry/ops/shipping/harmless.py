@@ -13,7 +13,9 @@ import io
 import itertools
 import os
 import re
+import socket
 import sys
+import traceback
 import weakref
 from collections.abc import Callable, Sequence
 from types import CodeType, FrameType
@@ -35,7 +37,9 @@ _PROBING = ("ctypes", "platform", "uuid", "numba")  # They run programs to learn
 _WRITING_IN_C = {"to_netcdf", "save_mfdataset", "to_hdf"}
 _OPENING_IN_C = {"Dataset", "File", "HDFStore", "open_file"}  # with the mode "w"
 _running: list[str] = []  # the user's modules whose set-up is under way, the innermost last
-_A_PROGRAM = "a program"
+_A_PROGRAM, _FAILED = "a program", "a failure"
+_CALLING = "use the network"
+_repeats: list[str] = []  # those of `_running` that the driver has run
 _PATIENCE = 10  # seconds
 _logs: weakref.WeakSet[Any] = weakref.WeakSet()  # the files that imports have opened to append to
 _created: set[str] = set()  # the files that they have made themselves
@@ -54,25 +58,47 @@ def run_import(module: str, run: Callable[[], object], is_repeat: bool) -> None:
         undo.callback(_running.__delitem__, slice(len(_running), None))
         _running.append(module)
         if is_repeat:
+            undo.callback(_repeats.__delitem__, slice(len(_repeats), None))
+            _repeats.append(module)
             _discard_appends(undo)
         if is_outermost:
-            _rehearse(run)
+            _rehearse(run, is_repeat)
         undo.callback(sys.settrace, sys.gettrace())
         sys.settrace(_trace)
         run()
 
 
-def _rehearse(run: Callable[[], object]) -> None:
-    harms = []
+def _rehearse(run: Callable[[], object], is_repeat: bool) -> None:
+    """One that fails for want of the network has not shown what the import goes on to do."""
+    harms, acts, notes = [], set[Act](), [set[str]()]
+
+    def run_and_tell() -> None:
+        try:
+            run()
+        except BaseException as error:
+            *_, (last, _) = traceback.walk_tb(error.__traceback__)
+            if _is_users_doing(last):
+                rehearsals.note(_FAILED)
 
     def judge(call: Call, allowed: set[str]) -> Verdict:
+        acts.add(call.act)
+        notes[0] = allowed
+        if not is_repeat and _makes_a_file(call):  # The real import would find it there.
+            return Verdict.STOP
         if harm := _harm_of(call, allowed):
             harms.append(harm)
         return Verdict.STOP if harm else Verdict.ALLOW
 
-    rehearsals.rehearse(run, judge, _PATIENCE)
+    rehearsals.rehearse(run_and_tell, judge, _PATIENCE)
     for harm in harms:
         _refuse(harm)
+    if is_repeat and Act.CONNECT in acts and _FAILED in notes[0]:
+        _refuse(_CALLING)
+
+
+def _makes_a_file(call: Call) -> bool:
+    is_new = call.act in (Act.CREATE, Act.EMPTY) and not os.path.lexists(call.path)
+    return is_new and "/__pycache__" not in call.path
 
 
 def _harm_of(call: Call, allowed: set[str]) -> str:
@@ -150,6 +176,11 @@ def _audit(event: str, arguments: Sequence[Any]) -> None:
     elif event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
         is_harmless = arguments[2] & os.O_APPEND or os.path.isdir(paths[0])  # as `tempfile` says
         harm = _harm_to(paths, "" if is_harmless else "overwrite")
+    elif event == "socket.connect":
+        is_call = arguments[0].type == socket.SOCK_STREAM and _running[-1] in _repeats
+        if is_call and _is_users_doing(sys._getframe(1)):
+            _refuse(_CALLING)
+        return
     elif event == "os.mkdir":
         harm = _harm_to(paths, "")
     else:

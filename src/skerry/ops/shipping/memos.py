@@ -2,13 +2,36 @@
 
 import functools
 import gc
+import io
 from collections.abc import Iterator
+from types import FunctionType, ModuleType
 from typing import Any
 
+from skerry.ops.shipping import natives
+from skerry.ops.shipping.owners import mentions_of
+
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]  # arguments, keywords and the result
+_MAKING_ITS_OWN = {
+    *("mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile"),
+    *("getpid", "gethostname", "fileno"),
+}
 
 
 def entries_of(cached: Any) -> Iterator[Entry]:
+    """A function is also cached so that each process calls it once, to set a library up or to make
+    a folder or a handle of its own. A worker must make such a call for itself."""
+    function = cached.__wrapped__
+    names = mentions_of(function.__code__).names if type(function) is FunctionType else frozenset()
+    if not cached.cache_info().currsize or names & _MAKING_ITS_OWN or natives.may_set(function):
+        return
+    for arguments, keywords, result in _all_entries_of(cached):
+        is_handle = isinstance(result, ModuleType | io.IOBase)
+        is_descriptor = type(result) is int and names >= {"os", "open"}
+        if not (result is None or result is True or is_handle or is_descriptor):
+            yield arguments, keywords, result
+
+
+def _all_entries_of(cached: Any) -> Iterator[Entry]:
     """Only the garbage collector shows the keys. Each result is then asked for, and is a hit."""
     held, count = gc.get_referents(cached), cached.cache_info().currsize
     tables = [x for x in held if type(x) is dict and x is not vars(cached) and len(x) == count]

@@ -54,6 +54,12 @@ def lines_for(packages: Collection[str], module: str) -> Iterator[Line]:
         yield from (x for x in lines if x.package in packages)
 
 
+def may_set(function: Any) -> bool:
+    """Whether a function of the user's calls compiled code that may keep what it is told."""
+    reach = Reach((), [function], (), _MOST_WRAPPERS, through_users=True)
+    return not reach.natives <= _WITHOUT_SETTINGS
+
+
 def _sources_of(names: dict[str, Any]) -> list[str]:
     unreadable = contextlib.suppress(OSError, SyntaxError, KeyError, ValueError, TypeError)
     with unreadable, tokenize.open(names["__file__"]) as file:

@@ -55,7 +55,7 @@ from skerry.ops.shipping.reach import Reach, is_followed, is_native
 from skerry.ops.shipping.settings import Settings, Survey, is_plain
 from skerry.ops.shipping.snapshots import Closing, Opening
 from skerry.ops.shipping.surroundings import Surroundings
-from skerry.units import MiB
+from skerry.units import KiB, MiB
 
 _CACHED = type(functools.cache(abs))
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
@@ -301,6 +301,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 if size := _pickled_size(entry, room):
                     entries.append(entry)
                     room -= size
+                if room < KiB:
+                    break
             self._hooks.append((_Call(operator.attrgetter("_memory"), cached), "entries", entries))
         return memos.remade, (cached.__wrapped__, cached.cache_parameters())
 

@@ -3,7 +3,7 @@
 It is run in a copy of this process. The kernel holds each of the copy's calls on a file until this
 process has judged it (see `seccomp_unotify`). That takes Linux 5.5, and elsewhere nothing is seen.
 
-The copy has no sockets, sends no signals, and cannot write to memory that it shares. Code that
+The copy has no network, sends no signals, and cannot write to memory that it shares. Code that
 needs one of those fails there, and what it would have done next is not seen.
 """
 
@@ -39,6 +39,7 @@ class Act(enum.Enum):
     REMOVE = "delete or replace"
     CREATE = "create"
     RUN = "run"
+    CONNECT = "connect"
 
 
 class Call(NamedTuple):
@@ -89,21 +90,24 @@ _SYSCALLS = {
     "mkdirat": _Syscall((258, 34), Act.CREATE, _PATH_AT),
     "mmap": _Syscall((9, 222), Act.WRITE, ((4, None),)),  # only if it is shared and writable
     "execve": _Syscall((59, 221), Act.RUN, _PATH),
+    # These fail, whatever the verdict. A socket for TCP can be made, as it is idle until connected.
+    "socket": _Syscall((41, 198), Act.CONNECT, ((None, None),)),
+    "connect": _Syscall((42, 203), Act.CONNECT, ((None, None),)),
 }
 _FORBIDDEN = {
-    "socket": (41, 198),
     "kill": (62, 129),
     "pidfd_send_signal": (424, 424),
     "process_vm_writev": (311, 271),
     "io_uring_setup": (425, 425),
     "openat2": (437, 437),
 }
+_FEIGNED = {"bind": (49, 200), "listen": (50, 201)}  # They seem to succeed.
 _PROCESSOR = {"x86_64": 0, "aarch64": 1}.get(os.uname().machine)
 _SECCOMP, _ARCHITECTURE = (317, 277), (0xC000003E, 0xC00000B7)
 _BY_NUMBER = {x.numbers[_PROCESSOR or 0]: x for x in _SYSCALLS.values()}
 _SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
 _LOAD, _IF_EQUAL, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
-_ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.ENOSYS
+_ALLOW, _NOTIFY, _SUCCEED, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000, 0x50000 | errno.ENOSYS
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
@@ -207,6 +211,7 @@ def _filter(with_reads: bool) -> list[tuple[int, int, int, int]]:
     processor = _PROCESSOR or 0
     held = [k for k, x in _BY_NUMBER.items() if k is not None and (with_reads or x.act != Act.READ)]
     outcomes = dict.fromkeys(held, _NOTIFY) | {x[processor]: _FAIL for x in _FORBIDDEN.values()}
+    outcomes |= {x[processor]: _SUCCEED for x in _FEIGNED.values()}
     mapping = _SYSCALLS["mmap"].numbers[processor] or 0
     steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, _ARCHITECTURE[processor]), (_RETURN, 0, 0, _FAIL)]
     steps += (_LOAD, 0, 0, 0), (_IF_ANY_BIT, 0, 1, 1 << 30), (_RETURN, 0, 0, _FAIL)  # x32's calls
@@ -255,15 +260,23 @@ def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool
         fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
         number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
         syscall, is_own = _BY_NUMBER[code], os.path.exists(f"/proc/{child}/task/{thread}")
-        paths = (_path_of(thread, arguments, *places) for places in syscall.files)
+        is_idle = syscall is _SYSCALLS["socket"] and _is_for_tcp(*arguments[:2])
+        paths = (_path_of(thread, arguments, *x) for x in syscall.files if not is_idle)
         verdicts = [judge(Call(_act_of(syscall, arguments), path, is_own)) for path in paths]
         if Verdict.STOP in verdicts:
             return False
         answer = 0, 0, _CONTINUE
-        if Verdict.PREVENT in verdicts:
+        if syscall.act is Act.CONNECT and not is_idle:
+            answer = 0, -errno.ENOSYS, 0
+        elif Verdict.PREVENT in verdicts:
             answer = (arguments[syscall.size], 0, 0) if syscall.size else (0, -errno.EROFS, 0)
         fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
     return True
+
+
+def _is_for_tcp(family: int, kind: int) -> bool:
+    kind &= ~(socket.SOCK_CLOEXEC | socket.SOCK_NONBLOCK)
+    return family in (socket.AF_INET, socket.AF_INET6) and kind == socket.SOCK_STREAM
 
 
 def _act_of(syscall: _Syscall, arguments: list[int]) -> Act:
@@ -272,6 +285,8 @@ def _act_of(syscall: _Syscall, arguments: list[int]) -> Act:
 
 
 def _path_of(thread: int, arguments: list[int], descriptor: int | None, text: int | None) -> str:
+    if descriptor is None and text is None:
+        return ""
     number = _AT_FDCWD if descriptor is None else ctypes.c_int(arguments[descriptor]).value
     try:
         start = os.readlink(f"/proc/{thread}/" + ("cwd" if number == _AT_FDCWD else f"fd/{number}"))

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping import refusals
+from skerry.ops.shipping import guards, refusals
 from skerry.ops.shipping.fingerprints import SCALARS, Digester, is_drawn_from
 from skerry.ops.shipping.holders import CACHED, CONTENTS, MISSING, Change, is_dispatcher, parts_of
 from skerry.ops.shipping.options import REGISTRIES, is_secret
@@ -52,6 +52,7 @@ class _Value(NamedTuple):
     value: Any
     is_users: bool = False
     is_exact: bool = True  # If not, a worker only adds to its own collection.
+    process: int = 0  # see `guards.process_in`
 
 
 class _Name(NamedTuple):
@@ -97,10 +98,13 @@ class Survey:
         stores = [
             (x.__globals__["__name__"], stores_of(x.__code__))
             for x in reach.functions
-            if not _is_constructor(x)
+            if not guards.is_constructor(x)
         ]
         self._assigned = {name for _, x in stores for names in x for name in names}
-        self._kept = {(home, name) for home, x in stores for name in x.fixed | x.counted}
+        fixed = {(home, name) for home, x in stores for name in x.fixed}
+        self._kept = {(home, name) for home, x in stores for name in x.counted}
+        self._kept |= {x for x in fixed if not _has_default(*x)}
+        self._notes = guards.Notes(reach.functions)
         bases = reach.classes if "__subclasses__" in reach.names else ()
         below = dict.fromkeys(x for base in bases for x in _descendants_of(base))
         self.subclasses = [x for x in below if _is_users(x) and self._of_users(x)]
@@ -145,13 +149,16 @@ class Survey:
             is_set = name in own.settable and name not in self._assigned and self._reach.is_whole
             if type(state) is _Digest and name in self._assigned:  # It is made when needed.
                 continue
+            if type(state) is _Holder and state.kind == "dict" and guards.is_cache(module, name):
+                small = {k: x for k, x in state.parts.items() if type(x) is not _Digest}
+                state = state._replace(parts=small)
             if type(state) is _Holder and is_set:
                 state = state._replace(is_needed=True)
             is_at_home = type(state) is _Name and state.path == name and name not in own.settable
             yield from [] if is_at_home else [(name, state)]
 
     def _named_in(self, holder: Any) -> dict[str, Any]:
-        parts = parts_of(holder) if type(holder) is not FunctionType else {}
+        parts = parts_of(holder) if type(holder) not in (FunctionType, CACHED) else {}
         named = (x for x in parts if x in self._reach.names and x[0] != "_")
         kinds = bool, int, float, str, np.float64
         return {name: _Value(parts[name]) for name in named if type(parts[name]) in kinds}
@@ -164,7 +171,7 @@ class Survey:
         kept = {x for x in names if x in own.kept or (module, x) in self._kept}
         is_exact = is_exact and not any(type(parts[name]) is bool for name in kept)
         states = {}
-        for name in names:
+        for name in (x for x in names if not self._notes.has(module, x, parts[x])):
             value = parts[name]
             if value is None and name in self._assigned:  # It may be made when it is needed.
                 continue
@@ -178,15 +185,16 @@ class Survey:
     def _state(self, key: Any, x: Any, depth: int, is_exact: bool, may_be_new: bool) -> Any:
         """None for what a worker keeps its own of."""
         kind = type(x)
-        if is_plain(x) or (kind in (set, frozenset) and is_plain(tuple(x))):
-            if not self._stays(key, x):
-                return _Value(x.copy() if kind in (list, set, dict) else x, False, is_exact)
+        now = _copied(x)  # Another thread may be changing it.
+        if is_plain(now) or (kind in (set, frozenset) and is_plain(tuple(now))):
+            if not self._stays(key, now):
+                return _Value(now, False, is_exact, guards.process_in(now))
             if kind is not dict:
                 return None
         if _is_users(x):
             return self._of_users(x)
         if issubclass(kind, enum.Enum | np.dtype) or package_of(kind.__module__) in _OF_VALUES:
-            return _Value(x) if _pickled(x) else None
+            return _Value(x, process=guards.process_in(x)) if _pickled(x) else None
         state = None
         if depth and id(x) not in self._within and _is_holder(x):
             self._within[id(x)] = x
@@ -240,6 +248,23 @@ class Survey:
         return states
 
 
+def _has_default(module: str, name: str) -> bool:
+    """For a global that is set to a constant: whether that is an option's default, and no flag."""
+    return type(attributes_of(module).get(name, False)) is not bool and guards.is_option(
+        module, name
+    )
+
+
+def _copied(x: Any, depth: int = 3) -> Any:
+    """As deep as `is_plain` looks."""
+    kind = type(x)
+    if kind not in (tuple, list, set, dict) or not depth or len(x) > _MOST_ITEMS:
+        return x
+    if kind is dict:
+        return {key: _copied(value, depth - 1) for key, value in x.copy().items()}
+    return x.copy() if kind is set else kind(_copied(item, depth - 1) for item in tuple(x))
+
+
 def _alias(module: str, name: str, x: Any) -> _Name | None:
     """For a function or a class that a module has from elsewhere, as by `np.float = float`."""
     is_code = callable(x) and isinstance(getattr(x, "__name__", None), str) and not _is_users(x)
@@ -266,41 +291,27 @@ def _opaque(x: Any) -> _Holder | _Digest | None:
     return _Holder(_kind_of(x), {}, pickled)
 
 
-def _is_constructor(function: FunctionType) -> bool:
-    return function.__name__ in ("__init__", "__post_init__", "__new__", "__setstate__")
-
-
-def _own_of(functions: Iterable[Any]) -> _Own:
+def _own_of(functions: Iterable[FunctionType]) -> _Own:
     """What only private functions set to a constant is no setting, even if we did not see them be
     called. Nor is a counter."""
     kept, settable = set[str](), set[str]()
     for x in functions:
-        x = x.fset if type(x) is property else x
-        x = getattr(x, "__func__", None) if type(x) in (classmethod, staticmethod) else x
-        x = vars(x).get("__wrapped__", x) if type(x) in (FunctionType, CACHED) else x
-        if type(x) is FunctionType and not _is_constructor(x):
-            given, fixed, counted = stores_of(x.__code__)
-            kept |= fixed | counted
-            settable |= given if x.__name__[0] == "_" else given | fixed
+        given, fixed, counted = stores_of(x.__code__)
+        kept |= fixed | counted
+        settable |= given if x.__name__[0] == "_" else given | fixed
     return _Own(frozenset(kept - settable), frozenset(settable))
 
 
 @functools.cache
 def _own_of_module(module: str) -> _Own:
-    values = list(attributes_of(module).values())
-    classes = [x for x in values if issubclass(type(x), type) and x.__module__ == module]
-    functions = [*values, *(x for cls in classes for x in vars(cls).values())]
-    return _own_of(x for x in functions if _may_assign_globals(x))
-
-
-def _may_assign_globals(x: Any) -> bool:
-    x = vars(x).get("__wrapped__", x) if type(x) in (FunctionType, CACHED) else x
-    return type(x) is FunctionType and _STORE_GLOBAL in x.__code__.co_code[::2]
+    functions = guards.functions_in(module)
+    return _own_of(x for x in functions if _STORE_GLOBAL in x.__code__.co_code[::2])
 
 
 @functools.lru_cache(maxsize=1024)
 def _own_of_class(cls: type) -> _Own:
-    return _own_of(x for base in cls.__mro__[:-1] for x in vars(base).values())
+    attributes = [x for base in cls.__mro__[:-1] for x in vars(base).values()]
+    return _own_of(guards.functions_among(attributes))
 
 
 def _is_method(x: Any) -> bool:
@@ -316,7 +327,9 @@ def _is_holder(x: Any) -> bool:
         is_made = (
             code and not code.co_argcount and x.cache_info()[3] == 1 and not code.co_flags & 12
         )
-        return bool(is_made and not code.co_kwonlyargcount and is_followed(x.__module__))  # type: ignore[union-attr]
+        is_made = is_made and not code.co_kwonlyargcount and is_followed(x.__module__)  # type: ignore[union-attr]
+        # A worker calls it to change its result, which is in vain unless that has parts.
+        return bool(is_made) and any(y is not x and _is_holder(y) for y in parts_of(x).values())
     if issubclass(kind, ModuleType) or is_drawn_from(x):
         return False
     return kind is list or issubclass(kind, _HOLDERS) or is_followed(kind.__module__)
@@ -417,7 +430,7 @@ def is_plain(x: Any, depth: int = 3) -> bool:
         return bool(x.size <= _MOST_ITEMS and not x.dtype.hasobject)
     if kind not in (tuple, list, dict) or not depth or len(x) > _MOST_ITEMS:
         return False
-    return all(is_plain(item, depth - 1) for item in (x.items() if kind is dict else x))
+    return all(is_plain(item, depth - 1) for item in (x.copy().items() if kind is dict else x))
 
 
 def changes_for(settings: Settings) -> list[Change]:
@@ -426,7 +439,7 @@ def changes_for(settings: Settings) -> list[Change]:
     for module, states in settings.items():
         if not (holder := sys.modules.get(module)):
             continue
-        attributes = attributes_of(module)
+        attributes, by_name = attributes_of(module), dict[str, list[Change]]()
         for name, state in states.items():
             ours = attributes.get(name, MISSING)
             if name == "__version__":
@@ -434,8 +447,28 @@ def changes_for(settings: Settings) -> list[Change]:
             elif (
                 ours is MISSING or type(state) is not _Value or package_of(module) not in _UNCHANGED
             ):
-                changes += _changes(holder, name, ours, state, f"{module}.{name}")
+                by_name[name] = list(_changes(holder, name, ours, state, f"{module}.{name}"))
+        changed = [name for name, x in by_name.items() if x] if is_followed(module) else []
+        for name in sorted(guards.emptied_with(module, changed) & attributes.keys()):
+            if (empty := _emptied(attributes[name], states.get(name))) is not MISSING:
+                by_name[name] = [Change(holder, name, empty)]
+        changes += (change for x in by_name.values() for change in x)
     return changes
+
+
+def _emptied(cache: Any, state: Any) -> Any:
+    """What a worker has cached under its own settings is put aside while the driver's hold."""
+    if type(cache) is CACHED and state is None:
+        return functools.lru_cache(**cache.cache_parameters())(cache.__wrapped__)
+    if type(cache) is dict and (state is None or _has_no_entry_to_send(state)):
+        return {}
+    return None if state is None and not _is_holder(cache) and type(cache) is not set else MISSING
+
+
+def _has_no_entry_to_send(state: Any) -> bool:
+    if type(state) is _Holder:
+        return not state.parts
+    return type(state) is _Value and type(state.value) is dict and not state.value
 
 
 def _require_version(module: str, drivers: Any, ours: Any) -> None:
@@ -455,7 +488,8 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
             if (found := _find(state)) is not MISSING and found is not ours:
                 yield Change(holder, key, found)
     elif type(state) is _Value:
-        if state.is_users or not _is_same(ours, state.value):
+        is_own = guards.are_made_apart(ours, state.value, path.rpartition(".")[0], state.process)
+        if state.is_users or not (is_own or _is_same(ours, state.value)):
             yield from _replacing(holder, key, ours, state)
     elif type(state) is _Digest:
         is_due = type(ours) is np.ndarray or (type(holder) is ModuleType and ours is None)
@@ -494,6 +528,8 @@ def _within(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iter
     if type(ours) in (tuple, np.ndarray):
         if (made := _made(state)) is not MISSING and not _is_same(ours, made):
             yield Change(holder, key, made)
+        return
+    if type(ours) is CACHED and not state.parts:  # Asking for its parts would call it.
         return
     parts = parts_of(ours)
     if type(ours) is list and _is_reordered(ours, state):

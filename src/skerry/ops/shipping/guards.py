@@ -1,0 +1,188 @@
+"""What a package notes so as not to do something twice, as in `if name not in _loaded: ...`.
+
+Such a note is true only of the process that made it, so a worker keeps its own. With the driver's,
+it would skip a set-up that it has never done, or take an old table for a new one.
+"""
+
+import contextlib
+import dis
+import functools
+import itertools
+import os
+import re
+from collections.abc import Collection, Iterable, Iterator
+from pathlib import PurePath
+from types import CodeType, FunctionType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.ops.shipping.fingerprints import SCALARS
+from skerry.ops.shipping.holders import CACHED
+from skerry.ops.shipping.owners import attributes_of
+
+_CHANGING = {
+    *("add", "append", "extend", "insert", "update", "setdefault"),
+    *("remove", "pop", "clear", "cache_clear"),
+}
+_UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
+_RANDOM_LETTERS = 8  # in the name of a temporary file
+_LOADS = "LOAD_GLOBAL", "LOAD_ATTR", "LOAD_METHOD"
+
+
+class _Writes(NamedTuple):
+    names: frozenset[str]  # the globals and attributes that some code assigns to, or adds to
+    returned: frozenset[str]  # and those that it hands to its caller
+    given: frozenset[str]  # those that it assigns an argument to
+    emptied: frozenset[str]  # and those that it clears, or sets to None
+    is_setter: bool
+    is_guarded: bool  # It is no setter, and tests one of `names` first.
+    is_keyed: bool  # It assigns an argument to one, and something else to another.
+
+
+class Notes:
+    """Those of some functions. What other code of their module writes to may be a setting, or be
+    emptied when one changes, and so may whatever is written together with that."""
+
+    def __init__(self, functions: Iterable[FunctionType]) -> None:
+        self._writes: dict[tuple[str, str], _Writes] = {}
+        for function in (x for x in functions if not is_constructor(x)):
+            writes, module = _writes_of(function.__code__), function.__globals__["__name__"]
+            names = writes.names if writes.is_guarded else frozenset()
+            if all(x[0] == "_" and not _is_set_in(module, x) for x in names):
+                self._writes |= {(module, name): writes for name in names}
+
+    def has(self, module: str, name: str, value: Any) -> bool:
+        """Options are often made when first asked for, and then changed by whoever has asked."""
+        if not (writes := self._writes.get((module, name))):
+            return False
+        if type(value) in (dict, list, set) and name not in writes.returned:
+            items = value.copy().values() if type(value) is dict else value.copy()
+            return writes.is_keyed or all(map(_is_inert, items))
+        return writes.is_keyed or type(value) in SCALARS
+
+
+def _is_inert(x: Any) -> bool:
+    return type(x) in SCALARS or type(x) in (tuple, np.ndarray)
+
+
+def is_constructor(function: FunctionType) -> bool:
+    return function.__name__ in ("__init__", "__post_init__", "__new__", "__setstate__")
+
+
+@functools.cache
+def _is_set_in(module: str, name: str) -> bool:
+    """By code that does not test it first, or by a setter that calls code that does."""
+    codes = [x.__code__ for x in functions_in(module)]
+    writers = [x for x in codes if name in x.co_names and name in _writes_of(x).names]
+    called = {x.co_name for x in writers}
+    callers = (x for x in codes if not called.isdisjoint(x.co_names))
+    is_guarded = all(_writes_of(x).is_guarded for x in writers)
+    return not is_guarded or any(_writes_of(x).is_setter for x in callers)
+
+
+@functools.cache
+def is_option(module: str, name: str) -> bool:
+    """Whether a public function assigns its argument to this global."""
+    codes = (x.__code__ for x in functions_in(module) if x.__name__[0] != "_")
+    is_given = any(name in x.co_names and name in _writes_of(x).given for x in codes)
+    return is_given and name in attributes_of(module)
+
+
+@functools.cache
+def is_cache(module: str, name: str) -> bool:
+    """Whether one function fills this global when it finds the need, and another empties it."""
+    writes = [_writes_of(x.__code__) for x in functions_in(module) if name in x.__code__.co_names]
+    is_filled = any(x.is_guarded and name in x.names - x.emptied for x in writes)
+    return is_filled and any(name in x.emptied for x in writes)
+
+
+def emptied_with(module: str, changed: Collection[str]) -> set[str]:
+    """The caches that a module's setters empty as they change any of those globals."""
+    codes = (x.__code__ for x in functions_in(module)) if changed else ()
+    writes = (_writes_of(x) for x in codes if any(name in x.co_names for name in changed))
+    setters = (x for x in writes if not (x.names - x.emptied).isdisjoint(changed))
+    emptied, attributes = {name for x in setters for name in x.emptied}, attributes_of(module)
+    return {x for x in emptied if type(attributes.get(x)) is CACHED or is_cache(module, x)}
+
+
+def are_made_apart(ours: Any, drivers: Any, module: str, process: int) -> bool:
+    """Whether two names differ as those do that each process makes up, as for its scratch files.
+    `process` is the driver's number, if its name has that."""
+    if not (isinstance(ours, str | PurePath) and type(ours) is type(drivers)):
+        return False
+    ours, drivers, tools = str(ours), str(drivers), attributes_of(module).keys()
+    if process and ours.replace(str(os.getpid()), "") == drivers.replace(str(process), ""):
+        return True
+    if tools & {"uuid", "uuid1", "uuid4"} and _UUID.sub("", ours) == _UUID.sub("", drivers):
+        return True
+    if tools & {"tempfile", "mkdtemp", "mkstemp"} and len(ours) == len(drivers):
+        places = [k for k in range(len(ours)) if ours[k] != drivers[k]]
+        is_random = len(places) > _RANDOM_LETTERS / 2 and places[-1] - places[0] < _RANDOM_LETTERS
+        return is_random and _is_private(ours[: places[-1] + 1], ours)
+    return False
+
+
+def process_in(name: Any) -> int:
+    """This process's number if a name has it, or else zero."""
+    return os.getpid() if isinstance(name, str | PurePath) and str(os.getpid()) in str(name) else 0
+
+
+def _is_private(start: str, path: str) -> bool:
+    """Whether the file or folder in whose name `start` ends is there, for its owner alone."""
+    with contextlib.suppress(OSError, ValueError):
+        return not os.stat(start + path.removeprefix(start).partition("/")[0]).st_mode & 0o077
+    return False
+
+
+def functions_in(module: str) -> Iterator[FunctionType]:
+    """With its classes' methods, but for constructors."""
+    values = list(attributes_of(module).values())
+    classes = [x for x in values if issubclass(type(x), type) and x.__module__ == module]
+    return functions_among([*values, *(x for cls in classes for x in list(vars(cls).values()))])
+
+
+def functions_among(attributes: Iterable[Any]) -> Iterator[FunctionType]:
+    for x in attributes:
+        x = x.fset if type(x) is property else x
+        x = getattr(x, "__func__", None) if type(x) in (classmethod, staticmethod) else x
+        x = vars(x).get("__wrapped__", x) if type(x) in (FunctionType, CACHED) else x
+        if type(x) is FunctionType and not is_constructor(x):
+            yield x
+
+
+@functools.lru_cache(maxsize=8192)
+def _writes_of(code: CodeType) -> _Writes:
+    assigned, added, given, emptied, tested, returned = (set[str]() for _ in range(6))
+    arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+    named: dict[Any, str] = {}  # by where an expression begins, the last name in it
+    pending: list[str] = []  # what has been loaded since the last statement or test
+    steps, returns = list(dis.get_instructions(code)), False
+    for k, (before, step) in enumerate(itertools.pairwise(steps)):
+        start = step.positions and (step.positions.lineno, step.positions.col_offset)
+        is_method = step.opname in _LOADS[1:] and step.argval in _CHANGING
+        if step.opname in ("STORE_GLOBAL", "STORE_ATTR"):
+            assigned.add(step.argval)
+            source = steps[k - 1] if step.opname == "STORE_ATTR" else before
+            if source.opname.startswith("LOAD_FAST") and source.argval in arguments:
+                given.add(step.argval)
+            emptied |= {step.argval} if source.argrepr == "None" else set()
+        elif (is_method or step.opname in ("STORE_SUBSCR", "DELETE_SUBSCR")) and start in named:
+            added.add(named[start])
+            emptied |= {named[start]} if str(step.argval).endswith("clear") else set()
+        elif step.opname in _LOADS:
+            named[start] = step.argval
+            pending.append(step.argval)
+        elif "JUMP" in step.opname and "_IF_" in step.opname:
+            tested |= {*pending} - assigned - added
+        elif step.opname == "RETURN_VALUE":
+            returns |= before.argrepr != "None"
+            returned |= {before.argval} if before.opname in _LOADS else set()
+        if step.opname.startswith(("STORE", "POP", "RETURN")):
+            pending.clear()
+    names, is_keyed = assigned | added, bool(given & tested and assigned - given)
+    only_sets = not returns or code.co_name.startswith(("set", "use")) or (given and not is_keyed)
+    is_setter = code.co_name[0] != "_" and bool(only_sets)
+    is_guarded = not is_setter and not tested.isdisjoint(names)
+    sets = frozenset(names), frozenset(returned), frozenset(given), frozenset(emptied)
+    return _Writes(*sets, is_setter, is_guarded, is_keyed)
