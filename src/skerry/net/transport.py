@@ -122,7 +122,7 @@ class Probes:
             probe, watchdog = self._by_machine[machine]
             if watchdog.expired(probe.is_answered()):
                 cut = cut or self._peers.cut_off(peer, watchdog.error())
-            self.doubted += [peer] * (watchdog.silence > DOUBT)
+            self.doubted += [peer] * (watchdog.silence > TICK / 2)  # It has had a tick to answer.
         if cut:
             raise cut
 
