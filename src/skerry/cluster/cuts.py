@@ -79,7 +79,7 @@ class Cuts:
         self.ends = self._names[near], self._names[far[0]]
         doubts = [self._link(x.rank, x.doubted) for x in readings if x.doubted in self._agent_of]
         suspect = self._likeliest([*((near, machine) for machine in far), *doubts])
-        return suspect if self._earlier[suspect] or not failure.secondhand else failure.suspect
+        return suspect if self._earlier[suspect] or failure.suspect is not None else None
 
     def _suspect(self, cut_off: Sequence[Reading]) -> tuple[Reading, int]:
         """A cut of the machine that is most likely at fault, and that machine."""
