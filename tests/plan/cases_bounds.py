@@ -18,7 +18,7 @@ import zarr
 
 import skerry as sk
 from skerry.plan.steps import Task
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 MiB = 2**20
 MARGIN = 64 * MiB
@@ -386,6 +386,24 @@ def a_join_of_files_is_refused_for_a_chunk_of_our_own():
         parts = [sk.open_zarr(name) for name in "ab"]
         assert [float(x.sum()) for x in parts] == [48 * 400 * 400] * 2
         assert float(sk.concat(parts).sum()) == 96 * 400 * 400
+
+
+@known_bug
+@case("promise", seconds=90)
+def saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy():
+    """The bound. docs/memory.md gives "About one shard" for a save. An array that is split both
+    ways over more than 64 workers, and then flattened, is moved whole before it is saved.
+
+    Cause: `slabs` in src/skerry/io/store/format/grids.py does not cut such a dimension, since
+    planning a slab compares every pair of its parts: 46 s for 512.
+
+    Fix: count the pieces of a factored dimension for all parts at once, as `_shift_counts` does.
+    """
+    with sk.Mesh((8, 16), dry_run=True) as mesh:
+        x = noise((16_384, 32_768), (sk.Shard(0), sk.Shard(1))).persist()
+        sk.save(x.ravel(), "line")
+        shards = mesh.stats().peak_bytes / (x.nbytes / mesh.size)
+    assert shards < 2, f"{shards:.2f} shards"
 
 
 if __name__ == "__main__":
