@@ -19,6 +19,7 @@ from skerry.api import times
 from skerry.api.adapters.wrapping import Function, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.calls import operation
+from skerry.api.chunks import labels_of, set_labels
 from skerry.api.grouping import STATISTICS, reduce_groups
 from skerry.ops.grouping import ends_of_groups
 from skerry.ops.quantiles import Quantiles
@@ -293,6 +294,7 @@ def _scan(original: Function, array: Any, *by: Any, axis: Any = -1, **options: A
     whole = max(codes.ndim, x.ndim - axis)
     _count_import(x)
     ours, theirs = (",".join(f"n{d}" for d in range(n, 0, -1)) for n in (whole, codes.ndim))
-    return times.apply_gufunc(
+    scanned = times.apply_gufunc(
         call, f"({ours}),({theirs})->({ours})", x, codes, output_dtypes=dtype, workspace=_WORKSPACE
     )
+    return set_labels(scanned, labels_of(x))
