@@ -31,4 +31,4 @@ A report of a failure has one more field.
 tests/cluster/cases_clusters.py: `machine_that_no_other_can_reach_is_the_one_left_out`,
 `machine_that_is_cut_off_from_its_one_partner_is_left_out`,
 `recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach`.
-Also `recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut` and `machine_behind_a_firewall_that_rejects_is_left_out`.
+tests/cluster/test_blame.py. In the first file, also `recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut` and `machine_behind_a_firewall_that_rejects_is_left_out`.

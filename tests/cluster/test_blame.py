@@ -1,0 +1,21 @@
+"""Which machine a recovery does without, when a link has failed."""
+
+from types import SimpleNamespace as Stub
+
+from skerry.cluster.cuts import Cuts
+from skerry.cluster.messages import Failed
+
+AGENTS = [Stub(machine=k, name=f"n{k}", workers={k: None}) for k in range(4)]
+
+
+def test_the_machine_that_reports_a_cut_is_blamed_if_all_its_links_are_silent():
+    cut = Failed("cut", secondhand=True, suspect=1, ends=(0, 1))
+    assert Cuts(AGENTS, 15, ()).blame(cut, []) == 1
+    assert Cuts(AGENTS, 15, ()).blame(cut._replace(ends=(0, 1, 2)), []) == 0
+    assert Cuts(AGENTS, 15, ()).blame(cut, [Stub(rank=3, doubted=0)]) == 0
+
+
+def test_a_link_that_broke_makes_a_suspect_only_a_second_time():
+    broken = Failed("broke", secondhand=True, ends=(0, 1))
+    assert (first := Cuts(AGENTS, 15, ())).blame(broken, []) is None
+    assert Cuts(AGENTS, 15, first.ends).blame(broken._replace(ends=(2, 1)), []) == 1
