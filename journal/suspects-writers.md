@@ -18,4 +18,5 @@ exchanged, fsspec and S3. It reads the store as it stands. Then it kills the scr
 second job write first. What is right comes from xarray's own writes of NumPy's arrays. A worker that is killed or paused in the
 middle of its chunks is left to `test_harm_at_any_moment_of_a_write` and the cases on machines that wake.
 
-It found that a write to a group which was being exchanged raised `KeyError`, and did not wait for the claim.
+It found that a write to a group which was being exchanged raised `KeyError`, and did not wait for the claim. In an object store
+it still does for that moment, having changed nothing.

@@ -183,10 +183,12 @@ class Trials:
     def overtake(self, second):
         is_disk = self.store_kind in ("folder", "nfs")
         self.patch.setattr(folders, "PATIENCE", 0.2 if is_disk else sweep.LEASE)
+        # In an object store, a group that is being replaced is for a while on no list.
+        unlisted = () if is_disk or self.kind != "group w" else (KeyError,)
         try:
             second(sk, self.store)
             has_second = True
-        except (OSError, ValueError):  # which is how xarray says that nothing is there
+        except (OSError, ValueError, *unlisted):  # xarray's ways to say that nothing is there
             has_second = False
         has_first = (outcome := self.script.end()[0]) == "returned"
         found, first = views(self.kind, self.store), self.write
