@@ -13,9 +13,12 @@ import zarr
 from footprint import Footprint, shard_bytes
 
 import skerry as sk
+from skerry.driver.data import sinks
 from skerry.driver.passes import hops
 from skerry.plan.policy import Policy
+from skerry.plan.stages import Stage
 from skerry.units import KiB, MiB
+from tests.driver.passes.support import steps, watching
 from tests.support.loops import threads
 
 S0, S1 = sk.Shard(0), sk.Shard(1)
@@ -125,6 +128,21 @@ def test_a_cancellation_in_the_middle_of_a_release_loses_nothing(name):
             assert np.array_equal(x.to_numpy(), EVERY[name](data, len(data)))
 
 
+def test_an_error_in_the_middle_of_a_release_spoils_only_its_own_result():
+    data = np.random.default_rng(0).integers(1, 9, (2406, 2406))
+    data[600, 7] = -1
+    with sk.Mesh(2) as mesh:
+        x = sk.asarray(data, placements=[S0])
+        with watching(mesh) as seen, mesh._program.lock:
+            x = np.pad(x, 1)
+            spoilt, x = 2**x, x + 1
+            mesh.wait()
+        assert any(x.released and len(x.results) == 2 for y in seen for x in steps(y, Stage))
+        with pytest.raises(ValueError, match="negative integer powers"):
+            spoilt.to_numpy()
+        assert np.array_equal(x.to_numpy(), np.pad(data, 1) + 1)
+
+
 def cancel_after(mesh, seconds):
     time.sleep(seconds)
     mesh.cancel()
@@ -180,6 +198,21 @@ def test_slabs_fill_just_the_region_that_is_written(meshes, monkeypatch, tmp_pat
                 path, region=dict(zip("ab", key)), safe_chunks=False, consolidated=False
             )
             assert np.array_equal(zarr.open_array(path / "x")[...], whole)
+
+
+def test_a_line_that_was_flattened_from_many_parts_is_written_in_slices(
+    meshes, monkeypatch, tmp_path
+):
+    with sk.Mesh((8, 16), dry_run=True) as mesh:
+        x = sk.random.default_rng(0).random((16_384, 32_768), placements=[S0, S1]).persist()
+        sk.to_zarr(x.ravel(), tmp_path / "planned", chunks=(100_000,))
+        assert mesh.stats().peak_bytes < 1.6 * shard_bytes(x)
+    mesh, data = meshes((2, 3)), drawn(1501)
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=16 * KiB))
+    monkeypatch.setattr(sinks, "MOST_FACTORED_PARTS", 1)
+    with mesh.as_default():
+        x = sk.asarray(data, placements=[S0, S1])
+        assert np.array_equal(to_zarr(x.ravel(), tmp_path / "out")[...], data.ravel())
 
 
 def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch, tmp_path):

@@ -171,7 +171,7 @@ class Handle:
             raise ValueError(
                 "this array was given up by redistribute(donate=True); use that call's result"
             )
-        value = self._through(self._chain)
+        value = self._through(self._chain).as_written()
         if self._keeps_layout and not (self._windows or value.layout.partial):
             value = operations.align(value, _settled(value, self._spec))
         self._keeps_layout = bool(self._chain)
@@ -252,7 +252,7 @@ class Handle:
             written[len(wholes)] = new
             new = view.put(wholes.pop(), new)
         if chain or self._was_view:
-            new = operations.align(new, _settled(root))
+            new = operations.align(new, _settled(root)).as_written()
         if family:
             family.replace_root(new)
         if not self._chain:
@@ -272,7 +272,7 @@ class Handle:
         ) and not usual.layout.partial:
             value = operations.align(operations.resolve(elements), usual.layout)
             self._family.fresh.add(id(self))
-            self._value, self._spec = detached(value), value.spec
+            self._value, self._spec = detached(value).as_written(), value.spec
 
     def _become_root(self) -> None:
         if self._chain:
@@ -325,17 +325,19 @@ class Handle:
 
     def _is_contiguous(self, order: str) -> bool:
         """Whether NumPy's array is known to be, in order "C" or "F"."""
-        if self._order_is_unknown:
-            return self._spec.layout.size < 2
-        flags = self._mimic().flags
+        with self._program.lock:
+            if self._order_is_unknown:
+                return self._spec.layout.size < 2
+            flags = self._mimic().flags
         return flags.c_contiguous if order == "C" else flags.f_contiguous
 
     def _mimic(self, memory: np.ndarray | None = None) -> np.ndarray:
         """An array with the strides of NumPy's, if the root's order is known. Never read it."""
-        shape = self._family.root.shape if self._family else self._spec.shape
-        array = _stand_in(shape, bool(self._fortran))
+        with self._program.lock:  # The mesh's own thread makes a root of a view that is left alone.
+            shape = self._family.root.shape if self._family else self._spec.shape
+            array, chain = _stand_in(shape, bool(self._fortran)), self._chain
         if memory is not None:
             array = np.lib.stride_tricks.as_strided(memory, shape, array.strides)
-        for view in self._chain:
+        for view in chain:
             array = view.mimic(array)
         return array

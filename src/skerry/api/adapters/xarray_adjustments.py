@@ -5,7 +5,9 @@ These wrappers are put in place when xarray is first given one of our arrays.
 
 import copy
 import functools
+import itertools
 import math
+import traceback
 from collections.abc import Mapping
 from contextvars import ContextVar
 from typing import Any
@@ -16,15 +18,16 @@ from xarray.core import indexing
 
 from skerry.api import times, trends
 from skerry.api.adapters import xarray_files
+from skerry.api.adapters.without_dask import HAS_DASK
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
 from skerry.api.adapters.xarray_writers import staging_writer
-from skerry.api.array import Array
+from skerry.api.array import Array, caller
 from skerry.api.black_boxes import place_by_place
 from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.files import chunks_to_write
 from skerry.api.functions.reducing import is_split
-from skerry.api.linalg.solving import nan_unless_finite
+from skerry.api.linalg.solving import cut_off, nan_unless_finite
 from skerry.api.wrappers import is_sparse, is_wrapper, passing_on
 
 _OVER_WINDOWS = "mean", "sum", "min", "max", "std", "var"
@@ -52,10 +55,16 @@ def _manager(original: Function, *args: Any) -> Any:
     return original(array_in(args))
 
 
-@wraps("xarray:Dataset.chunk", "xarray:Variable.chunk")
+@wraps("xarray:Dataset.chunk", "xarray:Variable.chunk", always=not HAS_DASK)
 def _chunk(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
     """`x.chunk(time=-1)` would wrap our array in one of Dask's. New chunks also replace those that
     a variable had in its file, so that `to_zarr` writes them."""
+    if mesh_of(self) is None:
+        # Beside any chunked array, `interp` chunks the coordinates, but uses them only for Dask's.
+        frames = itertools.islice(traceback.walk_stack(caller()), 2)  # one may be a comprehension
+        if any(frame.f_code is xarray.Dataset.interp.__code__ for frame, _ in frames):
+            return self
+        return original(self, *args, **kwargs)
     if kwargs.get("chunked_array_type") is None:
         kwargs |= _on(mesh_of(self))
     chunked = original(self, *args, **kwargs)
@@ -252,21 +261,6 @@ def _filled_by_shifts(x: Array, n: int, axis: int) -> Array:
     return set_labels(filled, labels_of(x))
 
 
-@wraps("xarray.core.dtypes:result_type")
-def _shared_dtype(original: Function, *args: Any, **kwargs: Any) -> Any:
-    """To mask booleans with NaN, xarray makes objects of them. On a mesh they become floats."""
-    dtype = original(*args, **kwargs)
-    kinds = (np.result_type(getattr(x, "dtype", type(x))).kind for x in args)
-    return np.dtype(float) if dtype == "O" and set(kinds) <= set("biuf") else dtype
-
-
-@wraps("xarray.core.duck_array_ops:astype")
-def _booleans_with_gaps(original: Function, data: Any, dtype: Any, **kwargs: Any) -> Any:
-    """And so they do before a shift, a pad or a rolling window."""
-    masking = isinstance(data, Array) and data.dtype == bool and np.dtype(dtype) == "O"
-    return original(data, np.dtype(float) if masking else dtype, **kwargs)
-
-
 @wraps("xarray.core.duck_array_ops:lazy_array_equiv")
 def _same_coordinates(original: Function, arr1: Any, arr2: Any) -> bool | None:
     """Unless it is told that two operands' coordinates are equal, xarray loads them to compare."""
@@ -393,7 +387,7 @@ def _fit(
         return original(design, x, rcond=rcond, skipna=skipna)
     nputils: Any = xarray.core.nputils
     length, order = design.shape
-    rcond = length * np.finfo(float).eps if rcond is None else rcond
+    rcond = length * np.finfo(float).eps if rcond is None else cut_off(rcond)
     # The factors are kept apart, for the reason that `linalg.solving.least_squares` gives.
     u, singular, vh = np.linalg.svd(design, full_matrices=False)
     rank = np.count_nonzero(kept := singular > rcond * singular[0])
