@@ -27,7 +27,8 @@ answers, though Ctrl-C then works unless publishing has begun.
 
 ## Cost
 
-A thread for each step. Litter may stay in a store that was silent. A NetCDF write that was left behind keeps HDF5's lock
+A thread for each step. With the other changes to publishing, a tiny Zarr write of five variables took 107 to 123 ms, against 90 to 100, on a busy machine.
+Litter may stay in a store that was silent. A NetCDF write that was left behind keeps HDF5's lock
 until the thaw.
 
 ## Tests
