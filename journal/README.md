@@ -142,23 +142,24 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [If every listed head is blank and the old machines are off, a second store is founded](bug-every-head-blank.md). **Open.**
-- [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Open.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
-- [Blank machines that started first founded a second store](bug-second-store.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
 - [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
 - [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
+- [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
+- [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md)
+- [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
+- [Blank machines that started first founded a second store](bug-second-store.md)
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
 - [Opening a folder another way hid every save in it](bug-two-kinds-in-one-folder.md)
 - [`verify` passed a store that one more lost machine would destroy](bug-verify-passes-a-store-at-risk.md)
@@ -168,15 +169,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
-- [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
-- [`cholesky` does not raise, and a scalar wraps when it is stored](bug-errors-that-never-came.md). **Partly fixed.**
-- [Every worker repeats what a module does before it sets an option](bug-lines-before-an-option-run-again.md). **Partly fixed.**
-- [Options that a module sets in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
-- [One persisted array has a different value on each worker](bug-replicas-of-a-function.md). **Partly fixed.**
+- [Every worker repeats what a module does as it is imported](bug-lines-before-an-option-run-again.md). **Partly fixed.**
+- [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
-- [A file that was replaced after opening is decoded with the old scale](bug-stale-description.md). **Partly fixed.**
-- [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md). **Partly fixed.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
 - [A script gives other bits inside a Slurm job than on the login node](bug-bits-in-a-slurm-job.md)
@@ -184,8 +180,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function that changes an argument spoils later blocks](bug-blocks-share-their-arguments.md)
 - [A chunk that is missing for a moment reads as the fill value](bug-chunk-away-for-a-moment.md)
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
+- [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
+- [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
+- [A view's flags can be wrong just after its base has been deleted](bug-flags-of-a-lone-view.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
 - [A function gets other chunks than those asked for](bug-function-gets-other-chunks.md)
 - [A loop over a set adds one machine's salinity to another's temperature](bug-hash-seed.md)
@@ -199,19 +198,23 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write to a region goes on into a store that has replaced its own](bug-region-write-into-a-replaced-store.md)
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
+- [One persisted array has a different value on each worker](bug-replicas-of-a-function.md)
 - [The first and last rows were swapped on a long mesh axis](bug-rows-swapped-on-a-long-axis.md)
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
 - [Small differences from NumPy and xarray](bug-small-differences.md)
 - [Sparse weights for each depth give NaN everywhere](bug-sparse-weights-made-dense.md)
+- [`x = sin(x)` on damaged spill gives NaN](bug-spill-damaged-beneath-a-buffer.md)
 - [The spread of a large group of singles is wrong near zero](bug-spread-by-group.md)
+- [A file that was replaced after opening is decoded with the old scale](bug-stale-description.md)
 - [A function runs with other code or settings than the script has](bug-stale-settings.md)
+- [A function forgets what the script's caches, contexts and registries hold](bug-state-left-behind.md)
+- [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
+- [Values that were packed for one Zarr store were written into its replacement](bug-write-packed-for-another-store.md)
 
 ### Security
 
-- [A planted Zarr group learns a private store's attributes](bug-planted-group-reads-private-attributes.md). **Partly fixed.**
-- [A Zarr group that a colleague left above my store read its attributes, or stopped my writes](bug-planted-group.md). **Partly fixed.**
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bug-endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bug-imports-from-current-folder.md)
 - [Idle connections locked the live page](bug-live-page-locked.md)
@@ -220,6 +223,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [One person's strange record broke everybody's listing and repair](bug-made-up-records.md)
 - [A NetCDF write opened private files to colleagues](bug-netcdf-draft-is-open-to-others.md)
 - [Another member of a Ray cluster could run code in my own account](bug-pickles-from-the-cluster.md)
+- [A planted Zarr group learns a private store's attributes](bug-planted-group-reads-private-attributes.md)
+- [A Zarr group that a colleague left above my store read its attributes, or stopped my writes](bug-planted-group.md)
 - [A save that was committing undid `sk.share`](bug-save-undoes-sharing.md)
 - [Others could read or delete saves that were closed to them](bug-store-more-open-than-made.md)
 - [With both systemd units, every analyst could read everybody's saves](bug-units-share-a-secret.md)
@@ -227,24 +232,28 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Hangs
 
 - [A dead worker goes unreported while the driver plans or opens a file](bug-driver-did-not-watch-while-busy.md). **Partly fixed.**
-- [A write to an object store that had stopped answering took 103 s to raise](bug-write-to-a-silent-store.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bug-cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bug-closing-held-up-the-error.md)
 - [Disks that copied from one another hung the store](bug-disks-deadlock.md)
+- [A forked child could hang on a lock that another thread had held](bug-fork-inherits-a-held-lock.md)
 - [A function that holds a large table hangs the driver](bug-large-table-hung-the-driver.md)
 - [Ctrl-C during `to_netcdf` on a busy machine hangs the script](bug-signal-leaves-netcdf-lock-held.md)
 - [Ctrl-C or a handler's `close()` hangs a later call](bug-signals-left-locks-held.md)
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)
+- [`svd` or `pinv` of a matrix with an infinity never ends](bug-svd-of-an-infinity.md)
 - [A large mesh took 41 to 52 s to hear that its store was silent](bug-waits-for-disks-add-up.md)
+- [A write to a store or a file system that had stopped answering was late to raise, or never did](bug-write-to-a-silent-store.md)
 
 ### Crashes
 
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
+- [Before Linux 6.15, a cut that heals in time can still end a job](bug-short-cut-on-an-older-kernel.md). **Open.**
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
 - [Writes that had worked failed once they went through drafts](bug-drafts-refused-sound-writes.md)
 - [An empty piece under a stencil ended the mesh](bug-empty-piece-under-a-stencil.md)
+- [A full temporary folder ended a node, and its disk's server with it](bug-full-temporary-folder-ends-a-node.md)
 - [A function's `np.seterr` or `MemoryError` ends the mesh](bug-function-ends-the-mesh.md)
 - [A function with two results ends the mesh](bug-function-with-two-results.md)
 - [A head that woke alone ended the meshes of the cluster that had replaced it](bug-head-wakes-alone.md)
@@ -252,36 +261,29 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A long collective in `local_map` is taken for a stuck mesh](bug-long-collective-was-a-false-alarm.md)
 - [`to_netcdf` failed if the script's working folder had been deleted](bug-netcdf-from-a-deleted-folder.md)
 - [A NumPy string as a name or a key failed the commit](bug-numpy-strings-as-names.md)
+- [A very large save could fail on the limits that `disks://` sets for one person](bug-one-persons-limits-fail-a-large-save.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
 - [`to_zarr` of an array and a scalar from one file raises `IndexError`](bug-scalar-beside-an-array.md)
 - [A short suspension of a Slurm job ends the mesh](bug-short-suspension-ended-the-job.md)
+- [A signal's handler ends the mesh, or Ctrl-C is lost](bug-signal-taken-for-a-fault.md)
 - [A slow link is taken for a mesh that is stuck](bug-slow-link-was-a-false-alarm.md)
+- [A stand-in disk's server vanished, and the save failed](bug-stand-in-server-vanished.md)
 - [A difference of a long series took sixteen shards](bug-tiles-of-one-element.md)
+- [A job whose output goes to a pager loses a worker](bug-unread-output-ends-the-mesh.md)
 
 ### Other broken promises
 
-- [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md). **Partly fixed.**
-- [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
-- [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
-- [A full spill disk lets workers grow without bound](bug-full-spill-disk.md). **Open.**
-- [A join of files is refused for a chunk of our own choosing](bug-join-refused-for-its-chunk.md). **Open.**
-- [On hundreds of workers, small shards pass the memory bound](bug-memory-for-each-link.md). **Open.**
-- [A reshape, a sort or a roll can hold over two shards](bug-move-read-as-a-view.md). **Open.**
-- [A nested function that uses Dask is refused](bug-nested-function-that-uses-dask-is-refused.md). **Open.**
-- [`map_overlap` of a long chunked series fills the driver](bug-overlap-index-on-the-driver.md). **Open.**
-- [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md). **Partly fixed.**
-- [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md). **Partly fixed.**
-- [More room can store an array that crowds out the next](bug-stored-array-crowds-out-the-next.md). **Open.**
-- [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md). **Partly fixed.**
-- [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md). **Open.**
-- [Three operations take memory that no plan counts](bug-workspaces-not-counted.md). **Open.**
-- [A write in other chunks holds a second copy](bug-write-in-other-chunks.md). **Open.**
-- [Recovery leaves out the sound machines, and keeps the one that is cut off](bug-wrong-machine-left-out.md). **Partly fixed.**
-- [`interp` and `compute=False` raise where Dask is not installed](bug-xarray-needs-dask.md). **Open.**
+- [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Open.**
+- [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
+- [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
 - [A sound disk was given up because 512 workers called it at once](bug-crowd-gives-up-a-disk.md)
+- [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
+- [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md)
+- [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)
 - [A diagonal stored all of an operand that did not fit](bug-diagonal-stores-its-operand.md)
+- [Each checkpoint left a record in the store for ever](bug-each-checkpoint-left-a-record.md)
 - [A save that recovered replaced one that began after it](bug-earlier-save-wins-after-recovery.md)
 - [An enormous length in a header raises OverflowError](bug-enormous-shape.md)
 - [An error outlived the elements that had it](bug-error-outlives-its-elements.md)
@@ -289,26 +291,42 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A mesh says that it has failed, and then carries on without a recovery](bug-failed-mesh-carries-on-after-a-cancel.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
+- [A full spill disk lets workers grow without bound](bug-full-spill-disk.md)
 - [A plain redistribution took up to 1.87 shards](bug-huge-pages-in-a-redistribution.md)
 - [A time series of spilled maps passed the limit by hundreds of MiB](bug-huge-pages-in-spill.md)
 - [`interp` copied both of its tables](bug-interp-copies-its-tables.md)
+- [A join of files is refused for a chunk of our own choosing](bug-join-refused-for-its-chunk.md)
 - [A recovery late in a job made the next job seem futile](bug-late-recovery-taken-for-futile.md)
 - [A job that is saved and run again has other bits](bug-load-recuts.md)
+- [On hundreds of workers, small shards passed the memory bound](bug-memory-for-each-link.md)
 - [More room could miss the schedule that fits](bug-more-room-missed-the-lean-schedule.md)
+- [A reshape, a sort or a roll held over two shards](bug-move-read-as-a-view.md)
 - [The sign of a rolling sum's or a transform's NaN depended on fusion](bug-nan-signs-by-tile.md)
 - [`where` gave NaNs of another sign the second time](bug-nan-signs-of-where.md)
+- [A nested function that uses Dask is refused](bug-nested-function-that-uses-dask-is-refused.md)
 - [One missed call ends the start of a machine that is only slow](bug-one-missed-call-ends-a-slow-start.md)
+- [One changed file keeps a whole mesh from recovering](bug-one-source-costs-every-array.md)
 - [An open mesh could not save after machines were added to the store](bug-open-mesh-misses-added-disks.md)
 - [An array that carries an `OSError` keeps the others from recovering](bug-oserror-blocked-recovery.md)
+- [`map_overlap` of a long chunked series fills the driver](bug-overlap-index-on-the-driver.md)
 - [What a function printed never reached the log](bug-prints-never-reach-the-log.md)
 - [A program that a function started outlives the mesh](bug-programs-outlived-the-mesh.md)
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
 - [Repair began minutes late in a large store](bug-repair-begins-late.md)
+- [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)
+- [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md)
 - [`unique` of a small array held more than its dry run said](bug-scratch-of-a-short-sort.md)
 - [A cancelled Slurm job sometimes printed `Terminated` in the notebook](bug-shell-says-terminated.md)
 - [A short pause of a disk or of the head failed a save](bug-short-pause-fails-a-save.md)
 - [A redistribution just after other work held two shards](bug-spare-pages-in-a-redistribution.md)
 - [A large mesh's load ran a stand-in disk out of open files](bug-stand-in-disk-out-of-files.md)
 - [The store did not follow the cluster to its new head](bug-store-stays-with-the-old-head.md)
+- [More room can store an array that crowds out the next](bug-stored-array-crowds-out-the-next.md)
 - [A submission that timed out left a job behind](bug-submission-that-timed-out.md)
 - [A partial could have two values, and a maximum the wrong zero](bug-terms-combined-between-workers.md)
+- [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
+- [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
+- [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)
+- [A write in other chunks held a second copy](bug-write-in-other-chunks.md)
+- [Recovery leaves out the sound machines, and keeps the one that is cut off](bug-wrong-machine-left-out.md)
+- [`interp` and `compute=False` raise where Dask is not installed](bug-xarray-needs-dask.md)
