@@ -138,6 +138,15 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes to values](reading-values-fixes.md)
 - [Reading the fixes to waiting, signals, cancelling and recovery](reading-waiting-fixes.md)
 - [A second reading of the protocol for writing Zarr and NetCDF](reading-writer-fixes.md)
+- [Carrying the state of packages, and not the lines that set it](state-not-lines.md)
+- [Suspects and ledger rows on the memory limit](suspects-limit.md)
+- [Suspects and loosened promises: looks, persist, reads and spill](suspects-looks-and-reads.md)
+- [Loosened tests of the memory of moves](suspects-moves.md)
+- [Suspects about users' functions](suspects-shipping.md)
+- [Suspects: the store, the nodes and security](suspects-store.md)
+- [Suspected wrong values](suspects-values.md)
+- [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
+- [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 
 ### Data was lost
