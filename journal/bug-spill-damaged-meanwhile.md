@@ -23,8 +23,11 @@ A scan of a long line checks and seals the runs as it passes them. Sorts, `uniqu
 such order, but only move elements. So `ops/conservation.py` compares the sum of the bits that went in with that of the
 result. A quickselect, which need not end on a damaged run, now has a limit.
 
-Still sealed only at the step's end: results that are added to or assigned to in any order (`bincount`, totals of groups,
-`x[index] = y`, sums of terms), `searchsorted`'s, and those written in stretches of under 256 bytes. Scratch that is on disk has no
+`bincount`, `ufunc.at` and `x[index] = y` keep that sum up to date with what each batch takes out and puts in, and `searchsorted` with its
+answers. The checked copy of their indices is sealed as it is written. Long doubles are summed as doubles, since their padding raised false alarms.
+
+Still sealed only at the step's end: the results of other kernels (histograms, totals of groups, products of matrices, windows),
+and those written in stretches of under 256 bytes. An assignment misses damage to its target while that is first being copied, or to the very elements of the batch in hand. Scratch that is on disk has no
 checksums, and any other donated operand is checked only before its step. Closing that needs a check around each batch in each kernel; the
 system does not tell us reliably which pages have been written.
 
@@ -32,11 +35,12 @@ system does not tell us reliably which pages have been written.
 
 Each step checks its spilled operands twice. If they do not fit in the system's cache, that is a
 third read from the disk where there were two. A sort, `unique` or selection that spills goes over its elements twice more. One that
-does not spill pays one small all-reduce to find that out, unless it is a selection.
+does not spill pays one small all-reduce to find that out, unless it is a selection. An assignment by index to a spilled array
+goes over that array twice more, and sorts each batch's rows.
 
 ## Tests
 
 `spill_that_is_damaged_as_it_is_written_is_noticed` in `tests/io/cases_disks.py`;
 `test_damage_while_a_step_reads_never_becomes_a_value` in `tests/io/formats/test_spill.py`.
 Also the other cases named `spill_that_is_damaged_...` there, and the tests of false alarms at the end of `test_spill.py`.
-Expected to fail, in the first file: `spill_that_is_damaged_while_counts_are_added_to_it_is_noticed`.
+Expected to fail, in the first file: `spill_that_is_damaged_while_a_histogram_is_added_up_is_noticed`.

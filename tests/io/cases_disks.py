@@ -462,13 +462,32 @@ def spill_that_is_damaged_during_a_selection_is_noticed():
         assert result is None or result.min() >= 1, "a zero has been selected"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def spill_that_is_damaged_while_counts_are_added_to_it_is_noticed():
-    """Cause: a step that adds to its result, or writes over part of it, in any order, is sealed
-    only as it ends. Fix: check and seal the runs that each batch touches."""
+    """A huge `bincount` raises, or is right."""
     result = _with_a_new_file_damaged(lambda x: sk.bincount(x.astype(int))[1:])
     assert result is None or result.min() == 1, "a number has not been counted"
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_while_it_is_assigned_to_is_noticed():
+    """An assignment by integers raises, or is right."""
+
+    def assigned(x):
+        (y := sk.zeros_like(x))[sk.arange(x.size) * 7919 % x.size] = x
+        return y
+
+    result = _with_a_new_file_damaged(assigned)
+    assert result is None or result.min() == 1, "an element has not been assigned"
+
+
+@known_bug
+@case("wrong", seconds=90)
+def spill_that_is_damaged_while_a_histogram_is_added_up_is_noticed():
+    """Cause: a kernel that adds to its result many times, as do histograms, totals of groups and
+    products of matrices, is sealed only as it ends. Fix: keep a balance, as `ufunc.at` does."""
+    result = _with_a_new_file_damaged(lambda x: sk.histogram(x, 2**21, (1, 2**23 + 1))[0])
+    assert result is None or result.min() == 4, "a number has not been counted"
 
 
 @case("wrong", seconds=90)

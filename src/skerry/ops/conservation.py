@@ -1,6 +1,7 @@
 """Noticing damage to spill during steps that cannot take its checksums as they go.
 
-A sort or a selection only moves elements. So the sum of their bits must not change.
+A sort or a selection only moves elements. So the sum of their bits must not change. An
+assignment in any order changes that sum only by what it puts in and takes out.
 """
 
 import contextlib
@@ -20,6 +21,7 @@ from skerry.worker.spill import pages_of, spill
 Call = Callable[[Any, Worker, list[Any]], list[np.ndarray]]
 
 _balance: ContextVar[list[int] | None] = ContextVar("balance", default=None)
+_changes: ContextVar[list[int] | None] = ContextVar("changes", default=None)
 
 
 def conserving(sort: Call) -> Call:
@@ -63,7 +65,7 @@ def accounting(distinct: Call) -> Call:
 
 def writing_once(route: Call) -> Call:
     """For a task that writes each element of a new result once, in any order, and must `account`
-    for them. One that is not `fresh` changes an old array, and goes unchecked."""
+    for them. One that is not `fresh` changes an old array; see `changing`."""
 
     @functools.wraps(route)
     def checked(task: Any, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
@@ -75,6 +77,30 @@ def writing_once(route: Call) -> Call:
         return [out]
 
     return checked
+
+
+@contextlib.contextmanager
+def changing(worker: Worker, out: np.ndarray) -> Iterator[None]:
+    """For a task that changes an old array in any order, and only while `replacing` elements."""
+    if pages_of(out) is None:
+        yield
+        return
+    before = _bits_in(out)
+    token = _changes.set(changes := [0])
+    try:
+        yield
+    finally:
+        _changes.reset(token)
+    _check(Group(worker, ()), out, before + changes[0])
+
+
+def replacing(change: Callable[[], None], elements: Callable[[], np.ndarray]) -> None:
+    """Make a change. `elements` must give each that it may touch, and only once."""
+    if changes := _changes.get():
+        changes[0] -= _bits_in(elements())
+    change()
+    if changes:
+        changes[0] += _bits_in(elements())
 
 
 @contextlib.contextmanager
@@ -111,6 +137,9 @@ def _bits_in(x: np.ndarray) -> int:
     for box in tiles(x.shape):
         spill.trim()
         tile = np.ascontiguousarray(x[box]).reshape(-1)
+        if tile.dtype.char in "gG":  # A long double has padding, which no copy need keep.
+            with np.errstate(all="ignore"):
+                tile = tile.astype(tile.dtype.char.replace("g", "d").replace("G", "D"))
         if tile.dtype.kind in "fc":
             tile = np.where(np.isnan(tile), np.nan, tile + 0).astype(tile.dtype, copy=False)
         total += int(tile.view(f"u{min(4, tile.itemsize)}").sum(dtype=np.uint64))

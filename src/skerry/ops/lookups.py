@@ -10,6 +10,7 @@ import numpy as np
 from skerry.layout import Dim, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.ops.blockwise import batched
+from skerry.ops.conservation import account, writing_once
 from skerry.ops.group import Group
 from skerry.ops.routing import Batch, batch_size, budget, room, rounds
 from skerry.ops.sorting import sorted_copy
@@ -241,6 +242,7 @@ class Search:
     limit: int
     may_forget = True
 
+    @writing_once
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         group, x = Group(worker, self.dim.axes), shards[-1]
         tables = [np.ascontiguousarray(table) for table in shards[:-1]]
@@ -265,4 +267,5 @@ class Search:
                     found[part] = self.lookup.in_part(start, before, *tables, asked[part])
                 wave.back(found, answers)
             out.reshape(-1)[batch.here] = answers
+            account(answers, 1)
         return [out]

@@ -4,17 +4,18 @@ A *pairing* matches rows of one array, *here*, with rows of another, *there*. A 
 the array here, the array there, and then the pairing's own; a result is left out.
 """
 
+import contextlib
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any, Protocol
 
 import numpy as np
 
 from skerry.layout import Dim, Factor, Layout, Spec
 from skerry.layout.tiles import TILE, Box, extent, inside, tiles
-from skerry.ops.conservation import account, writing_once
+from skerry.ops.conservation import account, changing, replacing, writing_once
 from skerry.ops.group import Group
 from skerry.ops.lookups import combine_at
 from skerry.ops.routing import BUFFERS, ITEM, Batch, Wave, batch_size, budget, numbers, rounds
@@ -192,12 +193,13 @@ class Pull:
             out = allocate(route.here.layout.local_shape(worker.rank), source.dtype)
         else:
             out = writable(shards[0])
-        for slab, into in route.slabs(source, out):
-            is_paged = spill.is_crowding(slab) or spill.is_crowding(into)
-            if not (frees or is_paged) and self._is_one_call(slab, operands):
-                self._take(worker, slab, operands[0], into)
-            else:
-                self._fetch(worker, slab, operands, into, frees)
+        with contextlib.nullcontext() if self.fresh else changing(worker, out):
+            for slab, into in route.slabs(source, out):
+                is_paged = spill.is_crowding(slab) or spill.is_crowding(into)
+                if not (frees or is_paged) and self._is_one_call(slab, operands):
+                    self._take(worker, slab, operands[0], into)
+                else:
+                    self._fetch(worker, slab, operands, into, frees)
         return [out]
 
     def _fetch(
@@ -226,6 +228,7 @@ class Pull:
         route, index = self.route, operands[0]
         return (
             route.local
+            and self.fresh
             and isinstance(route.pairing, ByIndex)
             and len(operands) == 1
             and route.here.dims == tuple(range(d := route.there.dims[0], d + index.ndim))
@@ -259,8 +262,9 @@ class Push:
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         side, out = self.route.here, writable(shards[1])
         here = Rows(np.broadcast_to(shards[0], side.layout.local_shape(worker.rank)), side.dims)
-        for _ in self.send(worker, here.get, shards[2:], out):
-            pass
+        with changing(worker, out):
+            for _ in self.send(worker, here.get, shards[2:], out):
+                pass
         return [out]
 
     def send(self, worker: Worker, get: Any, operands: Any, out: np.ndarray) -> Iterator[Batch]:
@@ -338,11 +342,17 @@ class Rows:
 
     def set(self, rows: np.ndarray | slice, box: Box, values: np.ndarray) -> None:
         for part, key in self._parts(rows, box):
-            self._array[key] = values[part]
+            change = partial(self._array.__setitem__, key, values[part])
+            replacing(change, partial(self._distinct, rows, part, box))
 
     def combine(self, ufunc: np.ufunc, rows: np.ndarray, box: Box, values: np.ndarray) -> None:
         for part, key in self._parts(rows, box):
-            self._combine(ufunc, rows[part], key, box, values[part])
+            change = partial(self._combine, ufunc, rows[part], key, box, values[part])
+            replacing(change, partial(self._distinct, rows, part, box))
+
+    def _distinct(self, rows: np.ndarray | slice, part: Any, box: Box) -> np.ndarray:
+        own = np.sort(numbers(rows)[part])  # which is quicker than `unique`
+        return self._array[self._key(own[np.diff(own, prepend=-1) > 0], box)]
 
     def _parts(self, rows: np.ndarray | slice, box: Box) -> Iterator[tuple[Any, tuple[Any, ...]]]:
         """Some of the rows at a time if the shard is on disk, each time with their key."""

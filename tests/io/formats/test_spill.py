@@ -369,3 +369,37 @@ def test_nor_do_selections(tmp_path):
         x = sk.asarray(data)
         for select in selections:
             assert np.array_equal(select(x).to_numpy(), select(data), equal_nan=True)
+
+
+def test_nor_do_long_doubles_whose_padding_is_not_copied(tmp_path):
+    data = np.random.default_rng(0).random(2**20).astype(np.longdouble)
+    if np.finfo(data.dtype).nmant == 63:
+        data.view(np.uint8).reshape(len(data), -1)[:, 10:] = 7
+    with sk.Mesh(2, memory_limit="8 MiB", spill=tmp_path):
+        x = sk.asarray(data)
+        assert np.array_equal(sk.sort(x).to_numpy(), np.sort(data))
+        assert np.array_equal(x[sk.arange(len(data))[::-1]].to_numpy(), data[::-1])
+
+
+@pytest.mark.parametrize("dtype", ["f4", "c16", "i2"])
+def test_nor_do_assignments(tmp_path, dtype):
+    rng = np.random.default_rng(0)
+    data = rng.integers(-9, 9, (2**11, 2**13 // np.dtype(dtype).itemsize)).astype(dtype)
+    rows, table = rng.integers(0, 2**11, 3000), np.arange(2**20) / 2**17
+    if dtype != "i2":
+        data[::3, ::5], data[1::3, ::7] = np.nan, -0.0
+
+    def changed(x):
+        x[rows] = x[rows % 5] + 1
+        x[:, rows[:99] % 500] = 3
+        np.add.at(x, rows, 2)
+        np.add.at(x, (rows, rows % 9), 1)
+        x[x.real > 2] = -x[x.real > 2]
+        return x
+
+    with sk.Mesh(2, memory_limit="8 MiB", spill=tmp_path) as mesh:
+        x, want = changed(sk.asarray(data)), changed(data.copy())
+        assert np.array_equal(x.to_numpy(), want, equal_nan=True)
+        found = np.searchsorted(sk.asarray(table), x.real).to_numpy()
+        assert np.array_equal(found, np.searchsorted(table, want.real))
+        assert mesh.stats().bytes_spilled
