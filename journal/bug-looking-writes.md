@@ -51,12 +51,24 @@ read through a wrapper. Zarr's event loop belonged to whichever look had started
 joblib was not followed if the job itself first imported it. A daemon that `skerry explain` had started went on pretending
 after the command had ended; it now refuses.
 
+A fourth reading found that pretending had made one thing worse. A job that moved or copied a file to a backup, and then had `cdo`
+write over it, lost its only copy, since the backup was pretended or removed. So programs are now started from a thread with a seccomp
+filter (`driver/look_programs.py`), and the look's record answers each call that would change a file: a write gets the private copy,
+and a removal is only noted. If a program outlives the look, a small process lets its calls pass until it ends. Landlock was set aside
+for this, since it has rules only for what exists: a program could either write over old files in a folder, or make no new one there.
+
+Whatever lay in a folder that the look had made was taken for its own, so its `rmtree` removed what a real job had put there. Now only
+what it has made is. An explanation removed a download whose path the job remembered, and the real run failed. A file now stays if it was finished
+before anything was pretended, and then read. `Dataset`, `File` and `os.system` are also replaced in the user's modules that have
+imported them by name. zarr and fsspec wrote to S3, and are now refused (`driver/look_remote.py`; tried with obstore on an imitation
+of S3, and with a stand-in for s3fs).
+
 Still open:
 
 - A job that is handed to a running server, as by `ssh`, inherits nothing from the look.
-- Other C libraries, other programs and remote stores raise no audit events. Landlock would stop the first two, but it cannot
-  tell a new file from an old one, and cannot be lifted from a thread. An overlay mount needs user namespaces,
-  which many clusters forbid, and could serve only the command. Neither was built.
+- Other C libraries in this process raise no audit events. A filter cannot be lifted from the caller's thread, and a library that
+  holds the interpreter's lock would wait for ever for our answer. Other clients of remote storage are not seen either.
+- Programs are unwatched before Linux 5.9, or if `os.posix_spawn`, `os.exec*` or a C library starts them. Their changes of modes and times are real.
 - New files of a block, of a child process, of a C library, of an import and of `tempfile` stay.
 
 ## Cost
@@ -71,12 +83,16 @@ refused such a write, and loads the whole library at `import skerry`.
 
 `open`, those two classes and a dozen functions of `os` are wrapped while a look is open, and the audit hook stays for the life of the process. `os.open`,
 `os.truncate` and `np.memmap` may not write to an old file in a look, nor may a child process. A file that an explanation has opened
-for writing is closed as it ends, and input that it has made for itself is gone.
+for writing is closed as it ends, and what it has made is gone, unless that was its input.
+A report that a block writes over the last one is left out too, with a line in the log: nothing tells it from the job's output.
+
+A program that a look starts cannot gain privileges, as `sudo` does, and waits for the driver at each change of a file. A look refuses
+even a new remote place to zarr and fsspec, unless xarray is writing it.
 
 ## Tests
 
-`tests/tools/test_looks.py` and `test_look_files.py`; the cases on looks in `tests/tools/cases_crossings.py`;
+`tests/tools/test_looks.py`, `test_look_files.py` and `test_look_remote.py`; the cases on looks in `tests/tools/cases_crossings.py`;
 `explaining_a_script_leaves_its_last_output_alone` and `a_dry_run_appends_nothing` in
 `tests/io/formats/cases_files.py`.
-Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_and_a_shell_change_nothing_in_a_look` and
+Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look` and
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`.

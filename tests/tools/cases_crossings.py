@@ -5,6 +5,7 @@ Each case asserts what is right. One that may honestly be mended by a refusal ac
 
 import collections
 import contextlib
+import ctypes
 import functools
 import os
 import shutil
@@ -263,12 +264,18 @@ _WRITE = "import skerry as sk; sk.to_zarr(sk.ones(4), 'out.zarr')"
 
 @known_bug
 @case("lost", seconds=60)
-def a_c_library_and_a_shell_change_nothing_in_a_look():
-    """Cause: only Python's own writers raise audit events. Landlock would stop the others, but it
-    cannot tell a new file from an old one, so no script could make its own input.
+def a_c_library_that_is_not_wrapped_changes_nothing_in_a_look():
+    """Cause: one such as Arrow raises no audit event, and a seccomp filter cannot be lifted from
+    the caller's thread. Fix: run the job in a thread that has one, judged by another process."""
+    Path("old.txt").write_text("old")
+    with sk.Mesh(1), contextlib.suppress(*REFUSALS):
+        sk.explain(lambda: ctypes.CDLL(None).unlink(b"old.txt"), show=False)
+    assert os.path.exists("old.txt"), "the last output has gone"
 
-    Fix: run `skerry explain` on an overlay file system, where user namespaces are allowed.
-    """
+
+@case("lost", seconds=60)
+def a_c_library_and_a_shell_change_nothing_in_a_look():
+    """The last output stays, though `Dataset` was imported by name before the look."""
     for name in "ab":
         xr.Dataset({"sst": ("x", np.ones(4))}).to_netcdf(f"{name}.nc")
 

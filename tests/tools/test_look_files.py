@@ -1,6 +1,7 @@
 """A look spares what was there from Python's own writers, and the job runs on as if it had not."""
 
 import bz2
+import functools
 import logging
 import os
 import pickle
@@ -9,8 +10,9 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
-from os import remove
+from os import remove, system
 from pathlib import Path
 from subprocess import PIPE
 
@@ -361,15 +363,18 @@ def test_what_another_program_has_moved_among_its_files_is_not_removed(mesh, fol
         with open("new/own.txt", "w") as own:
             if not is_open:
                 own.close()
-            subprocess.run(MOVES[move], shell=True, check=True)
+            server.communicate(MOVES[move])
+            assert not server.returncode
         for path in Path("new").iterdir():
             os.utime(path)
             with open(path, "a") as file:
                 file.write("er")
         os.rename("new", "newer")
 
-    explained(job)
-    assert "older" in [path.read_text() for path in Path("newer").iterdir()]
+    with subprocess.Popen("sh", stdin=PIPE, text=True) as server:  # The look cannot stop it.
+        explained(job)
+    wanted = "old" if move == "into a folder" else "older"  # Only its own file may be added to.
+    assert wanted in [path.read_text() for path in Path("newer").iterdir()]
 
 
 def test_nor_is_what_a_module_has_made_as_it_was_imported(mesh, folder, monkeypatch):
@@ -388,3 +393,133 @@ def test_a_daemon_that_outlives_the_command_never_pretends(folder, launcher):
         explaining.wait()
         _, said = explaining.communicate(f"{sys.executable} real.py")
     assert "nothing was written" in said
+
+
+COMMANDS = [
+    *MOVES.values(),
+    "rm -rf out old.*",
+    "echo new > link",
+    "sed -i s/old/new/ old.txt; rm -f sed*",
+    "truncate -s 0 old.nc",
+    "cd out && cp ../old.txt deeper/a.txt",
+    "mkdir sparse.zarr/c",
+    "ln -sf old.png link; find . -maxdepth 1 -type l ! -name link -delete",
+    "env -i sh -c 'find out -delete'",
+]
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("run", [lambda x: os.system(x), lambda x: system(x), subprocess.getoutput])
+def test_other_programs_spare_them_too(mesh, folder, look, run):
+    os.mkdir("new")
+    Path("new/own.txt").write_text("old")
+    before = contents()
+    for command in COMMANDS:
+        look(functools.partial(run, command))
+        assert contents() == before, command
+
+
+@pytest.mark.parametrize("backup", [shutil.move, shutil.copy])
+def test_a_program_does_not_overwrite_what_the_job_takes_to_be_backed_up(mesh, unchanged, backup):
+    def job():
+        backup("old.txt", "old.bak")
+        subprocess.run(["cp", "old.npy", "old.txt"])
+
+    explained(job)
+
+
+def test_a_program_may_make_and_change_files_of_its_own(mesh, folder):
+    script = """set -e
+        mkdir -p work/a; echo 1 > work/a/x; echo 2 >> work/a/x; ln work/a/x work/y; mv work done
+        sed -i s/1/3/ done/a/x; cat done/a/x done/y > out/input.txt 2> /dev/null; rm -r done
+        mkfifo pipe; rm pipe; rm "$(mktemp)"
+    """
+    explained(lambda: subprocess.run(script, shell=True, check=True))
+    assert Path("out/input.txt").read_text().split() == ["3", "2", "1", "2"]
+    assert not any(map(os.path.lexists, ["work", "done", "pipe"]))
+
+
+def test_a_daemon_may_write_once_the_command_that_started_it_has_ended(folder):
+    Path("job.py").write_text("import subprocess; subprocess.Popen('sh')")
+    command = [sys.executable, "-m", "skerry", "explain", "--mesh", "2", "job.py"]
+    with subprocess.Popen(command, stdin=PIPE, stderr=PIPE, text=True) as explaining:
+        explaining.wait()
+        explaining.communicate("printf real > old.txt")
+    assert Path("old.txt").read_text() == "real"
+
+
+def test_a_look_that_started_programs_leaves_no_thread(mesh):
+    explained(lambda: os.system("true"))
+    deadline = time.monotonic() + 60
+    while any(x.name.startswith("skerry-look") for x in threading.enumerate()):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+CLEARINGS = {
+    "folder": lambda: (shutil.rmtree("new"), os.mkdir("new")),
+    "shell": lambda: os.system("rm -rf new"),
+    "file": lambda: Path("new/real.txt").write_text("imagined"),
+    "replacement": lambda: os.replace("new/own.txt", "new/real.txt"),
+}
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("clear", CLEARINGS)
+def test_what_a_real_job_has_put_in_the_looks_folder_is_spared(mesh, folder, look, clear):
+    def job():
+        os.makedirs("new", exist_ok=True)
+        Path("new/own.txt").write_text("imagined")
+        real.communicate("printf real > new/real.txt")
+        CLEARINGS[clear]()
+
+    with subprocess.Popen("sh", stdin=PIPE, text=True) as real:
+        look(job)
+    assert Path("new/real.txt").read_text() == "real"
+
+
+@pytest.mark.parametrize("name", ["mask.npy", "mask.nc"])
+def test_a_download_that_the_job_remembers_is_there_for_the_real_run(mesh, folder, name):
+    @functools.cache
+    def downloaded():
+        os.mkdir("data")
+        with open("data/part", "wb") as file:
+            is_numpys = name.endswith("npy")
+            np.save(file, np.arange(4.0)) if is_numpys else file.write(Path("old.nc").read_bytes())
+        return shutil.move("data/part", f"data/{name}")
+
+    def job():
+        path = downloaded()
+        mask = np.load(path) if name.endswith("npy") else xr.load_dataset(path).sst.values
+        total = float(sk.asarray(mask).sum())
+        Path("data/total.txt").write_text(str(total))
+        return float(Path("data/total.txt").read_text())
+
+    explained(job)
+    assert os.listdir("data") == [name]
+    assert job() == 6
+
+
+def test_a_program_that_writes_over_its_last_output_seems_to_succeed(mesh, unchanged):
+    script = """set -e
+        echo 1 > old.txt; echo 2 >> old.txt; rm -r out; mkdir out; flock old.png true
+        echo 3 > next; mv next old.npy
+    """
+
+    def job():
+        subprocess.run(script, shell=True, check=True)
+        assert (Path("old.txt").read_text(), Path("old.npy").read_text()) == ("1\n2\n", "3\n")
+
+    explained(job)
+
+
+def test_a_program_in_a_daemon_thread_does_not_keep_python_from_ending(folder):
+    script = """if True:
+        import os, threading, time, skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            threading.Thread(target=os.system, args=["touch begun; cat"], daemon=True).start()
+            while not os.path.exists("begun"):
+                time.sleep(0.01)
+    """
+    with subprocess.Popen([sys.executable, "-c", script], stdin=PIPE) as process:
+        assert process.wait(60) == 0

@@ -3,7 +3,7 @@
 Nothing that was there before the look is changed or removed. Python's audit events enforce that,
 but they can only refuse. So the usual functions are also wrapped, to pretend: `open` gives a
 private copy, and a removal is only noted. New files are really made, as other programs and C
-libraries may have to read them, and an explanation removes them as it ends.
+libraries may have to read them, and an explanation removes them as it ends, but for its input.
 """
 
 import _io
@@ -32,7 +32,8 @@ _Caller = Literal["job", "log", "memmap", "exempt"]
 
 _MOST_COPIED = 256 * MiB
 _MOST_WARNINGS = 10  # for one look
-_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_IN_A_BLOCK = "is a dry run's block. To really change it, do so after the block"
+WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
 _CACHES = "/__pycache__/", "/.cache/", "/.config/", "/.ipython/"
 _ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
@@ -66,6 +67,10 @@ class Files:
         self.made: dict[str, object] = {}  # each with its stamp, as the look left it; None to keep
         self.unwanted: set[str] = set()  # of those, what even a block removes as it ends
         self.removed: set[str] = set()  # in pretence
+        self.has_pretended = False  # to write or read an array. What came before that is true.
+        self._true: set[str] = set()  # files that it had finished by then
+        self.inputs: set[str] = set()  # those of them that it has read since
+        self._temporary: set[str] = set()  # folders that nobody else knows of
         self._emptied: set[str] = set()  # files that were there already, but had nothing to lose
         self._copies: dict[str, str] = {}
         self._folder: str | None = None  # that has those
@@ -87,7 +92,10 @@ class Files:
         return was_removed
 
     def _is_own(self, path: str) -> bool:
-        return path in self._emptied or any(x in self.made for x in _upwards(path))
+        """A real job may have put files of its own in the look's folder."""
+        if path in self._emptied or not self._temporary.isdisjoint(_upwards(path)):
+            return True
+        return next((x for x in _upwards(path) if os.path.lexists(x)), None) in self.made
 
     def is_spared(self, path: str) -> bool:
         """Whether nothing may really be done at this path. A new key would change a Zarr store."""
@@ -95,11 +103,7 @@ class Files:
             return True
         if self._is_own(path):
             return False
-        return os.path.lexists(path) or any(
-            os.path.exists(os.path.join(folder, name))
-            for folder in _upwards(os.path.dirname(path))
-            for name in _ZARR_METADATA
-        )
+        return os.path.lexists(path) or _is_in_zarr(path)
 
     def begin_change(self, path: str) -> Callable[[], None]:
         """Returns what is to be called once the look has changed this file. It stays the look's to
@@ -112,19 +116,25 @@ class Files:
         def end_change() -> None:
             if self.made.get(path) is not None:
                 self.made[path] = _stamp(path)
+                if is_true and not self.has_pretended:
+                    self._true.add(path)
 
+        is_true = path in self._true or self.made.get(path) == _EMPTY
+        self._true.discard(path)
+        self.inputs.discard(path)
         return end_change
 
     def warn(self, place: object) -> None:
         if str(place) not in self._warned and len(self._warned) < _MOST_WARNINGS:
             self._warned.add(str(place))
-            why = "is only being explained" if self.explains else "is a dry run's block"
+            why = "is only being explained" if self.explains else _IN_A_BLOCK
             _log.warning("skerry: %s was left as it is, since this %s", place, why)
 
     def forget_own(self) -> None:
         """A real job may now put its output there."""
         self.made.clear()
         self._emptied.clear()
+        self._temporary.clear()
 
     def end(self, keeps_all: bool) -> None:
         """A file that is about to go is closed, so that a later write to it raises."""
@@ -142,10 +152,71 @@ class Files:
             for root in going:
                 with contextlib.suppress(OSError):
                     if all(map(self._is_as_left, _downwards(root))):
-                        shutil.rmtree(root) if _is_folder(root) else os.remove(root)
-                        _log.info("skerry: %s was removed, since a look had made it", root)
+                        self._remove_own(root)
             if self._folder:
                 shutil.rmtree(self._folder, ignore_errors=True)
+
+    def _remove_own(self, root: str) -> None:
+        """One at a time, since a real job may be arriving. What is left keeps its folders."""
+        kept = set() if root in self.unwanted else self.inputs
+        for path in reversed(list(_downwards(root))):
+            with contextlib.suppress(OSError):
+                if path not in kept and self._is_as_left(path):
+                    os.rmdir(path) if _is_folder(path) else os.remove(path)
+        if not os.path.lexists(root):
+            _log.info("skerry: %s was removed, since a look had made it", root)
+
+    def _note_read(self, path: str) -> None:
+        """The job may remember where it has put a download, and need it in the real run."""
+        if path in self._true and not _is_in_zarr(path):
+            self.inputs.add(path)
+
+    def for_program(self, act: str, names: list[str], flags: int) -> str | bool:
+        """Whether another program may really do this. If not, it is done in pretence, and for
+        `open` this gives the private copy. It raises if the call is to fail. New files stay."""
+        paths = [_resolved(name, follow=act == "open") for name in names]
+        if not (known := [path for path in paths if path]):
+            return True
+        path, exists = known[-1], os.path.lexists(known[-1])
+        if act == "open":
+            writes = flags & (os.O_ACCMODE | os.O_TRUNC)
+            adds = flags & os.O_APPEND and not (flags & os.O_TRUNC or self.explains)
+            if not ((exists and (adds or not writes)) or self._may_write(path)):
+                mode = "w" if flags & os.O_TRUNC else "a" if flags & os.O_CREAT else "r"
+                return self._copy_for(path, path, "x" if flags & os.O_EXCL else mode)
+        elif act == "create":
+            if self.is_spared(path) and not self._exists(path):
+                return False
+        elif any(map(self._is_kept, known)):
+            return self._spare_from_program(act, known)
+        if len(known) == 2:
+            self.made.update(dict.fromkeys(self._moved(*known)))
+        elif act != "remove" and not exists:
+            self.made[path] = None
+        return True
+
+    def _spare_from_program(self, act: str, paths: list[str]) -> bool:
+        if act == "remove" and self._exists(paths[0]):
+            self._check_is_empty(paths[0], paths[0])
+            self.warn(paths[0])
+            self._note_removed(paths[0])
+        elif len(paths) == 2:
+            self._rename_in_pretence(paths[0], paths[1], True, *paths)
+        elif act == "rename":  # to or from a cache
+            raise refusal(paths[0])
+        return False
+
+    def _moved(self, old: str, new: str) -> dict[str, object]:
+        """The new names of the look's own files, with their stamps."""
+        own = [x for x in _downwards(old) if x in self.made or x == old]
+        return {new + x[len(old) :]: self.made.get(x) for x in own}
+
+    def _is_kept(self, path: str) -> bool:
+        """As `is_spared`, for a removal. A folder's own files may have been removed in pretence."""
+        if self.is_spared(path):
+            return not (os.path.lexists(path) and _is_special(path))
+        names = os.listdir(path) if self.removed and _is_folder(path) else ()
+        return any(self.is_removed(os.path.join(path, name)) for name in names)
 
     def _is_as_left(self, path: str) -> bool:
         """If not, a real job may have come there since. Empty files and folders lose nothing."""
@@ -176,7 +247,8 @@ class Files:
     def open(self, original: Function, file: Any, mode: str = "r", *args: Any, **kw: Any) -> Any:
         call = functools.partial(original, file, mode, *args, **kw)
         is_read = not isinstance(mode, str) or set(mode).isdisjoint("wax+")
-        if (is_read and not (self._copies or self.removed)) or kw.get("opener") or len(args) > 5:
+        is_plain = not (self._copies or self.removed or self._true)
+        if (is_read and is_plain) or kw.get("opener") or len(args) > 5:
             return call()
         if not (path := _resolved(file, follow=True)) or (caller := _caller()) == "exempt":
             return call()
@@ -186,6 +258,7 @@ class Files:
         if is_read and path not in self._copies:
             if self.is_removed(path):
                 raise _error(errno.ENOENT, file)
+            self._note_read(path)
             return call()
         if not is_read and "a" in mode and not self.explains and os.path.isfile(path):
             with _unguarded():  # A block makes up no values, and this may be its table of sizes.
@@ -209,8 +282,8 @@ class Files:
         path = _resolved(file, follow=True) if _caller() == "job" else None
         is_read = mode in ("r", "rs")
         if not path or (path not in self._copies if is_read else self._may_write(path)):
-            if path and not is_read:
-                self.begin_change(path)
+            if path:
+                (self._note_read if is_read else self.begin_change)(path)
             return original(*args, **kwargs)
         if not self.pretends:
             raise refusal(path)
@@ -255,23 +328,28 @@ class Files:
         return handle
 
     def remove(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
-        if not (place := self._spared(path, kwargs.get("dir_fd"))):
+        place = _resolved(path, kwargs.get("dir_fd"))
+        if not (place and (self.is_spared(place) or self._is_kept(place)) and _caller() == "job"):
             return original(path, *args, **kwargs)
         if place not in self._copies and not os.path.lexists(place):
             raise _error(errno.ENOENT, path)
         if _is_folder(place) != (original.__name__ == "rmdir"):
             raise _error(errno.EISDIR if _is_folder(place) else errno.ENOTDIR, path)
-        names = os.listdir(place) if _is_folder(place) else ()
-        if not all(self.is_removed(os.path.join(place, name)) for name in names):
-            raise _error(errno.ENOTEMPTY, path)
+        self._check_is_empty(place, path)
         if not (place in self._copies or self.is_removed(place) or kwargs.get("dir_fd")):
             self.warn(place)
         self._note_removed(place)
         return None
 
+    def _check_is_empty(self, place: str, path: Any) -> None:
+        names = os.listdir(place) if _is_folder(place) else ()
+        if not all(self.is_removed(os.path.join(place, name)) for name in names):
+            raise _error(errno.ENOTEMPTY, path)
+
     def _note_removed(self, place: str) -> None:
         if os.path.lexists(place):
             self.removed.add(place)
+            self.made.pop(place, None)
         self._copies.pop(place, None)
         within = [x for x in list(self._copies) if x.startswith(f"{place}/")]
         for path in within:
@@ -306,9 +384,16 @@ class Files:
         if not (old and new) or _caller() != "job":
             return original(src, dst, **kwargs)
         if not (self.is_spared(old) or self.is_spared(new)):
-            stamps = {new + x[len(old) :]: self.made.get(x) for x in _downwards(old)}
+            stamps = self._moved(old, new)
             original(src, dst, **kwargs)
+            for path in stamps:
+                is_true = old + path[len(new) :] in self._true and not self.has_pretended
+                (self._true.add if is_true else self._true.discard)(path)
+                self.inputs.discard(path)
             return self.made.update(stamps)
+        return self._rename_in_pretence(old, new, moves, src, dst)
+
+    def _rename_in_pretence(self, old: str, new: str, moves: bool, src: Any, dst: Any) -> None:
         if not self._exists(old) or (self._exists(new) and not moves):
             raise _error(*(errno.EEXIST, dst) if self._exists(old) else (errno.ENOENT, src))
         if old not in self._copies:
@@ -321,9 +406,12 @@ class Files:
                 self.restore(new)
             if moves and self.is_spared(old):
                 self._note_removed(old)
-            elif moves:
+                moves = False
+        if moves and _is_folder(old) and any(map(self.is_spared, _downwards(old))):
+            self._note_removed(old)  # A real job has put something there.
+        elif moves:
+            with _unguarded():
                 shutil.rmtree(old) if _is_folder(old) else os.remove(old)
-        return None
 
     def _spared(self, path: Any, folder: int | None, follow: bool = False) -> str | None:
         place = _resolved(path, folder, follow)
@@ -339,6 +427,8 @@ class Files:
             if caller in ("exempt", "log"):
                 if not exists and event in ("open", "os.mkdir"):
                     self.made.setdefault(path, None)  # With no stamp, it outlasts the look.
+                    if event == "os.mkdir" and arguments[1] == 0o700:  # as `mkdtemp` does
+                        self._temporary.add(path)
             elif exists and event in ("os.mkdir", "os.symlink", "os.link"):
                 pass  # It is about to fail.
             elif not (self._may_write(path) if event == "open" else not self.is_spared(path)):
@@ -416,7 +506,7 @@ def listen(here: _Here) -> None:
     """Python cannot take such a hook away again, so it must be quick."""
 
     def hook(event: str, arguments: Sequence[Any]) -> None:
-        if event in _EVENTS and (event != "open" or arguments[2] & _WRITING):
+        if event in _EVENTS and (event != "open" or arguments[2] & WRITING):
             files = None if _is_ours.get() else here()
             if files:
                 files.audit(event, arguments)
@@ -482,6 +572,16 @@ def _downwards(path: str) -> Iterator[str]:
     yield path
     for folder, folders, names in os.walk(path) if _is_folder(path) else ():
         yield from (os.path.join(folder, name) for name in folders + names)
+
+
+def _is_in_zarr(path: str) -> bool:
+    folders = _upwards(os.path.dirname(path))
+    return any(os.path.exists(os.path.join(x, name)) for x in folders for name in _ZARR_METADATA)
+
+
+def _is_special(path: str) -> bool:
+    """A socket or a pipe, which holds nothing."""
+    return stat.S_IFMT(os.lstat(path).st_mode) in (stat.S_IFSOCK, stat.S_IFIFO)
 
 
 def _is_folder(path: str) -> bool:

@@ -15,14 +15,16 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
 from importlib import import_module
 from importlib.machinery import SourceFileLoader
+from types import ModuleType
 from typing import TYPE_CHECKING, Any, Literal
 
 from skerry import linux
-from skerry.driver import look_files
+from skerry.driver import look_files, look_remote
 from skerry.driver.graph import next_serial
+from skerry.driver.look_programs import Launcher
 from skerry.errors import PlanError
 
 if TYPE_CHECKING:
@@ -47,7 +49,7 @@ _POOLS = (
     ("joblib.externals.loky.process_executor", "ProcessPoolExecutor", "submit"),
     ("loky.process_executor", "ProcessPoolExecutor", "submit"),
 )
-_LATECOMERS = "joblib", "loky", "netCDF4", "h5py"
+_LATECOMERS = "joblib", "loky", "netCDF4", "h5py", "zarr", "fsspec", "fsspec.asyn"
 
 
 class Look:
@@ -64,6 +66,9 @@ class Look:
         self.owns_files = not (outer and outer.is_open and (outer.explains or kind == "block"))
         self.files: look_files.Files = (
             outer.files if outer and not self.owns_files else look_files.Files(self.explains)
+        )
+        self.launcher: Launcher = (
+            outer.launcher if outer and not self.owns_files else Launcher(self.files)
         )
         self.is_inherited = False  # from a parent process, in which it may still be open
         self.began = next_serial()
@@ -182,6 +187,7 @@ def check_write(program: "Program") -> None:
             )
         return
     check_is_open(look)
+    look.files.has_pretended = True
     if program.session is not None:
         raise _refusal(look, "write")
 
@@ -257,9 +263,34 @@ def _guard_files_and_programs() -> None:
         if hasattr(owner := sys.modules.get(module), name) and (owner, name) not in _originals:
             _originals[owner, name] = getattr(owner, name)
             setattr(owner, name, look_files.Wrapper(owner, name, guard, _files_here))
+            if guard is look_files.Files.open_in_c:
+                _wrap_imported(vars(owner)[name])
+    for module, kind, name, check in look_remote.CHECKED:
+        owner = getattr(sys.modules.get(module), kind, None) if kind else sys.modules.get(module)
+        if name in getattr(owner, "__dict__", ()):
+            _wrap(owner, name, functools.partial(_checking, check))
     _wrap(subprocess.Popen, "__init__", _start_program)
-    for name in ("system", "posix_spawn", "posix_spawnp"):
+    if (os, "system") not in _originals:
+        _wrap(os, "system", _watching)
+        _wrap_imported(os.system)
+    for name in ("posix_spawn", "posix_spawnp"):
         _wrap(os, name, _marking)
+
+
+def _checking(check: Any, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    if _files_here():
+        check(*args, **kwargs)
+    return original(*args, **kwargs)
+
+
+def _wrap_imported(wrapper: Any) -> None:
+    """No audit event would stop `from netCDF4 import Dataset` in the user's own modules."""
+    for module in list(sys.modules.values()):
+        names = vars(module) if type(module) is ModuleType else {}
+        is_its_own = str(names.get("__name__")).partition(".")[0] in (*_LATECOMERS, "posix")
+        if not (is_its_own or "-packages/" in str(names.get("__file__"))):
+            for name in [k for k, x in list(names.items()) if x is wrapper.__wrapped__]:
+                _originals[module, name], names[name] = wrapper.__wrapped__, wrapper
 
 
 def _numpys_opener(original: Callable[..., Any], openers: Any, extension: str | None) -> Any:
@@ -299,9 +330,12 @@ def _finish(look: Look, keeps_files: bool = False) -> None:
             sys.meta_path.remove(_Latecomers)
         while _originals and not (_open or _of_process):
             (owner, name), original = _originals.popitem()
-            if getattr(vars(owner)[name], "__wrapped__", None) is original:
+            if getattr(vars(owner).get(name), "__wrapped__", None) is original:
                 setattr(owner, name, original)
     if look.owns_files:
+        look.launcher.end()
+        if look.kind == "script":  # Nothing will remember them.
+            look.files.inputs.clear()
         look.files.end(keeps_files)
 
 
@@ -346,7 +380,14 @@ def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) 
         kwargs["env"] = {**(os.environ if given is None else given), _VARIABLE: look.kind}
     if sys._getframe(2).f_globals.get("__name__", "").startswith("skerry."):
         return original(*args, **kwargs)
-    return _marking(original, *args, **kwargs)
+    return _watching(original, *args, **kwargs)
+
+
+def _watching(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    call = functools.partial(copy_context().run, _marking, start, *args, **kwargs)
+    if not (look := here()) or look.is_inherited or not look.is_open:
+        return call()
+    return look.launcher.run(call)
 
 
 def _marking(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:

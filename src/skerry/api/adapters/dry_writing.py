@@ -16,7 +16,7 @@ import xarray
 from skerry.api.adapters.without_dask import delayed
 from skerry.api.adapters.wrapping import Function, array_in
 from skerry.api.files import are_read_from, check_write, refuse_to_clear_a_source
-from skerry.driver import looks
+from skerry.driver import look_remote, looks
 from skerry.errors import PlanError
 from skerry.io.formats import zarrs
 
@@ -62,6 +62,7 @@ def _arrays_of(data: Any) -> list[Any]:
 def _begin_pretending(look: looks.Look, arrays: list[Any], place: Any) -> None:
     """NumPy's data may be the job's template, but in a block also a table of the sizes tried."""
     looks.check_is_open(look)
+    look.files.has_pretended = True
     if not arrays:
         look.files.warn(place)
 
@@ -117,7 +118,8 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
         zarrs.sync(store.delete_dir(place.path))
     is_planned = arrays or look.made_up or root in look.written or is_removed
     if not is_planned and _may_write_store(look, call, place, store):
-        return original(**call)
+        with look_remote.allowed():
+            return original(**call)
     _begin_pretending(look, arrays, place)
     if arrays and path in look.files.made and not are_read_from(arrays, f"{path}/"):
         look.files.unwanted.add(path)  # It was the job's template.

@@ -90,6 +90,19 @@ _SYSCALLS = {
     "mmap": _Syscall((9, 222), Act.WRITE, ((4, None),)),  # only if it is shared and writable
     "execve": _Syscall((59, 221), Act.RUN, _PATH),
 }
+# Those that a look's programs must ask for, by what they do.
+_CHANGES = {
+    "open": [_SYSCALLS[name] for name in ("open", "openat", "creat", "truncate")],
+    "remove": [_SYSCALLS[name] for name in ("unlink", "unlinkat", "rmdir")],
+    "rename": [_SYSCALLS[name] for name in ("rename", "renameat", "renameat2")],
+    "create": [
+        *(_SYSCALLS[name] for name in ("mkdir", "mkdirat")),
+        _Syscall((86, None), Act.CREATE, ((None, 1),)),  # link
+        _Syscall((265, 37), Act.CREATE, ((2, 3),)),  # linkat
+        _Syscall((88, None), Act.CREATE, ((None, 1),)),  # symlink
+        _Syscall((266, 36), Act.CREATE, ((1, 2),)),  # symlinkat
+    ],
+}
 _FORBIDDEN = {
     "socket": (41, 198),
     "kill": (62, 129),
@@ -101,12 +114,27 @@ _FORBIDDEN = {
 _PROCESSOR = {"x86_64": 0, "aarch64": 1}.get(os.uname().machine)
 _SECCOMP, _ARCHITECTURE = (317, 277), (0xC000003E, 0xC00000B7)
 _BY_NUMBER = {x.numbers[_PROCESSOR or 0]: x for x in _SYSCALLS.values()}
+_CHANGE_BY_NUMBER = {x.numbers[_PROCESSOR or 0]: (k, x) for k in _CHANGES for x in _CHANGES[k]}
 _SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
 _LOAD, _IF_EQUAL, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
 _ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.ENOSYS
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
+_ADD_DESCRIPTOR, _ADDITION = 0x40182103, struct.Struct("QIIII")
 _NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
+# A program that lets every call on a listener, its standard input, be made.
+LET_ALL_PASS = f"""
+import fcntl, os, select, struct
+if not os.fork():
+    os.setsid()
+    (poller := select.poll()).register(0, select.POLLIN)
+    while poller.poll()[0][1] & select.POLLIN:
+        try:
+            fcntl.ioctl(0, {_RECEIVE}, notice := bytearray({_NOTICE.size}))
+            fcntl.ioctl(0, {_SEND}, bytes(notice[:8]) + struct.pack("qiI", 0, 0, {_CONTINUE}))
+        except (FileNotFoundError, InterruptedError):
+            pass
+"""
 _libc = ctypes.CDLL(None, use_errno=True)
 _notes: socket.socket | None = None  # in the copy
 
@@ -168,15 +196,71 @@ def _be_watched(notes: socket.socket, with_reads: bool) -> None:
     signal.set_wakeup_fd(-1)
     sys.stdout = sys.stderr = nowhere = open(os.devnull, "r+")  # noqa: SIM115
     _share_nothing(nowhere.fileno(), notes.fileno())
-    steps = _filter(with_reads)
+    listener = _install(_filter(with_reads))
+    socket.send_fds(notes, [b"."], [listener])  # This raises if the kernel has refused.
+    os.close(listener)
+    _notes = notes
+
+
+def _install(steps: list[tuple[int, int, int, int]]) -> int:
+    """Returns the listener, or -1 if the kernel refuses."""
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
     _libc.prctl(_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
     arguments = map(ctypes.c_long, (_SECCOMP[_PROCESSOR or 0], _SET_MODE_FILTER, _NEW_LISTENER))
-    listener = _libc.syscall(*arguments, program)
-    socket.send_fds(notes, [b"."], [listener])  # This raises if the kernel has refused.
-    os.close(listener)
-    _notes = notes
+    return int(_libc.syscall(*arguments, program))
+
+
+def hold_changes(writing: int) -> int:
+    """From now on this thread, and whatever it starts, waits for `answer_change` before it changes
+    a name, or opens a file with any of the flags `writing`. Returns the listener, or else -1."""
+    if _PROCESSOR is None:
+        return -1
+    allow, notify = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)
+    steps = [
+        (_LOAD, 0, 0, 4),
+        (_IF_EQUAL, 1, 0, _ARCHITECTURE[_PROCESSOR]),
+        allow,
+        (_LOAD, 0, 0, 0),
+    ]
+    for number, (_, syscall) in _CHANGE_BY_NUMBER.items():
+        own = [notify]
+        if syscall.flags:
+            own = [(_LOAD, 0, 0, 16 + 8 * syscall.flags), (_IF_ANY_BIT, 0, 1, writing), *own, allow]
+        steps += [] if number is None else [(_IF_EQUAL, 0, len(own), number), *own]
+    return _install([*steps, allow])
+
+
+def answer_change(listener: int, judge: Callable[[str, list[str], int], str | bool]) -> None:
+    """`judge` gets what the call does, its files and `open`'s flags. It says whether the call is to
+    be made or only to seem so, or gives another file to be opened, or raises the call's error."""
+    with contextlib.suppress(FileNotFoundError, InterruptedError):  # The call was taken back.
+        fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
+        number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
+        act, syscall = _CHANGE_BY_NUMBER[code]
+        flags = arguments[syscall.flags] if syscall.flags else os.O_WRONLY | os.O_TRUNC
+        try:
+            paths = [_path_of(thread, arguments, *places) for places in syscall.files]
+        except (OSError, OverflowError):  # Some programs, such as ssh-agent, hide their memory.
+            paths = []
+        try:
+            verdict, result = judge(act, paths, flags), 0
+            if isinstance(verdict, str) and syscall is not _SYSCALLS["truncate"]:
+                result = _open_for(listener, number, verdict, flags)
+            answer = result, 0, _CONTINUE * (verdict is True)
+        except OSError as error:
+            answer = 0, -(error.errno or errno.EROFS), 0
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
+
+
+def _open_for(listener: int, number: int, path: str, flags: int) -> int:
+    """Returns its descriptor in the process that has made that call."""
+    own = os.open(path, flags & (os.O_ACCMODE | os.O_APPEND | os.O_TRUNC) | os.O_CREAT, 0o600)
+    try:
+        addition = bytearray(_ADDITION.pack(number, 0, own, 0, flags & os.O_CLOEXEC))
+        return fcntl.ioctl(listener, _ADD_DESCRIPTOR, addition)
+    finally:
+        os.close(own)
 
 
 def _share_nothing(nowhere: int, kept: int) -> None:

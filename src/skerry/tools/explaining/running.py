@@ -137,6 +137,7 @@ class _Run:
         """They must reach neither a file nor, by xarray's `load`, one of the user's datasets."""
         self.reads += 1
         self.look.made_up[:] = [True]
+        self.look.files.has_pretended = True
         if "xarray" not in sys.modules:
             return
         for frame, _ in traceback.walk_stack(sys._getframe()):

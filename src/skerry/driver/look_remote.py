@@ -1,0 +1,58 @@
+"""A look may not write to remote storage through zarr or fsspec, as that could not be undone."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from typing import Any
+
+from skerry.driver.look_files import refusal
+
+_NEAR = {"file", "local", "memory"}  # protocols
+_STORES_CHANGES = "set", "set_if_not_exists", "delete", "delete_dir", "clear"
+_FILE_SYSTEMS_CHANGES = {
+    *("_rm", "_rm_file", "_rmdir", "_mv_file", "_copy", "_cp_file", "_touch"),
+    *("_pipe", "_pipe_file", "_put", "_put_file"),
+}
+_is_allowed: ContextVar[bool] = ContextVar("is_allowed", default=False)
+
+
+@contextlib.contextmanager
+def allowed() -> Iterator[None]:
+    """For a write that is known to destroy nothing."""
+    token = _is_allowed.set(True)
+    try:
+        yield
+    finally:
+        _is_allowed.reset(token)
+
+
+def _check(system: Any, place: object) -> None:
+    """`system` is one of fsspec's or obstore's. Those that only pass work on have no say."""
+    system = getattr(system, "sync_fs", None) or getattr(system, "fs", None) or system
+    protocols = getattr(system, "protocol", type(system).__name__.removesuffix("Store").lower())
+    is_remote = _NEAR.isdisjoint([protocols] if isinstance(protocols, str) else protocols)
+    if is_remote and not _is_allowed.get():
+        raise refusal(str(place))
+
+
+def _check_store(store: Any, /, *args: Any, **kwargs: Any) -> None:
+    _check(store.fs if hasattr(store, "fs") else store.store, store)
+
+
+def _check_call(loop: Any, func: Any, *args: Any, **kwargs: Any) -> None:
+    if getattr(func, "__name__", None) in _FILE_SYSTEMS_CHANGES and hasattr(func, "__self__"):
+        _check(func.__self__, args[0] if args else func.__self__)
+
+
+def _check_file(file: Any, fs: Any, path: Any, mode: str = "rb", *args: Any, **kw: Any) -> None:
+    if "r" not in mode:
+        _check(fs, path)
+
+
+# By module, class and name, each with what is called before it, with the same arguments.
+CHECKED: list[tuple[str, str | None, str, Callable[..., None]]] = [
+    *(("zarr.storage", "ObjectStore", name, _check_store) for name in _STORES_CHANGES),
+    *(("zarr.storage", "FsspecStore", name, _check_store) for name in _STORES_CHANGES),
+    ("fsspec.asyn", None, "sync", _check_call),
+    ("fsspec.spec", "AbstractBufferedFile", "__init__", _check_file),
+]
