@@ -16,8 +16,8 @@ The whole array was redistributed beside the original.
 takes 1.2 to 1.3 shards of 128 MB, most of the excess being blocks on their way to the disk. What is read from files as it goes, or is too large to keep,
 still goes in one step, as it holds no first copy. `to_numpy` reads a flattened array with a dimension for each factor, and so moves nothing: 1.06 shards.
 
-A writer with only one chunk has nothing to cut. Planning slabs of a dimension that was flattened compares every pair of its parts, which takes 1 s for 64 and 46 s
-for 512. So beyond 64, a write takes plain slices in turn. `save` cannot, as its blocks have their homes, and moves such a line whole; its limit was 16 parts.
+A writer with only one chunk has nothing to cut. Planning slabs of a dimension that was flattened compared every pair of its parts, which took 46 s for 512,
+so a save moved such a line whole. `_held_before` in plan/exchange.py now counts for all parts at once: 0.4 s to plan, and 1.33 shards.
 
 ## Cost
 
@@ -25,5 +25,5 @@ Each slab waits for the slowest writer. For 512 MB on four workers and a local d
 
 ## Tests
 
-`tests/plan/cases_bounds.py`: `a_write_in_other_chunks_holds_a_second_copy`. `tests/plan/test_moves.py`: `test_a_write_or_a_read_makes_no_second_copy`,
+`tests/plan/cases_bounds.py`: `a_write_in_other_chunks_holds_a_second_copy`, `saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy`. `tests/plan/test_moves.py`: `test_a_write_or_a_read_makes_no_second_copy`,
 `test_slabs_fill_just_the_region_that_is_written`, `test_a_function_runs_once_however_many_slabs_are_written`.

@@ -388,17 +388,10 @@ def a_join_of_files_is_refused_for_a_chunk_of_our_own():
         assert float(sk.concat(parts).sum()) == 96 * 400 * 400
 
 
-@known_bug
 @case("promise", seconds=90)
 def saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy():
-    """The bound. docs/memory.md gives "About one shard" for a save. An array that is split both
-    ways over more than 64 workers, and then flattened, is moved whole before it is saved.
-
-    Cause: `slabs` in src/skerry/io/store/format/grids.py does not cut such a dimension, since
-    planning a slab compares every pair of its parts: 46 s for 512.
-
-    Fix: count the pieces of a factored dimension for all parts at once, as `_shift_counts` does.
-    """
+    """The bound. docs/memory.md gives "About one shard" for a save. That holds for an array that
+    is split both ways over 128 workers, and then flattened."""
     with sk.Mesh((8, 16), dry_run=True) as mesh:
         x = noise((16_384, 32_768), (sk.Shard(0), sk.Shard(1))).persist()
         sk.save(x.ravel(), "line")

@@ -13,8 +13,9 @@ import zarr
 from footprint import Footprint, shard_bytes
 
 import skerry as sk
-from skerry.driver.data import sinks
 from skerry.driver.passes import hops
+from skerry.layout import Dim, Layout
+from skerry.plan.exchange import _held_before
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage
 from skerry.units import KiB, MiB
@@ -200,7 +201,7 @@ def test_slabs_fill_just_the_region_that_is_written(meshes, monkeypatch, tmp_pat
             assert np.array_equal(zarr.open_array(path / "x")[...], whole)
 
 
-def test_a_line_that_was_flattened_from_many_parts_is_written_in_slices(
+def test_a_line_that_was_flattened_from_many_parts_is_written_in_slabs(
     meshes, monkeypatch, tmp_path
 ):
     with sk.Mesh((8, 16), dry_run=True) as mesh:
@@ -209,10 +210,20 @@ def test_a_line_that_was_flattened_from_many_parts_is_written_in_slices(
         assert mesh.stats().peak_bytes < 1.6 * shard_bytes(x)
     mesh, data = meshes((2, 3)), drawn(1501)
     monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=16 * KiB))
-    monkeypatch.setattr(sinks, "MOST_FACTORED_PARTS", 1)
     with mesh.as_default():
         x = sk.asarray(data, placements=[S0, S1])
         assert np.array_equal(to_zarr(x.ravel(), tmp_path / "out")[...], data.ravel())
+
+
+@pytest.mark.parametrize("placements", [(S0, S1), (S1, S1), (S1, S0), (sk.Shard(2), S1)], ids=str)
+def test_what_a_slab_takes_of_each_flattened_part_is_counted_exactly(placements):
+    mesh, rng = (2, 3), np.random.default_rng(0)
+    for _ in range(30):
+        layout = Layout.of(mesh, rng.integers(1, 9, 3).tolist(), placements)
+        line = Dim(factor for dim in layout.dims for factor in dim.factors)
+        ends = np.arange(line.size + 1)
+        held = [np.asarray(line.positions(part, slice(None))) for part in range(line.parts)]
+        assert _held_before(line, ends).tolist() == [x.searchsorted(ends).tolist() for x in held]
 
 
 def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch, tmp_path):

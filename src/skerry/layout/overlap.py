@@ -91,8 +91,10 @@ def overlap(source: Dim, i: int, target: Dim, j: int, mapping: DimMap | None) ->
     strides = _common_strides(source, target, mapping)
     if mapping is None:
         return list(_meet(_side(source, i, strides), _side(target, j, strides)))
-    runs: list[Run] = []
-    for old, new in mapping.segments:
+    runs, segments = list[Run](), mapping.segments
+    if not source.plain:
+        segments = tuple(_between(segments, 1, *target.spans[j][0]))
+    for old, new in segments:
         if source.plain:
             runs += _meet(_shifted(source, i, old, new, strides), _side(target, j, strides))
         else:

@@ -246,9 +246,26 @@ def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | Non
     wanted, offered = list(new.lengths), list(old.lengths)
     if mapping is not None:
         all_old, all_new = Dim.whole(old.size), Dim.whole(new.size)
-        offered = [shared(old, i, all_new, 0) for i in range(old.parts)]
+        if old.plain:
+            offered = [shared(old, i, all_new, 0) for i in range(old.parts)]
+        else:  # then the map has unit steps
+            ends = np.array([(x.start, x.stop) for x, _ in mapping.segments], np.int64).ravel()
+            before = _held_before(old, ends)
+            offered = (before[:, 1::2] - before[:, ::2]).sum(1).tolist()
         wanted = [shared(all_old, 0, new, j) for j in range(new.parts)]
     return np.array([(wanted[j], kept[i, j], offered[i]) for i, j in pairs]).T
+
+
+def _held_before(dim: Dim, indices: np.ndarray) -> np.ndarray:
+    """For each part of a factored dimension, how many of its elements come before each index."""
+    counts, length, rest = np.zeros((dim.parts, len(indices)), np.int64), 1, indices
+    for k, factor in reversed(list(enumerate(dim.factors))):
+        start, stop = np.array(dim.spans)[:, k].T[..., None]
+        rest, digit = np.divmod(rest, factor.size) if k else (rest, rest)
+        counts *= (start <= digit) & (digit < stop)
+        counts += (np.clip(digit, start, stop) - start) * length
+        length = length * (stop - start)
+    return counts
 
 
 def _shift_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | None) -> np.ndarray:

@@ -15,9 +15,8 @@ from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import Cancelled, MeshError, PlanError, StoreError
 from skerry.io.formats import writers
 from skerry.io.formats.targets import Target
-from skerry.io.store.format.grids import MOST_FACTORED_PARTS
 from skerry.layout import Dim, Layout, Spec, chunks
-from skerry.ops import placing, views
+from skerry.ops import placing
 from skerry.plan.exchange import Exchange, Maps
 from skerry.plan.movement import route
 from skerry.plan.steps import Reading, Step
@@ -131,54 +130,31 @@ def _parts(job: Job) -> Iterator[tuple[Job, Maps]]:
     is_cut = _would_be_copied(value, layout)
     if is_cut and any(step.foreign for step in _pending_steps(value)):
         value.program.compute([value])  # or a user's function might run once for each slab
-    axis, slabs = _slabs(value, layout, region, grain) if is_cut else (0, [])
-    stretches = _stretches(value, region, grain) if is_cut and not slabs else []
-    for key in stretches:
-        (part,) = operations.apply(views.slicing, [value], key)
-        within = tuple(own[side.start : side.stop] for own, side in zip(region, key))
-        part = operations.align(part, chunks.owned(part.layout.rebalanced(), within, grain))
-        yield Job(part, job.target, within), ()
-        del part
+    axis, slabs = _slabs(layout, region, grain) if is_cut else (0, [])
     for runs in slabs:
         (slab,) = operations.apply(placing.slab_alignment, [value], layout, axis, runs)
         yield job._replace(value=slab), placing.slab_of(layout, axis, runs).maps[0]
         del slab
-    if not (slabs or stretches):
+    if not slabs:
         value = operations.align(value, layout)
         yield job._replace(value=value), ()
 
 
 def _slabs(
-    value: Value, layout: Layout, region: Sequence[range], grain: Sequence[int]
+    layout: Layout, region: Sequence[range], grain: Sequence[int]
 ) -> tuple[int, list[tuple[range, ...]]]:
     """An axis, and each slab's whole chunks along it in every part of `layout`. There are no slabs
     if it has too few chunks to be cut."""
     choices = []
-    for d, (old, new) in enumerate(zip(value.layout.dims, layout.dims, strict=True)):
-        if old.plain or old.parts <= MOST_FACTORED_PARTS:
-            edges = chunks.edges(region[d], grain[d])
-            parts = list(itertools.pairwise(edges.searchsorted(new.cuts).tolist()))
-            choices.append((min(_SLABS, max(b - a for a, b in parts)), d, edges.tolist(), parts))
+    for d, dim in enumerate(layout.dims):
+        edges = chunks.edges(region[d], grain[d])
+        parts = list(itertools.pairwise(edges.searchsorted(dim.cuts).tolist()))
+        choices.append((min(_SLABS, max(b - a for a, b in parts)), d, edges.tolist(), parts))
     if not choices or (best := max(choices, key=lambda choice: choice[0]))[0] < 2:
         return 0, []
     count, axis, starts, parts = best
     ends = [[starts[a + (b - a) * k // count] for a, b in parts] for k in range(count + 1)]
     return axis, [tuple(map(range, *pair)) for pair in itertools.pairwise(ends)]
-
-
-def _stretches(
-    value: Value, region: Sequence[range], grain: Sequence[int]
-) -> list[tuple[range, ...]]:
-    """Slices of whole chunks, along a dimension that was flattened from too many parts for slabs to
-    be planned. Fewer workers have a share of each to send, so they are slower."""
-    whole = tuple(map(range, value.shape))
-    for d, dim in enumerate(value.layout.dims):
-        edges = chunks.edges(region[d], grain[d]).tolist()
-        if not dim.plain and len(edges) > 2 * dim.parts:
-            count = min(_SLABS, len(edges) // dim.parts)
-            ends = (edges[(len(edges) - 1) * k // count] for k in range(count + 1))
-            return [(*whole[:d], range(*x), *whole[d + 1 :]) for x in itertools.pairwise(ends)]
-    return []
 
 
 def _would_be_copied(value: Value, layout: Layout) -> bool:

@@ -17,7 +17,6 @@ _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its byt
 _SMALLEST_CHUNK, _LARGEST_CHUNK = 1 * MiB, 4 * MiB
 _MOST_SOURCES = 32  # shards that are gathered to make up one block, however small they are
 _SLABS = 8  # into which a block is cut, at most
-MOST_FACTORED_PARTS = 64
 _SLACK = 1.15  # reading this much too much is cheaper than an exchange
 
 
@@ -72,9 +71,7 @@ def grid_for(spec: Spec) -> Grid:
 def slabs(spec: Spec) -> list[Slab]:
     """Every block, in a few parts that are whole chunks, or none if it cannot be cut."""
     grid = grid_for(spec)
-    # Planning a cut through a factored dimension compares every pair of its parts.
-    may_cut = [x.plain or x.parts <= MOST_FACTORED_PARTS for x in spec.layout.dims]
-    counts = np.minimum(grid.block, _SLABS) * may_cut
+    counts = np.minimum(grid.block, _SLABS)
     if counts[d := int(counts.argmax())] < 2:
         return []
     rows = grid.chunk[d] * -(-grid.block[d] // _SLABS)
