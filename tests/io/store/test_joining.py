@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -183,3 +184,74 @@ def test_a_blank_machine_waits_for_the_voters_that_it_remembers(tmp_path, monkey
     assert load(cluster(tmp_path / "emptied on purpose", "AC")) is None
     reminder = Reminder(tmp_path / "secret", b"key", "A", "another cluster's data")
     assert load(store) is None
+
+
+def test_a_join_that_lost_a_race_brings_back_nothing_that_has_gone_since(tmp_path):
+    """Two see different disks. The slower one's store gets no further than the disk D."""
+    two_stores(tmp_path, first="ACDEFG")
+    slower = shutil.copytree(tmp_path, tmp_path / "copy", ignore=shutil.ignore_patterns("copy"))
+    assert load(cluster(slower, "ABCDEFG")) == 2
+    with (store := cluster(tmp_path, "ABCEFG")).catalog() as catalog:
+        for version in catalog.versions():
+            store.remove(version.name)
+    mend(store)
+    shutil.rmtree(tmp_path / "D")
+    (slower / "D").rename(tmp_path / "D")
+    with (store := cluster(tmp_path, "ABCDEFG")).catalog() as catalog:
+        assert catalog.versions() == []
+    mend(store)
+    assert not version_folders(tmp_path / "D")
+
+
+@pytest.mark.parametrize("clears_up", [False, True])
+@pytest.mark.parametrize("ahead", [0, 120])
+def test_a_save_that_runs_during_a_join_is_not_lost(tmp_path, monkeypatch, ahead, clears_up):
+    """The first store's save came from a driver whose clock may have been ahead."""
+
+    def meet():
+        if not met:
+            met.append(cluster(tmp_path, "ABC"))
+            (mend if clears_up else load)(met[0])
+            disks.append("C")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda now=time.time_ns: now() + ahead * 10**9)
+        save(cluster(tmp_path, "AC"), 1)
+    shutil.rmtree(tmp_path / "A")
+    met, disks = [], ["A", "B"]
+    save(cluster(tmp_path, disks), 2, meet)
+    assert load(cluster(tmp_path, "ABC")) == 2
+
+
+def test_the_save_of_a_driver_whose_clock_is_behind_is_kept_and_can_be_replaced(
+    tmp_path, monkeypatch
+):
+    save(cluster(tmp_path, "AC"), 1)
+    shutil.rmtree(tmp_path / "A")
+    monkeypatch.setattr(time, "time_ns", lambda now=time.time_ns: now() - 120 * 10**9)
+    save(cluster(tmp_path, "AB"), 2)
+    mend(store := cluster(tmp_path, "ABC"))
+    assert saves_in(store) == {"x": 1, "kept": 2}
+    save(store, 3)
+    mend(store)
+    assert saves_in(store) == {"x": 3, "kept": 2}
+    store.remove("x")
+    mend(store)
+    assert saves_in(store) == {"kept": 2}
+
+
+def test_a_save_that_was_set_aside_is_mended_and_kept_for_its_reader(tmp_path):
+    two_stores(tmp_path)
+    mend(store := cluster(tmp_path, "ABC"))
+    with contextlib.closing(store), store.catalog() as catalog:
+        (kept,) = [x for x in catalog.versions() if x.is_set_aside]
+        pin = store.pin(kept.name)
+        store.remove(kept.name)
+        mend(store)
+        shutil.rmtree(tmp_path / "C")
+        mend(store)
+        with store.catalog() as catalog:
+            assert repair.inspect(catalog, pin.version, deep=True).short == 0
+            assert command._show(store, catalog, [], deep=True) == 0
+    mend(store := cluster(tmp_path, "ABC"))
+    assert len(version_folders(tmp_path)) == 1

@@ -316,7 +316,7 @@ class Catalog:
         self.fleet.each(
             [(d, "retire", *x) for x in known.items() for d in replies if x[0] not in replies[d]]
         )
-        versions = self._listed((split_version(x)[0], record) for x, record in known.items())
+        versions = self._listed((_key_of(x, record), record) for x, record in known.items())
         return [(version, ages[version.folder]) for version in versions]
 
     def _listed(self, entries: Iterable[tuple[str, Document | None]]) -> list[Version]:
@@ -650,7 +650,7 @@ class Catalog:
             if latest.record["version"] > stamp:
                 latest = self.fleet.run(records.settle(roster, name.key, *latest[:2]))
                 self._note_current(name, latest)
-                return latest.settled
+                return latest.settled and latest.replaces(stamp)
         return False
 
     @contextlib.contextmanager
@@ -676,6 +676,11 @@ class Catalog:
         under "recover" it would start the save again, and a Ctrl-C would be lost."""
         with contextlib.suppress(MeshError):
             self.fleet.ask(disks, "drop", folder, keep_chunks)
+
+
+def _key_of(folder: str, record: Document) -> str:
+    key, stamp = split_version(folder)
+    return kept_key(folder) if record.get("name") == kept_name(stamp) else key
 
 
 def _set_aside(key: str, record: Document) -> tuple[str, Document]:

@@ -28,8 +28,9 @@ from skerry.io.store.disks.keys import (
     PIN,
     VERSION,
     checked,
+    kept_key,
     pinned_version,
-    version_folder,
+    split_version,
 )
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.volume import Bytes, Conflict, Folders, Volume
@@ -85,16 +86,19 @@ class Disk:
             with contextlib.suppress(Refused):
                 old = (self._documents.get(key) or {}).get("record")
                 if old and old["arrays"] is not None:
-                    replaced[version_folder(key, old["version"])] = old
+                    replaced[old["version"]] = old
             return self._voter.answer("accept", roster, key, stamp, record)
 
         replaced: dict[str, Document] = {}
         reply = self._atomically(change)
         for version, old in replaced.items():
             with contextlib.suppress(OSError):  # repair brings it from another disk
-                is_gone = reply != MOVED and (reply["record"] or old)["version"] != old["version"]
-                if is_gone and version in map(pinned_version, self._volume.sizes("pins")):
-                    self.retire(version, old)
+                is_gone = reply != MOVED and (reply["record"] or old)["version"] != version
+                pins = filter(PIN.fullmatch, self._volume.sizes("pins") if is_gone else ())
+                for folder in set(map(pinned_version, pins)):
+                    own_key, own_stamp = split_version(folder)
+                    if own_stamp == version and key in (own_key, kept_key(folder)):
+                        self.retire(folder, old)
         return reply
 
     def close(self) -> None:

@@ -14,7 +14,13 @@ from typing import NamedTuple
 from skerry.io.store.protocol.membership import View, named_by_store, stores_of
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import Document, NoQuorum, Procedure, Roster, ask, just_above
-from skerry.io.store.protocol.voter import BLANK_ENTRY, has_records_of, merged, merged_by_key
+from skerry.io.store.protocol.voter import (
+    BLANK_ENTRY,
+    has_records_of,
+    inherited,
+    merged,
+    merged_by_key,
+)
 
 
 class Keys(NamedTuple):
@@ -97,21 +103,27 @@ def _descendant(stores: Sequence[Roster], members: Sequence[str]) -> Roster:
 def _joined(tables: Sequence[Mapping[str, Document]], keys: Keys) -> dict[str, Document]:
     """Of a name's saves, the one that began last keeps it, and the others are set aside.
 
-    A removal in one store says nothing of a save in another, so any save outranks it. Nor do one
-    store's readers get the other's save.
+    A removal in one store says nothing of a save in another, so any save outranks it, unless that
+    store had inherited the same save. Nor do one store's readers get the other's save.
     """
     entries, first = merged_by_key(tables), {}
     for key, entry in list(entries.items()):
         rivals = [table for table in tables if key in table]
         ranked = sorted((table[key] for table in rivals), key=lambda x: x["stamp"])
         saves = {x["record"]["version"]: x["record"] for x in ranked if _is_a_save(x)}
-        if len(rivals) == 1 or not saves:
+        gone = {v for x in ranked for v in inherited(x) if v != (x["record"] or NOTHING)["version"]}
+        saves = {version: record for version, record in saves.items() if version not in gone}
+        if not saves:
+            continue
+        entries[key] = entry = entry | {"inherited": sorted({*inherited(entry), *saves})}
+        if len(rivals) == 1:
             continue
         latest = saves.pop(version := max(saves))
         entries[key] = _overruled(entry, latest, version)
         for record in saves.values():
             place, kept = keys.set_aside(key, record)
-            aside = BLANK_ENTRY | {"stamp": record["version"], "record": kept}
+            stamp = record["version"]
+            aside = BLANK_ENTRY | {"stamp": stamp, "record": kept, "inherited": [stamp]}
             first[place] = merged([aside, entries.get(place, aside)])
         if (sharing := entries.get(place := keys.readers_of(key))) and sharing["record"]:
             homes = [x for x in rivals if (x[key]["record"] or NOTHING)["version"] == version]

@@ -18,7 +18,7 @@ from skerry.io.store.protocol.terms import (
     next_after,
     stamp,
 )
-from skerry.io.store.protocol.voter import merged, merged_by_key
+from skerry.io.store.protocol.voter import inherited, merged, merged_by_key
 
 NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that was never saved
 
@@ -27,6 +27,11 @@ class Found(NamedTuple):
     stamp: str
     record: Document
     settled: bool
+    is_inherited: bool = False  # from a store that was joined to this one; only `settle` tells
+
+    def replaces(self, version: str) -> bool:
+        """Whether its save began after that one. Only clocks say so of another store's stamps."""
+        return self.record["version"] > version and not self.is_inherited
 
     def outdates(self, version: str) -> bool:
         """Whether that version's chunks can go."""
@@ -60,7 +65,8 @@ def reserve_again(roster: Roster, key: str, earlier: str, clock: int, nonce: str
         replies = yield from ask(roster.members, "reserve", roster, key, taken)
         _need(len(replies), max(roster.to_read, roster.to_write), roster)
         known = merged(replies.values())
-        is_replaced = (known["record"] or NOTHING)["version"] > taken
+        version = (known["record"] or NOTHING)["version"]
+        is_replaced = version > taken and version not in inherited(known)
         if is_replaced or max(known["promised"], known["stamp"]) < taken:
             return taken
     return (yield from reserve(roster, key, clock, nonce))
@@ -71,7 +77,7 @@ def commit(roster: Roster, key: str, record: Document) -> Procedure[Found]:
     current = yield from settle(roster, key, record["version"], record)
     if not current.settled:
         raise NoQuorum(f"fewer than {roster.to_write} of {_listed(roster)} took the commit")
-    if current.record["version"] < record["version"]:
+    if current.record["version"] != record["version"] and not current.replaces(record["version"]):
         raise Overtaken
     return current
 
@@ -124,7 +130,8 @@ def settle(roster: Roster, key: str, at: str, record: Document) -> Procedure[Fou
         replies = yield from ask(roster.members, "accept", roster, key, at, record)
         stamps = [entry["stamp"] for entry in replies.values()]
         if (settled := stamps.count(at) >= roster.to_write) or max(stamps, default="") <= at:
-            return Found(at, record, settled)
+            is_inherited = any(record["version"] in inherited(x) for x in replies.values())
+            return Found(at, record, settled, is_inherited)
         newest = merged(replies.values())
         at, record = newest["stamp"], newest["record"]
 

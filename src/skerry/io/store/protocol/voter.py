@@ -180,7 +180,15 @@ def merged(entries: Iterable[Document]) -> Document:
     """All that several disks know of one name."""
     entries = list(entries)
     newest = max(entries, key=lambda entry: entry["stamp"])
-    return newest | {mark: max(e[mark] for e in entries) for mark in ("reserved", "promised")}
+    marks = {mark: max(e[mark] for e in entries) for mark in ("reserved", "promised")}
+    versions = sorted({version for entry in entries for version in inherited(entry)})
+    return newest | marks | ({"inherited": versions} if versions else {})
+
+
+def inherited(entry: Document) -> list[str]:
+    """The name's saves that this store took over from those which were joined to make it."""
+    versions: list[str] = entry.get("inherited", [])
+    return versions
 
 
 def merged_by_key(tables: Iterable[Mapping[str, Document]]) -> dict[str, Document]:
