@@ -19,7 +19,7 @@ import zarr
 
 import skerry as sk
 from tests.history import world
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -157,6 +157,18 @@ def swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks():
             if set(zarr.open_array(place, mode="r")[...].tolist()) not in ({1}, {2}):
                 blank.append(str(place))
     assert not blank, f"these open, and are neither the old array nor the new: {blank}"
+
+
+@known_bug
+@case("promise", seconds=120)
+def all_to_all_of_512_workers_sends_only_the_bytes_that_they_lack():
+    """P62: "Between placements with no partial, each worker receives exactly the bytes that it
+    lacks." A worker of 512 already has one part in 512 of its new shard."""
+    with sk.Mesh((16, 32), dry_run=True) as mesh:
+        x = sk.random.default_rng(0).random((23_040,) * 2, placements=[sk.Shard(0)] * 2).persist()
+        x = x.redistribute([sk.Shard(1)] * 2).persist()
+        share = mesh.stats().bytes_moved / x.nbytes
+    assert share == 511 / 512, f"it sends {share:.2f} times the array"
 
 
 if __name__ == "__main__":
