@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 from pathlib import Path
 from unittest import mock
 
@@ -27,6 +28,12 @@ import contextlib, skerry as sk, xarray as xr
 with sk.Mesh(2, deadline=60), contextlib.suppress(sk.StoreError):
     ones = xr.Dataset({"sst": (("time", "x"), sk.ones((1000, 50)))})
     ones.to_zarr("ocean.zarr", region={"time": slice(0, 1000)})
+"""
+STOPS_AS_IT_PUBLISHES = f"""
+import time
+from skerry.io.formats import errands
+errands.begin_publishing = lambda: (print(flush=True), time.sleep(600))
+{FILLS_A_REGION}
 """
 
 
@@ -169,6 +176,41 @@ def all_to_all_of_512_workers_sends_only_the_bytes_that_they_lack():
         x = x.redistribute([sk.Shard(1)] * 2).persist()
         share = mesh.stats().bytes_moved / x.nbytes
     assert share == 511 / 512, f"it sends {share:.2f} times the array"
+
+
+@known_bug
+@case("hang", seconds=180)
+def write_that_waits_for_another_writer_tells_of_a_dead_worker():
+    """P6: after a crash, "every operation in flight fails on all ranks within 30 s".
+
+    Another script is slow to publish, so this one's write waits for its claim. A worker then dies.
+    """
+
+    def write():
+        twos = xr.Dataset({"sst": (DIMS, sk.full((1000, 50), 2.0, device=mesh))})
+        twos.to_zarr("ocean.zarr", region={"time": slice(1000, 2000)})
+
+    def is_waiting():
+        frames = (x for top in sys._current_frames().values() for x, _ in traceback.walk_stack(top))
+        return any(frame.f_code.co_name == "claimed" for frame in frames)
+
+    chunks = {"sst": {"chunks": (500, 50)}}
+    xr.Dataset({"sst": (DIMS, np.zeros((2000, 50)))}).to_zarr("ocean.zarr", encoding=chunks)
+    words = sys.executable, "-c", STOPS_AS_IT_PUBLISHES
+    with (
+        contextlib.closing(sk.Mesh(2)) as mesh,
+        concurrent.futures.ThreadPoolExecutor() as threads,
+        subprocess.Popen(words, stdout=subprocess.PIPE) as first,
+    ):
+        try:
+            assert first.stdout.readline(), "the case was not set up"
+            second = threads.submit(write)
+            assert world.until(is_waiting, 60), "the case was not set up"
+            os.kill(mesh.workers[0].pid, signal.SIGKILL)
+            assert concurrent.futures.wait([second], 30).done, "it still waited after 30 s"
+            assert isinstance(second.exception(), (sk.MeshError, sk.StoreError))
+        finally:
+            first.kill()
 
 
 if __name__ == "__main__":

@@ -1,0 +1,26 @@
+# A write that waits for another writer does not tell of a dead worker
+
+Kind: hang. State: open.
+
+## How it showed
+
+In [a check of the promises](promise-checks.md) (seed 5005), a script was killed as it published a region in S3. The next write waited 45 s for its
+leases. A worker was killed meanwhile, and the call went on for 30.1 s more and then returned. P6 asks for an error within 30 s. The values were right.
+On a file system the wait lasts for as long as the other writer holds its claim.
+
+## Cause
+
+`Errand.run` watches the file system and signals, but not the mesh. And the leases of a dead writer lapse one after another, each in 20 s, though
+`_has_ended` could tell at once that their holder has gone.
+
+## Fix
+
+None yet. An errand that has not begun to publish could be given up when the mesh of its arrays fails and will not recover by itself.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/history/cases_found.py`: `write_that_waits_for_another_writer_tells_of_a_dead_worker`.
