@@ -6,7 +6,7 @@ Kind: hang. State: open.
 
 In [a check of the promises](promise-checks.md) (seed 5005), a script was killed as it published a region in S3. The next write waited 45 s for its
 leases. A worker was killed meanwhile, and the call went on for 30.1 s more and then returned. P6 asks for an error within 30 s. The values were right.
-On a file system the wait lasts for as long as the other writer holds its claim.
+On a file system the wait lasts for as long as the other writer is alive and holds its claim.
 
 ## Cause
 
