@@ -186,7 +186,7 @@ chaos: setup
 	$(BIN)/python -m tests.chaos.campaign
 
 # A second check of the promises, which shares no code with that one. It needs root, and about
-# 24 cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
+# 28 cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
 .PHONY: history
 history: setup tools
 	$(BIN)/python -m tests.history.run $(HISTORY)

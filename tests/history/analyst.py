@@ -12,6 +12,7 @@ shuffled rounds, so a short run has them all. The usual faults go on meanwhile. 
 import collections
 import contextlib
 import functools
+import importlib
 import json
 import os
 import select
@@ -25,12 +26,13 @@ from unittest import mock
 
 import numpy as np
 import psutil
+import xarray as xr
 import zarr
 
 import skerry as sk
 from tests.history import functions, jobs, writes
 from tests.history.client import Client
-from tests.history.world import family, send, until
+from tests.history.world import SKERRY, family, send, until
 
 ROWS = sk.Shard(0), sk.Shard(0)
 LONG = 360  # rows in a file whose writing lasts long enough for a fault to strike it
@@ -45,6 +47,13 @@ PAIRS += [("nc", "add", "add"), ("nc", "w", "w"), ("nc", "add", "w")]
 # xarray and HDF5 have refusals of their own for a file that another program is changing.
 CONTESTED = ["StoreError", "OSError", "ValueError", "KeyError"]
 REFUSED = ["PlanError", "StoreError", "ValueError", "TypeError"]
+EXPLAINED = """
+import sys
+sys.path.append({!r})
+from tests.history import writes
+writes.perform({})
+"""
+CALIBRATION = "GAIN = {}\ndef correct(rows):\n    return rows * GAIN + {}\n"
 EPISODES = {}
 
 
@@ -81,6 +90,13 @@ def listing(folder):
             with contextlib.suppress(OSError):
                 found.add((parent, name, os.stat(f"{parent}/{name}").st_mtime_ns))
     return found
+
+
+def objects(url):
+    """The same in a bucket, which is not asked so often that it does nothing else."""
+    time.sleep(0.1)
+    found = writes.objects_beside(url).items()
+    return {(name, x["e_tag"]) for name, x in found if "/c/" in name or "/chunks/" in name}
 
 
 class Guest:
@@ -208,6 +224,8 @@ class Analyst(Client):
         """It gives the fields that all writes to the file share. A long one has many chunks."""
         chunk = 4 if rows < LONG else 1
         file = {"path": str(self.place / f"ocean.{suffix}"), "rows": rows, "chunk": chunk}
+        if suffix == "zarr" and (bucket := self.settings["bucket"]):  # Its chunks take far longer.
+            file |= {"path": f"{bucket}/{self.place.name}/ocean.zarr", "rows": min(rows, 48)}
         self.write_plainly(self.new_write(file, "create"))
         return file
 
@@ -228,10 +246,15 @@ class Analyst(Client):
 
     def progress(self, file, stage):
         """A test of whether a write has stored some new data, or has taken some old data away."""
-        before, enough = listing(self.place), 1 if file["path"].endswith(".nc") else 4
+
+        def now():
+            return objects(file["path"]) if "://" in file["path"] else listing(self.place)
+
+        with self.away():
+            before, enough = now(), 1 if file["path"].endswith(".nc") else 4
         if stage == "stored":
-            return lambda: len(listing(self.place) - before) >= enough
-        return lambda: len(before - listing(self.place)) >= enough
+            return lambda: len(now() - before) >= enough
+        return lambda: len(before - now()) >= enough
 
     def write(self, write, **fields):
         def work():
@@ -247,7 +270,8 @@ class Analyst(Client):
                 writes.create(write["path"], write["number"], write["rows"], write["chunk"])
             else:
                 data = writes.values(write["number"], write["rows"])
-                zarr.open_array(write["path"], path="sst", mode="r+")[write["start"] :] = data
+                store = writes.store_at(write["path"])
+                zarr.open_array(store, path="sst", mode="r+")[write["start"] :] = data
         self.note_guest(write, {"began": began, "end": time.monotonic(), "outcome": "ok"})
 
     def note_guest(self, write, answer, **fields):
@@ -268,19 +292,26 @@ class Analyst(Client):
                 self.guest = Guest()
         return self.guest
 
-    @episode(4)
+    @episode(6)
     def dry_write(self):
         """A write is sized, and then made."""
 
         def work():
             if dry == "explain":
                 sk.explain(lambda: writes.perform(write), show=False)
+            elif dry == "command":
+                (script := self.place / "job.py").write_text(EXPLAINED.format(os.getcwd(), write))
+                words = *SKERRY, "explain", script, "--mesh=2x2"
+                done = subprocess.run(words, capture_output=True, text=True, start_new_session=True)
+                return {"status": done.returncode, "output": done.stderr[-600:]}
             else:
                 with sk.Mesh((4, 4), dry_run=True):
                     writes.perform(write)
 
-        (suffix, mode), dry = self.any_mode(), self.draw("explain", "dry_run")
+        (suffix, mode), dry = self.any_mode(), self.draw("explain", "dry_run", "command")
         write = self.new_write(file := self.new_file(suffix), mode)
+        habits = ["plain", "plain", "delays"] + ["many"] * (suffix == "nc")
+        write["habit"] = self.draw(*habits + ["clears"] * 2 * (mode == "w"))
         with self.away():
             self.call("write", work, **write, dry=dry, may_raise=REFUSED)
         self.tidy()
@@ -297,6 +328,8 @@ class Analyst(Client):
         write = self.new_write(
             file := self.new_file(suffix, 48 if stage == "computing" else LONG), mode
         )
+        if suffix == "nc":
+            write["habit"] = self.draw("plain", "plain", "many")
         if stage == "computing":
             write["gate"], is_time = self.gate(4), self.is_at_the_gate
         else:
@@ -506,6 +539,27 @@ class Analyst(Client):
         self.call("settings", work, want=want, promise="P40", way=way)
 
     @episode()
+    def module_that_is_edited(self):
+        """Each result must come of the module as it was, though a lost worker has it run again."""
+
+        def work():
+            x = sk.asarray(data).redistribute(ROWS)
+            for gain, offset in (2, 1), (30, 400):
+                (self.place / f"{name}.py").write_text(CALIBRATION.format(gain, offset))
+                importlib.invalidate_caches()
+                module = importlib.reload(importlib.import_module(name))
+                results.append(by_rows(module.correct, x))
+            return got(*results)
+
+        data, results, name = self.field(), [], f"calibration_{next(self.numbers)}"
+        want, mesh = [jobs.digest(data * 2 + 1, data * 30 + 400)], self.mesh
+        with mock.patch.object(sys, "path", [*sys.path, str(self.place)]):
+            if self.attempt("edited", work, want=want, promise="P40"):
+                self.lose_a_worker()
+                if self.mesh is mesh:
+                    self.call("read_edited", lambda: got(*results), want=want, promise="P40")
+
+    @episode()
     def function_that_changes_numpys_settings(self):
         def work():
             x = sk.asarray(data).redistribute(ROWS)
@@ -550,6 +604,33 @@ class Analyst(Client):
         path = self.archive(data)
         self.call("read_persisted", work, want=[jobs.digest(data)], promise="P57", way=way)
 
+    @episode(3)
+    def persist_remove_and_harm(self):
+        """The array must outlast a fault too, even on a mesh that was given no store."""
+
+        def work():
+            if way == "xarray":
+                opened = xr.open_zarr(path, chunked_array_type="skerry", chunks={})
+                held.append(opened.persist().sst.data)
+            else:
+                held.append(sk.open_zarr(path, "sst").persist())
+
+        way, has_store = self.draw("array", "xarray"), self.draw(True, False, False)
+        data, held, path = np.tile(self.field(1000), 2), [], str(self.place / "sst.zarr")
+        with self.away():
+            xr.Dataset({"sst": (writes.DIMS, data)}).to_zarr(path)
+        if not has_store:
+            self.close()
+            with mock.patch.dict(self.settings["mesh"]):
+                self.settings["mesh"].pop("store", None)
+                self.open()
+        mesh = self.mesh
+        if self.attempt("persist", work, way=way, has_store=has_store) is not None:
+            shutil.rmtree(path)
+            self.harm_moves(mesh, held, data, "read_kept", promise="P57", has_store=has_store)
+        if not has_store and self.mesh:
+            self.close()
+
     @episode()
     def save_and_remove(self):
         """A recovery has the save to start from."""
@@ -566,7 +647,57 @@ class Analyst(Client):
             if self.mesh is mesh:
                 self.call("read_saved", lambda: got(*held), want=[jobs.digest(data)], promise="P30")
 
+    # Moves that let go of their source
+
+    def harm_moves(self, mesh, held, data, op, **fields):
+        """The only reference to an array is in `held`. Moves of it are cut short, three times."""
+
+        def work():
+            for way in ways:
+                state[0] = jobs.large_move(sk, state[0][0], way), [*state[0][1], way]
+                mesh.wait()
+
+        state = [(held.pop(), [])]
+        for _ in range(3):
+            kind = self.draw("ctrl_c", "ctrl_c", "alarm", "kill_worker", "ctrl_c")
+            ways = [self.rng.randrange(7) for _ in range(12)]
+            if self.mesh is mesh:
+                with self.after(self.rng.random() * self.draw(0.1, 0.4, 1.5), kind):
+                    self.call("large_moves", work, harm=kind)
+                self.tidy()
+            if self.mesh is mesh:
+                with self.away():
+                    for way in state[0][1]:
+                        data = jobs.large_move(np, data, way)
+                    state[0], want = (state[0][0], []), [jobs.digest(data)]
+                self.attempt(op, lambda: got(state[0][0]), want=want, harm=kind, **fields)
+
+    @episode(2)
+    def large_moves_that_are_cut_short(self):
+        def work():
+            held.append(sk.asarray(data).redistribute(ROWS) + 0)
+
+        data, held, mesh = np.tile(self.field(1800), 4)[:, :1800], [], self.mesh
+        if self.attempt("create", work) is not None:
+            self.harm_moves(mesh, held, data, "read_moved", promise="P26")
+
     # Waiting
+
+    @episode(2)
+    def handler_that_stops_the_mesh(self):
+        """As a script does that Slurm has warned. The write must end, and leave a sound file."""
+        way, mesh, (suffix, mode) = self.draw("close", "cancel"), self.mesh, self.any_mode()
+        write = self.new_write(file := self.new_file(suffix, LONG), mode)
+        is_time = self.progress(file, self.draw("stored", "stored", "replaced"))
+        honest = ["CancelledError", "StoreError", *["MeshError"] * (way == "close")]
+        signal.signal(signal.SIGUSR1, lambda *_: getattr(mesh, way)())
+        with self.when(is_time, lambda: os.kill(os.getpid(), signal.SIGUSR1)):
+            self.write(write, harm=f"handler_{way}", may_raise=honest, limit=120, promise="P27")
+        signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+        if way == "close":
+            self.close()
+        self.tidy()
+        self.look(file)
 
     @episode(recovers=False)
     def long_plan(self):

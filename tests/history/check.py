@@ -272,6 +272,8 @@ def errors_have_causes(history):
         if call["op"] == "read_persisted" and kinds & OWN_ERRORS and "is gone" in call["text"]:
             if not is_disturbed(history, call):
                 yield "P57", call, "an array that was persisted still needed its file"
+        elif call["op"] == "read_kept" and " gone" in call["text"]:
+            yield "P57", call, "an array that was persisted did not outlast a fault"
         elif "MeshError" in kinds and "out of time" in call["text"]:
             yield "P34", call, "a mesh with a store did not outlive its time limit"
         elif call["op"] == "read_saved" and "is gone" in call["text"]:
@@ -326,7 +328,7 @@ def writes_add_up(history):
         if look["path"] not in spoilt and not files.is_explained(look, made):
             spoilt.add(look["path"])
             story = [
-                " ".join(x[key] for key in ("dry", "mode", "harm", "event") if key in x)
+                " ".join(x[key] for key in ("dry", "habit", "mode", "harm", "event") if key in x)
                 for x in sorted(made, key=lambda x: x["t"])[1:]
             ]
             why = f"{Path(look['path']).suffix} is not what these leave: {', '.join(story)}"
@@ -397,7 +399,7 @@ def report(folders):
         found = sorted(violations(events), key=lambda x: x[0])
         for promise, group in itertools.groupby(found, lambda x: x[0]):
             for _, event, why in list(group)[:12]:
-                keys = "call", "op", "way", "mode", "harm", "name", "kind", "tool", "text"
+                keys = "call", "op", "way", "mode", "habit", "harm", "name", "kind", "tool", "text"
                 what = (event.get(key) for key in keys)
                 what = " ".join(" ".join(map(str, filter(None, what))).split())
                 print(f"  {promise} at {event['t']:.1f}: {why}: {what[:300]}")

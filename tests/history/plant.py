@@ -86,6 +86,12 @@ def a_partial_counted_twice(f):
     f.change("partials", got="0")
 
 
+@plants("P57")
+def a_persisted_array_that_a_recovery_reads_from_its_file(f):
+    f.fault("kill_worker", dooms=[], may_fail=True)
+    f.call("read_kept", "error", kinds=["StoreError"], text="sst.zarr is gone")
+
+
 @plants("P4")
 def a_stale_load(f):
     f.change("load", lambda x: x["name"] == "hot" and "without" not in x, **f.first_of_hot())

@@ -45,6 +45,18 @@ MailProg=/bin/true
 PartitionName=all Nodes=ALL Default=YES
 NodeName=n0 NodeAddr=10.7.0.1 CPUs=64 RealMemory=64000
 """
+# The imitation of S3 takes one request at a time, or its conditional writes would not be atomic.
+S3 = """
+import io, logging, threading, moto.server, werkzeug.serving
+logging.disable(logging.INFO)
+bucket, turn = moto.server.create_backend_app("s3"), threading.Lock()
+bucket.test_client().put("/ocean")
+def serve(request, respond):
+    body = request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+    with turn:
+        return bucket({**request, "wsgi.input": io.BytesIO(body)}, respond)
+werkzeug.serving.run_simple("127.0.0.1", 9000, serve, threaded=True)
+"""
 
 
 def shell(command, inside=()):
@@ -76,6 +88,7 @@ class Folder:
 
     machines, has_network, hosts_workers = 0, False, False  # of the machines that have disks
     faults = ()  # If there are any, its machines meet only these.
+    bucket = None  # If there is one, the analysts' Zarr stores are in it.
 
     def __init__(self, folder, seed):
         self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
@@ -103,9 +116,10 @@ class Folder:
         settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
         settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
         settings |= {"shapes": [[2, 2], [1, 3], [3, 1], [2, 3]], "store": self.store, **more}
+        settings |= {"bucket": self.bucket, "episodes": self.episodes}
         self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
         module = "tests.history.analyst" if "analyst" in role else "tests.history.client"
-        words = sys.executable, "-m", module, json.dumps(settings | {"episodes": self.episodes})
+        words = sys.executable, "-m", module, json.dumps(settings)
         self.clients[role] = who, self.spawn(words, who)
 
     def tool(self, *words, **fields):
@@ -130,8 +144,25 @@ class Folder:
         return True
 
 
+class Bucket(Folder):
+    """The same, but the store and the analysts' Zarr stores are in an imitation of S3."""
+
+    bucket = "s3://ocean/files"
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        os.environ.update(AWS_ENDPOINT_URL="http://127.0.0.1:9000", AWS_REGION="us-east-1")
+        os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
+        self.spawn([sys.executable, "-c", S3], "s3")
+        self.store = ["s3://ocean/store"]
+        self.mesh = {"machines": 3, "store": self.store[0]}
+
+    def is_whole(self):
+        return not subprocess.call(["sh", "-c", "ss -Htln | grep -q :9000"])
+
+
 class StandIns(Folder):
-    """The same, but each stand-in machine has a disk. To be off is to have no such folder."""
+    """As in `Folder`, but each stand-in machine has a disk. To be off is to have no such folder."""
 
     machines = 3
 
@@ -315,4 +346,4 @@ class Slurm(Folder):
 
 
 WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
-WORLDS |= {"pair": Pair, "slurm": Slurm}
+WORLDS |= {"pair": Pair, "slurm": Slurm, "bucket": Bucket}

@@ -7,12 +7,14 @@ with a mesh of its own, which makes the writes that it is sent and answers with 
 import contextlib
 import functools
 import json
+import shutil
 import sys
 import time
 import warnings
 from pathlib import Path
 
 import numpy as np
+import obstore.store
 import xarray as xr
 import zarr
 
@@ -33,13 +35,22 @@ def dates(rows):
     return xr.date_range("2020", periods=rows).values
 
 
+def bucket_at(url):
+    return obstore.store.from_url(url, client_options={"allow_http": True})
+
+
+def store_at(path):
+    """What zarr and xarray are given, since they would need s3fs for a bucket's URL."""
+    return zarr.storage.ObjectStore(bucket_at(path)) if "://" in path else path
+
+
 def create(path, number, rows, chunk):
     data = values(number, rows)
     dataset = xr.Dataset({"sst": (DIMS, data), "kept": (("depth", "x"), data[:4])})
     if path.endswith(".nc"):
         dataset.to_netcdf(path)
     else:
-        dataset.to_zarr(path, encoding={"sst": {"chunks": (chunk, COLUMNS)}})
+        dataset.to_zarr(store_at(path), encoding={"sst": {"chunks": (chunk, COLUMNS)}})
 
 
 def source(write):
@@ -56,24 +67,36 @@ def source(write):
 
 
 def perform(write, make=source):
-    path, mode, x = write["path"], write["mode"], make(write)
+    """Its `habit` is another way for a script to make the same write."""
+    path, mode, x, habit = write["path"], write["mode"], make(write), write.get("habit")
     chunks = write["chunk"], COLUMNS
+    if habit == "clears" and "://" not in path:
+        Path(path).unlink() if path.endswith(".nc") else shutil.rmtree(path)
     if mode == "overwrite":
         return sk.to_zarr(x, path, "sst", chunks=chunks, overwrite=True, dimension_names=DIMS)
     name = f"v{write['number']}" if mode == "add" else "sst"
     dataset = xr.Dataset({name: (DIMS, x)})
     if mode == "add":
         dataset["time"] = "time", dates(write["rows"]), {}, {"units": UNITS[write["number"] % 2]}
-    if path.endswith(".nc"):
-        return dataset.to_netcdf(path, mode={"add": "a"}.get(mode, mode))
-    if mode in ("w", "add"):
-        return dataset.to_zarr(path, mode=mode[0], encoding={name: {"chunks": chunks}})
-    if mode == "append":
-        return dataset.to_zarr(path, append_dim="time")
-    if mode == "region":
-        rows = slice(write["start"], write["start"] + write["rows"])
-        return dataset.to_zarr(path, region={"time": rows})
-    return dataset.to_zarr(path, mode="r+")
+    options = {"mode": {"add": "a", "flip": "r+"}.get(mode, mode)}
+    if path.endswith(".nc") and habit == "many":
+        return xr.save_mfdataset([dataset], [path], **options)
+    if path.endswith(".zarr") and mode in ("w", "add"):
+        options["encoding"] = {name: {"chunks": chunks}}
+    elif mode == "append":
+        options = {"append_dim": "time"}
+    elif mode == "region":
+        options = {"region": {"time": slice(write["start"], write["start"] + write["rows"])}}
+    to_file = dataset.to_netcdf if path.endswith(".nc") else dataset.to_zarr
+    if habit == "delays":
+        return to_file(store_at(path), compute=False, **options).compute()
+    return to_file(store_at(path), **options)
+
+
+def objects_beside(url):
+    """The URL and the details of each object in the folder that holds this store."""
+    folder = url.rpartition("/")[0]
+    return {f"{folder}/{x['path']}": x for x in bucket_at(folder).list().collect()}
 
 
 def labels_of(data):
@@ -94,15 +117,18 @@ def look(path):
     """What another program finds there. If that is no array, the arrays that lie beside it."""
     found, hidden, litter, trouble = {}, [], [], None
     try:
-        with xr.open_dataset(path, engine="netcdf4" if path.endswith(".nc") else "zarr") as dataset:
+        engine = "netcdf4" if path.endswith(".nc") else "zarr"
+        with xr.open_dataset(store_at(path), engine=engine) as dataset:
             found = {name: labels_of(x.values) for name, x in dataset.variables.items()}
     except Exception as error:
         trouble = repr(error)
     if "sst" not in found:
-        for metadata in Path(path).parent.glob("**/zarr.json"):
+        names = objects_beside(path) if "://" in path else Path(path).parent.glob("**/zarr.json")
+        for place, _, name in (str(x).rpartition("/") for x in names):
             with contextlib.suppress(Exception):
-                rows = labels_of(zarr.open_array(metadata.parent, mode="r")[...])
-                (litter if "/.skerry-" in str(metadata) else hidden).append(rows)
+                if name == "zarr.json":
+                    rows = labels_of(zarr.open_array(store_at(place), mode="r")[...])
+                    (litter if "/.skerry-" in place else hidden).append(rows)
     return {"found": found, "hidden": hidden, "litter": litter, "text": trouble}
 
 
