@@ -20,6 +20,7 @@ import zarr
 
 import skerry as sk
 from tests.history import world
+from tests.io.formats.cases_files import s3_server
 from tests.support.cases import case, known_bug, main
 
 DIMS = "time", "x"
@@ -34,6 +35,14 @@ import time
 from skerry.io.formats import errands
 errands.begin_publishing = lambda: (print(flush=True), time.sleep(600))
 {FILLS_A_REGION}
+"""
+LOADS_WHEN_TOLD = """
+import skerry as sk
+with sk.Mesh(1, store="s3://ocean/store"):
+    sk.save(sk.ones(8), "ones")
+    input("\\n")
+    print(flush=True)
+    assert float(sk.load("ones").sum()) == 8
 """
 
 
@@ -211,6 +220,28 @@ def write_that_waits_for_another_writer_tells_of_a_dead_worker():
             assert isinstance(second.exception(), (sk.MeshError, sk.StoreError))
         finally:
             first.kill()
+
+
+@known_bug
+@case("crash", seconds=180)
+def driver_that_is_suspended_in_a_request_to_s3_fails_nothing():
+    """P21: "a suspended driver [...] fails nothing".
+
+    The bucket takes two seconds over a request, and in that time the script is suspended for 25.
+    """
+    words = sys.executable, "-c", LOADS_WHEN_TOLD
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with s3_server() as (server, _), subprocess.Popen(words, **pipes) as script:
+        assert script.stdout.readline(), "the case was not set up"
+        server.send_signal(signal.SIGSTOP)
+        os.write(script.stdin.fileno(), b"\n")
+        script.stdout.readline()
+        time.sleep(2)
+        script.send_signal(signal.SIGSTOP)
+        server.send_signal(signal.SIGCONT)
+        time.sleep(25)
+        script.send_signal(signal.SIGCONT)
+        assert script.wait() == 0, "the load was refused"
 
 
 if __name__ == "__main__":
