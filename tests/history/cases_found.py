@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 from pathlib import Path
 from unittest import mock
 
@@ -19,7 +20,8 @@ import zarr
 
 import skerry as sk
 from tests.history import world
-from tests.support.cases import case, main
+from tests.io.formats.cases_files import s3_server
+from tests.support.cases import case, known_bug, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -27,6 +29,20 @@ import contextlib, skerry as sk, xarray as xr
 with sk.Mesh(2, deadline=60), contextlib.suppress(sk.StoreError):
     ones = xr.Dataset({"sst": (("time", "x"), sk.ones((1000, 50)))})
     ones.to_zarr("ocean.zarr", region={"time": slice(0, 1000)})
+"""
+STOPS_AS_IT_PUBLISHES = f"""
+import time
+from skerry.io.formats import errands
+errands.begin_publishing = lambda: (print(flush=True), time.sleep(600))
+{FILLS_A_REGION}
+"""
+LOADS_WHEN_TOLD = """
+import skerry as sk
+with sk.Mesh(1, store="s3://ocean/store"):
+    sk.save(sk.ones(8), "ones")
+    input("\\n")
+    print(flush=True)
+    assert float(sk.load("ones").sum()) == 8
 """
 
 
@@ -157,6 +173,75 @@ def swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks():
             if set(zarr.open_array(place, mode="r")[...].tolist()) not in ({1}, {2}):
                 blank.append(str(place))
     assert not blank, f"these open, and are neither the old array nor the new: {blank}"
+
+
+@known_bug
+@case("promise", seconds=120)
+def all_to_all_of_512_workers_sends_only_the_bytes_that_they_lack():
+    """P62: "Between placements with no partial, each worker receives exactly the bytes that it
+    lacks." A worker of 512 already has one part in 512 of its new shard."""
+    with sk.Mesh((16, 32), dry_run=True) as mesh:
+        x = sk.random.default_rng(0).random((23_040,) * 2, placements=[sk.Shard(0)] * 2).persist()
+        x = x.redistribute([sk.Shard(1)] * 2).persist()
+        share = mesh.stats().bytes_moved / x.nbytes
+    assert share == 511 / 512, f"it sends {share:.2f} times the array"
+
+
+@known_bug
+@case("hang", seconds=180)
+def write_that_waits_for_another_writer_tells_of_a_dead_worker():
+    """P6: after a crash, "every operation in flight fails on all ranks within 30 s".
+
+    Another script is slow to publish, so this one's write waits for its claim. A worker then dies.
+    """
+
+    def write():
+        twos = xr.Dataset({"sst": (DIMS, sk.full((1000, 50), 2.0, device=mesh))})
+        twos.to_zarr("ocean.zarr", region={"time": slice(1000, 2000)})
+
+    def is_waiting():
+        frames = (x for top in sys._current_frames().values() for x, _ in traceback.walk_stack(top))
+        return any(frame.f_code.co_name == "claimed" for frame in frames)
+
+    chunks = {"sst": {"chunks": (500, 50)}}
+    xr.Dataset({"sst": (DIMS, np.zeros((2000, 50)))}).to_zarr("ocean.zarr", encoding=chunks)
+    words = sys.executable, "-c", STOPS_AS_IT_PUBLISHES
+    with (
+        contextlib.closing(sk.Mesh(2)) as mesh,
+        concurrent.futures.ThreadPoolExecutor() as threads,
+        subprocess.Popen(words, stdout=subprocess.PIPE) as first,
+    ):
+        try:
+            assert first.stdout.readline(), "the case was not set up"
+            second = threads.submit(write)
+            assert world.until(is_waiting, 60), "the case was not set up"
+            os.kill(mesh.workers[0].pid, signal.SIGKILL)
+            assert concurrent.futures.wait([second], 30).done, "it still waited after 30 s"
+            assert isinstance(second.exception(), (sk.MeshError, sk.StoreError))
+        finally:
+            first.kill()
+
+
+@known_bug
+@case("crash", seconds=180)
+def driver_that_is_suspended_in_a_request_to_s3_fails_nothing():
+    """P21: "a suspended driver [...] fails nothing".
+
+    The bucket takes two seconds over a request, and in that time the script is suspended for 25.
+    """
+    words = sys.executable, "-c", LOADS_WHEN_TOLD
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with s3_server() as (server, _), subprocess.Popen(words, **pipes) as script:
+        assert script.stdout.readline(), "the case was not set up"
+        server.send_signal(signal.SIGSTOP)
+        os.write(script.stdin.fileno(), b"\n")
+        script.stdout.readline()
+        time.sleep(2)
+        script.send_signal(signal.SIGSTOP)
+        server.send_signal(signal.SIGCONT)
+        time.sleep(25)
+        script.send_signal(signal.SIGCONT)
+        assert script.wait() == 0, "the load was refused"
 
 
 if __name__ == "__main__":
