@@ -11,6 +11,7 @@ import threading
 
 import pytest
 
+from skerry.ops.shipping import pickling
 from tests.api.test_shipping import mapped, module  # noqa: F401
 
 NUMBERS = itertools.count()
@@ -262,7 +263,9 @@ def test_another_thread_may_be_using_the_package(mesh, module):  # noqa: F811
     (thread := threading.Thread(target=package.work, args=[stop])).start()
     sys.setswitchinterval(1e-5)
     try:
-        assert all(mapped(lambda a: a * package.answer()) == 1 for _ in range(3))
+        for _ in range(100):
+            pickling.dumps(package.answer)
+        assert mapped(lambda a: a * package.answer()) == 1
     finally:
         sys.setswitchinterval(interval)
         stop.set()
@@ -309,6 +312,7 @@ import ctypes, os
 _library = ctypes.CDLL(os.path.dirname(__file__) + "/gain.so")
 def set_gain(k): _library.set_gain(k)
 def amplify(k): _library.set_gain(k)
+def set_memory_pool(): _library.answer()
 def answer(): return _library.answer()
 """
 SCRIPT = """
@@ -332,6 +336,7 @@ with sk.Mesh(2):
         ("wrapper.set_gain(2)", "wrapper.answer()", "refused"),
         ("wrapper.set_gain(2)", "(wrapper.set_gain(3) or wrapper.answer())", "3.0"),
         ("wrapper.set_gain(2)", "4", "4.0"),
+        ("wrapper.set_memory_pool()", "wrapper.answer()", "1.0"),
     ],
 )
 def test_a_setting_in_a_compiled_library_holds_or_is_refused(tmp_path, line, answer, printed):

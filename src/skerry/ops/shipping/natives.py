@@ -28,7 +28,9 @@ _MOST_WRAPPERS = 6  # functions between a line and the compiled code that it is 
 _SETTER = re.compile(
     r"_*([Ss]et|[Ii]nit|initiali[sz]e|setup|configure|enable|disable|use)(_|[A-Z]|$)"
 )
-_OF_THE_PROCESS = re.compile(r"thread|cpu|log|verbos|debug|cache", re.IGNORECASE)
+_OF_THE_PROCESS = re.compile(
+    r"thread|cpu|log|verbos|debug|cache|memory|signal_handler", re.IGNORECASE
+)
 
 
 class Line(NamedTuple):
