@@ -412,9 +412,9 @@ def spill_that_is_damaged_while_it_is_written_over_is_noticed():
             assert least == 1, f"the least of numbers from 1 up is {least}"
 
 
-def _with_a_new_file_damaged(operation):
+def _with_a_new_file_damaged(operation, least=0):
     """`operation` of the numbers from 1 up, unless it raises. The start of the first spill file
-    that it makes is zeroed once its middle has been written."""
+    of `least` bytes that it makes is zeroed once its middle has been written."""
     count = 2**23
     with sk.Mesh(2, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:
         x = (sk.arange(count) * 7919 % count + 1.0).persist()
@@ -426,7 +426,7 @@ def _with_a_new_file_damaged(operation):
                     with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
                         status = os.fstat(descriptor := file.fileno())
                         is_begun = any(os.pread(descriptor, 8, status.st_size // 4))
-                        if status.st_ino not in old and is_begun:
+                        if status.st_ino not in old and is_begun and status.st_size >= least:
                             return os.pwrite(descriptor, bytes(4096), 0)
             return None
 
@@ -471,14 +471,15 @@ def spill_that_is_damaged_while_counts_are_added_to_it_is_noticed():
 
 @case("wrong", seconds=90)
 def spill_that_is_damaged_while_it_is_assigned_to_is_noticed():
-    """An assignment by integers raises, or is right."""
+    """An assignment by integers raises, or is right, as does `bincount`, if its target is hit."""
 
     def assigned(x):
         (y := sk.zeros_like(x))[sk.arange(x.size) * 7919 % x.size] = x
         return y
 
-    result = _with_a_new_file_damaged(assigned)
-    assert result is None or result.min() == 1, "an element has not been assigned"
+    for operation in assigned, lambda x: sk.bincount((x - 1).astype(int)):
+        result = _with_a_new_file_damaged(operation, least=2**25)
+        assert result is None or result.min() == 1, "an element has not been assigned"
 
 
 @known_bug
@@ -486,8 +487,9 @@ def spill_that_is_damaged_while_it_is_assigned_to_is_noticed():
 def spill_that_is_damaged_while_a_histogram_is_added_up_is_noticed():
     """Cause: a kernel that adds to its result many times, as do histograms, totals of groups and
     products of matrices, is sealed only as it ends. Fix: keep a balance, as `ufunc.at` does."""
-    result = _with_a_new_file_damaged(lambda x: sk.histogram(x, 2**21, (1, 2**23 + 1))[0])
-    assert result is None or result.min() == 4, "a number has not been counted"
+    for _ in range(12):  # Only some damage falls where it goes unnoticed.
+        result = _with_a_new_file_damaged(lambda x: sk.histogram(x, 2**21, (1, 2**23 + 1))[0])
+        assert result is None or result.min() == 4, "a number has not been counted"
 
 
 @case("wrong", seconds=90)
