@@ -86,6 +86,9 @@ refused such a write, and loads the whole library at `import skerry`.
 for writing is closed as it ends, and what it has made is gone, unless that was its input.
 A report that a block writes over the last one is left out too, with a line in the log: nothing tells it from the job's output.
 
+The stand-ins for `Dataset` and `File` are not classes, so `type(x) is Dataset` is false during a look, and xarray then refuses an open
+`Dataset` that comes with `group=`. What a C library or a pool has put in the look's folder is removed only in pretence.
+
 A program that a look starts cannot gain privileges, as `sudo` does, and waits for the driver at each change of a file. A look refuses
 even a new remote place to zarr and fsspec, unless xarray is writing it.
 

@@ -523,3 +523,16 @@ def test_a_program_in_a_daemon_thread_does_not_keep_python_from_ending(folder):
     """
     with subprocess.Popen([sys.executable, "-c", script], stdin=PIPE) as process:
         assert process.wait(60) == 0
+
+
+def test_a_job_may_rename_what_came_unseen_to_its_own_folder(mesh, folder):
+    def job():
+        os.mkdir("new")
+        unseen.communicate("printf whole > new/part")
+        os.rename("new/part", "new/whole")
+        assert os.listdir("new") == ["whole"]
+        shutil.rmtree("new")
+
+    with subprocess.Popen("sh", stdin=PIPE, text=True) as unseen:
+        explained(job)
+    assert Path("new/whole").read_text() == "whole"

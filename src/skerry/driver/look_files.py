@@ -208,7 +208,7 @@ class Files:
 
     def _moved(self, old: str, new: str) -> dict[str, object]:
         """The new names of the look's own files, with their stamps."""
-        own = [x for x in _downwards(old) if x in self.made or x == old]
+        own = [x for x in _downwards(old) if self._is_own(x)]
         return {new + x[len(old) :]: self.made.get(x) for x in own}
 
     def _is_kept(self, path: str) -> bool:
@@ -383,9 +383,13 @@ class Files:
         )
         if not (old and new) or _caller() != "job":
             return original(src, dst, **kwargs)
-        if not (self.is_spared(old) or self.is_spared(new)):
+        # A C library or a pool may have written it, unseen, and a new name loses nothing.
+        is_unseen = self._is_own(os.path.dirname(old)) and self._is_own(os.path.dirname(new))
+        is_unseen = is_unseen and old not in self._copies and not self.is_removed(old)
+        if not ((self.is_spared(old) and not is_unseen) or self.is_spared(new)):
             stamps = self._moved(old, new)
-            original(src, dst, **kwargs)
+            with _unguarded():
+                original(src, dst, **kwargs)
             for path in stamps:
                 is_true = old + path[len(new) :] in self._true and not self.has_pretended
                 (self._true.add if is_true else self._true.discard)(path)

@@ -259,12 +259,13 @@ def _guard_files_and_programs() -> None:
                 _wrap(pool, method, _submit)
     if openers := getattr(sys.modules.get("numpy.lib._datasource"), "_FileOpeners", None):
         _wrap(openers, "__getitem__", _numpys_opener)
+    unaudited = []
     for module, name, guard in look_files.WRAPPED:
         if hasattr(owner := sys.modules.get(module), name) and (owner, name) not in _originals:
             _originals[owner, name] = getattr(owner, name)
             setattr(owner, name, look_files.Wrapper(owner, name, guard, _files_here))
             if guard is look_files.Files.open_in_c:
-                _wrap_imported(vars(owner)[name])
+                unaudited.append(vars(owner)[name])
     for module, kind, name, check in look_remote.CHECKED:
         owner = getattr(sys.modules.get(module), kind, None) if kind else sys.modules.get(module)
         if name in getattr(owner, "__dict__", ()):
@@ -272,7 +273,8 @@ def _guard_files_and_programs() -> None:
     _wrap(subprocess.Popen, "__init__", _start_program)
     if (os, "system") not in _originals:
         _wrap(os, "system", _watching)
-        _wrap_imported(os.system)
+        unaudited.append(os.system)
+    _wrap_imported(unaudited)
     for name in ("posix_spawn", "posix_spawnp"):
         _wrap(os, name, _marking)
 
@@ -283,14 +285,25 @@ def _checking(check: Any, original: Callable[..., Any], /, *args: Any, **kwargs:
     return original(*args, **kwargs)
 
 
-def _wrap_imported(wrapper: Any) -> None:
+def _wrap_imported(wrappers: list[Any]) -> None:
     """No audit event would stop `from netCDF4 import Dataset` in the user's own modules."""
-    for module in list(sys.modules.values()):
-        names = vars(module) if type(module) is ModuleType else {}
-        is_its_own = str(names.get("__name__")).partition(".")[0] in (*_LATECOMERS, "posix")
-        if not (is_its_own or "-packages/" in str(names.get("__file__"))):
-            for name in [k for k, x in list(names.items()) if x is wrapper.__wrapped__]:
-                _originals[module, name], names[name] = wrapper.__wrapped__, wrapper
+    by_original = {id(wrapper.__wrapped__): wrapper for wrapper in wrappers}
+    for module_name in filter(_may_be_users, list(sys.modules) if wrappers else ()):
+        if type(module := sys.modules.get(module_name)) is ModuleType:
+            for name, value in list(vars(module).items()):
+                if wrapper := by_original.get(id(value)):
+                    _originals[module, name] = value
+                    setattr(module, name, wrapper)
+
+
+@functools.cache
+def _may_be_users(name: str) -> bool:
+    package, module = name.partition(".")[0], sys.modules.get(name)
+    if name == "__main__":  # A notebook or `skerry explain` puts another in its place.
+        return True
+    if package in sys.stdlib_module_names or package in (*_LATECOMERS, "skerry"):
+        return False
+    return type(module) is ModuleType and "-packages/" not in str(vars(module).get("__file__"))
 
 
 def _numpys_opener(original: Callable[..., Any], openers: Any, extension: str | None) -> Any:
