@@ -19,6 +19,7 @@ then the source, the halo and the result were held at once. An exchange also rel
   delayed write-back. Formulas and stencils do not, as they are the bodies of loops. The plan takes no credit for this.
 - `x + x.T`, and any elementwise step of an array and a move of it, is one `CombiningExchange`. Each chunk is combined as it arrives, and a page goes
   when both of its uses are over. Between rows and columns, mirrored blocks are swapped in turn; in plain slices, 16 workers still took 2.01.
+  A stack of matrices goes a few matrices at a time instead, since their rows may have under a page: swapped in turn, `x + x.mT` took 2.08.
 
 Only a value that the instruction drops anyway is released, so a cancellation or a fault loses no more than it did.
 
@@ -42,5 +43,5 @@ step takes up to two or three times as long.
 
 ## Tests
 
-`tests/plan/cases_bounds.py`: `a_reshape_that_moves_rows_passes_two_shards`, `adding_a_transpose_passes_two_shards`. `tests/driver/cases_core.py`:
+`tests/plan/cases_bounds.py`: `a_reshape_that_moves_rows_passes_two_shards`, `adding_a_transpose_passes_two_shards`, `adding_the_transposes_of_a_stack_passes_two_shards`. `tests/driver/cases_core.py`:
 `sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards`. `tests/plan/test_moves.py`: the first six.

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 MiB = 2**20
 
@@ -111,6 +111,25 @@ def an_all_to_all_of_512_workers_holds_under_two_shards():
         forget_peaks(mesh)
         x = x.redistribute([sk.Shard(1)] * 2)
         mesh.wait()
+        peak = (memory(mesh, "VmHWM") - base).max()
+    assert peak < max(2 * shard, 1.5 * shard + 4 * MiB), f"{peak / shard:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=300, measured=True, long=True)
+def an_all_to_all_of_tiny_shards_among_hundreds_of_workers_passes_the_floor():
+    """The same, for shards of 2 MiB on 256 workers.
+
+    Cause: the first link to another machine maps 4 MiB of the cipher's code, which is all of the
+    floor, and the links and the lists of pieces take about 5 KiB more for each peer.
+    """
+    side = 256 * 32
+    shard = 8 * side * side // 256
+    with sk.Mesh(256, machines=8) as mesh:
+        base = idle(mesh)
+        x = sk.random.default_rng(0).random((side, side), placements=[sk.Shard(0)]).persist()
+        forget_peaks(mesh)
+        x = x.redistribute([sk.Shard(1)]).persist()
         peak = (memory(mesh, "VmHWM") - base).max()
     assert peak < max(2 * shard, 1.5 * shard + 4 * MiB), f"{peak / shard:.2f} shards"
 

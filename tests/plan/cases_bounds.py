@@ -399,5 +399,51 @@ def saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy():
     assert shards < 2, f"{shards:.2f} shards"
 
 
+@case("promise", seconds=90, measured=True)
+def adding_the_transposes_of_a_stack_passes_two_shards():
+    """The bound, for `x = x + x.mT` of many small matrices, whose rows have under a page."""
+    with sk.Mesh(4) as mesh:
+        base, x = idle(mesh), noise((4, 2000, 64, 64), (sk.Shard(2),))
+        mesh.wait()
+        x = x + x.mT
+        mesh.wait()
+        shards = grown(mesh, base) / (x.nbytes / 4)
+        data = noise(x.shape)[:, ::7].to_numpy()
+        assert np.array_equal(x[:, ::7].to_numpy(), data + data.mT)
+    assert shards < 1.5, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_write_of_one_chunk_for_each_worker_passes_two_shards():
+    """The bound, for a write in which each chunk takes a part of every shard, and is as large.
+
+    Cause: a chunk must be whole to be encoded, so `_slabs` in driver/data/sinks.py cannot cut it.
+    """
+    with sk.Mesh(2) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300), compressors=None)
+        base, x = idle(mesh), noise((4000, 4000), ROWS[:1])
+        mesh.wait()
+        sk.to_zarr(x, "second", chunks=(4000, 2000), compressors=None)
+        shards = grown(mesh, base) / (x.nbytes / 2)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def adding_a_transpose_of_short_rows_passes_two_shards():
+    """The bound, for `x = x + x.T` of blocks whose rows have under a page.
+
+    Cause: memory goes back in whole pages, and each page has elements that the last round needs.
+    """
+    with sk.Mesh((2, 12)) as mesh:
+        base, x = idle(mesh), noise((5400, 5400), (sk.Shard(0), sk.Shard(1)))
+        mesh.wait()
+        x = x + x.T
+        mesh.wait()
+        shards = grown(mesh, base) / (x.nbytes / mesh.size)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
 if __name__ == "__main__":
     main()

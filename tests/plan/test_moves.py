@@ -13,9 +13,8 @@ import zarr
 from footprint import Footprint, shard_bytes
 
 import skerry as sk
-from skerry.driver.passes import hops
 from skerry.layout import Dim, Layout
-from skerry.plan.exchange import _held_before
+from skerry.plan.exchange import Exchange, _held_before
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage
 from skerry.units import KiB, MiB
@@ -238,29 +237,13 @@ def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch
         assert np.array_equal(to_zarr(y, tmp_path / "out")[...], y.to_numpy())
 
 
-@pytest.mark.parametrize(("side", "hopped"), [(512 * 45, True), (512 * 200, False)])
-def test_only_small_shards_among_many_workers_take_two_hops(side, hopped):
-    with sk.Mesh((16, 32), dry_run=True) as mesh:
-        x = sk.random.default_rng(0).random((side, side), placements=[S0, S0]).persist()
-        x = x.redistribute([S1, S1]).persist()
-        share = mesh.stats().bytes_moved / x.nbytes
-    assert 1.9 < share < 2 if hopped else share == 511 / 512
-
-
-def test_two_hops_bring_every_element(meshes, monkeypatch):
-    mesh, rng = meshes((2, 2, 2)), np.random.default_rng(0)
-    monkeypatch.setattr(hops, "_FEW_PEERS", 1)
-    monkeypatch.setattr(hops, "_SAVING", 0)
-    options, hopped = [*map(sk.Shard, range(3)), sk.Replicate()], 0
-    with mesh.as_default():
-        for _ in range(40):
-            data = rng.random(rng.integers(20, 50, 3))
-            old, new = ([options[k] for k in rng.integers(4, size=3)] for _ in range(2))
-            x = sk.asarray(data, placements=old)
-            hopped += "all-" in (shown := explained(x, new)) and shown.count("  (moves") > 1
-            assert np.array_equal(x.redistribute(new).to_numpy(), data)
-    assert hopped > 5
-
-
-def explained(x, placements):
-    return sk.explain(lambda x: x.redistribute(placements), x, show=False).schedule
+@pytest.mark.parametrize("shape", [(16, 32), (512,)], ids=str)
+@pytest.mark.parametrize("side", [512 * 16, 512 * 45, 512 * 200])
+def test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a_time(shape, side):
+    with sk.Mesh(shape, dry_run=True) as mesh:
+        x = sk.random.default_rng(0).random((side, side), placements=[S0] * len(shape)).persist()
+        with watching(mesh) as seen:
+            x = x.redistribute([S1] * len(shape)).persist()
+        assert mesh.stats().bytes_moved / x.nbytes == 511 / 512
+    (step,) = {step for schedule in seen for step in steps(schedule, Exchange)}
+    assert step.rounds.phases >= 8 and step.scratch <= shard_bytes(x) / 16

@@ -13,17 +13,20 @@ from skerry.plan.policy import Policy
 from tests.support.arrays import assert_matches
 
 
+@pytest.mark.parametrize("few_peers", [rounds.FEW_PEERS, 1])
 @pytest.mark.parametrize("shape", [(2, 3), (2, 2, 2), (10,)])
 def test_every_piece_arrives(
     meshes: Callable[..., sk.Mesh],
     monkeypatch: pytest.MonkeyPatch,
     thorough: bool,
     shape: tuple[int, ...],
+    few_peers: int,
 ) -> None:
     mesh, rng = meshes(shape), np.random.default_rng(None if thorough else 0)
     policy, left = Policy(shard_above=0, tiny=0, floor=257), 2000 if thorough else 15
     monkeypatch.setattr(mesh._program, "policy", policy)
     monkeypatch.setattr(rounds, "_STRETCH", 0)
+    monkeypatch.setattr(rounds, "FEW_PEERS", few_peers)
     options = [sk.Replicate(), sk.Partial(), *[*map(sk.Shard, range(3))] * 3]
     with mesh.as_default():
         while left:

@@ -6,7 +6,6 @@ import itertools
 import select
 import socket
 import struct
-from collections import deque
 from collections.abc import Sequence
 from typing import Any
 
@@ -27,11 +26,13 @@ _NOTHING = np.empty(0, np.uint8)
 
 
 class Link(abc.ABC):
+    """There may be one for every rank. So its queues are lists: an empty deque takes 760 bytes."""
+
     def __init__(self, peer: int) -> None:
         self.peer = peer
         self.sock: socket.socket | None = None
         self.connector: Connector[Opened] | None = None
-        self._outgoing: deque[Any] = deque()  # buffers of bytes, ready for the socket
+        self._outgoing: list[Any] = []  # buffers of bytes, ready for the socket
 
     def open(self, opened: Opened) -> None:
         self.sock, self.connector = opened.sock, None
@@ -77,10 +78,10 @@ class Link(abc.ABC):
         )
 
 
-def _consume(buffers: deque[Any], count: int) -> bool:
+def _consume(buffers: list[Any], count: int) -> bool:
     """Take so many bytes off the queue. Returns whether that split a buffer."""
     while buffers and count >= len(buffers[0]):
-        count -= len(buffers.popleft())
+        count -= len(buffers.pop(0))
     if count:
         buffers[0] = buffers[0][count:]
     return bool(count)
@@ -104,11 +105,11 @@ class RemoteLink(Link):
         self._rank, self._encrypt, self._backlog = rank, encrypt, backlog or Backlog()
         self._kept = 0  # its share of the backlog
         self._gone = 0  # bytes that the socket has taken of records that are to be sealed again
-        self._unsealed: deque[tuple[bytes, np.ndarray]] = deque()  # each with its header
-        self._incoming: deque[tuple[int, np.ndarray]] = deque()  # and its message's bytes left
+        self._unsealed: list[tuple[bytes, np.ndarray]] = []  # each with its header
+        self._incoming: list[tuple[int, np.ndarray]] = []  # and its message's bytes left
         self._header = memoryview(bytearray(_RECORD_HEADER.size))
         self._rooms: list[np.ndarray] = []  # of the record that is arriving
-        self._unfilled: deque[Any] = deque()  # what is left of the header and those rooms
+        self._unfilled: list[Any] = []  # what is left of the header and those rooms
         self._is_checked = False  # that header
         # After an offer that did not all go: how many records were sealed, and their unsent end.
         self._offered: tuple[int, bytes] | None = None
@@ -160,7 +161,7 @@ class RemoteLink(Link):
             return
         self._gone = size - sum(map(len, self._outgoing))
         self._outgoing.clear()
-        self._unsealed.extendleft(reversed(lot))
+        self._unsealed[:0] = lot
         self._out.rewind(len(lot))
 
     def _send_until_full(self) -> tuple[list[tuple[bytes, np.ndarray]], int]:
@@ -170,7 +171,7 @@ class RemoteLink(Link):
         while self._unsealed and not self._outgoing:
             lot, size = [], 0
             while self._unsealed and size < RECORD and len(self._outgoing) < _MOST_BUFFERS:
-                header, record = self._unsealed.popleft()
+                header, record = self._unsealed.pop(0)
                 self._outgoing += (buffers := [header, *self._out.wrap(record)])
                 lot.append((header, record))
                 size += sum(map(len, buffers))
@@ -202,7 +203,7 @@ class RemoteLink(Link):
                 return
             self._in.unwrap(self._rooms, record)
             self._rooms = []
-            self._incoming.popleft()
+            self._incoming.pop(0)
 
 
 class LocalLink(Link):
@@ -216,8 +217,8 @@ class LocalLink(Link):
     def __init__(self, peer: int, pid: int | None) -> None:
         super().__init__(peer)
         self._pid = pid  # set if the peer's memory can be read directly
-        self._incoming: deque[np.ndarray] = deque()
-        self._early: deque[tuple[tuple[int, ...], np.ndarray]] = deque()  # headers and bodies
+        self._incoming: list[np.ndarray] = []
+        self._early: list[tuple[tuple[int, ...], np.ndarray]] = []  # headers and bodies
         self._header, self._got = memoryview(bytearray(_HEADER.size)), 0
         self._body = _NOTHING  # of the message that is arriving
         self._lent = 0  # receipts to come
@@ -234,7 +235,7 @@ class LocalLink(Link):
 
     def catch_up(self, tag: Tag) -> None:
         while self._early and self._incoming:
-            self._deliver(tag, *self._early.popleft())
+            self._deliver(tag, *self._early.pop(0))
 
     @property
     def events(self) -> int:
@@ -279,7 +280,7 @@ class LocalLink(Link):
 
     def _deliver(self, tag: Tag, header: tuple[int, ...], body: np.ndarray) -> None:
         self._check(tag, header)
-        into = self._incoming.popleft()
+        into = self._incoming.pop(0)
         if self._pid and self._is_direct(len(into)):
             read_memory(self._pid, header[3], into.ctypes.data, len(into))
             self._outgoing.append(_HEADER.pack(*tag, 0, 0))

@@ -13,7 +13,7 @@ from skerry.layout.folding import FAN_IN
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import overlap
 from skerry.plan.maps import IndexingMap, rearranging
-from skerry.plan.rounds import Rounds, in_phases
+from skerry.plan.rounds import FEW_PEERS, Rounds, in_phases
 from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
 
@@ -91,7 +91,8 @@ class Exchange(Step):
         buffer = max(2 * self.floor, min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER))
         slices = max(1, -(-volume // buffer))
         self.rounds, self.scratch = Rounds(slices), -(-volume // slices)
-        if slices > 1 and self.sources == (Source.all_of(whole := self.sources[0].layout),):
+        may_phase = slices > 1 or math.prod(target.mesh) > FEW_PEERS
+        if may_phase and self.sources == (Source.all_of(whole := self.sources[0].layout),):
             phased = in_phases(whole, target, dtype.itemsize, buffer)
             self.rounds, self.scratch = phased or (self.rounds, self.scratch)
         # How far the result may run ahead of the release of its sources.

@@ -9,6 +9,8 @@ from skerry.units import KiB
 
 _MESSAGE = 512 * KiB  # longer ones cost no less for each byte
 _STRETCH = 128 * KiB  # long enough that the pages at its two ends hardly count
+FEW_PEERS = 170  # the links to more than these take much of the bound's floor
+_CROWDED_SHARE = 16  # then buffers shrink with the shard, to this fraction, and have no floor
 _MOST_SWAPS = 16  # phases of `in_pairs`
 
 
@@ -23,6 +25,7 @@ class Rounds(NamedTuple):
     phases: int = 1
     axes: tuple[int, ...] = ()
     block: int = 1  # ranks
+    is_crowded: bool = False  # what a worker keeps for each peer adds up to much of its shard
 
     @property
     def total(self) -> int:
@@ -47,15 +50,20 @@ def in_phases(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rou
     if 8 * piece * ranks > 9 * max(old.largest, new.largest):
         return None
     piece *= itemsize
+    if is_crowded := ranks > FEW_PEERS and piece * ranks < _CROWDED_SHARE * buffer:
+        buffer = max(1, piece * ranks // _CROWDED_SHARE)
     for slices in range(max(1, -(-piece // _MESSAGE)), 2 * piece * ranks // buffer):
         chunk = -(-piece // slices)
         if block := min(buffer // (2 * chunk), ranks):
             lines = (old.ways(axes[k:]) for k in range(len(axes) + 1))
             block -= block % next(line for line in lines if line <= block)  # whole rows of the mesh
+            phases = -(-ranks // block)
             # A page that two phases share is held twice over, but only until the slice ends.
             stretch = min(_stretch(a, b, axes, block) for a, b in ((old, new), (new, old)))
-            if block < ranks and stretch * itemsize * slices >= _STRETCH:
-                return Rounds(slices, -(-ranks // block), axes, block), 2 * chunk * block
+            # More slices of such short pieces would leave a page of the result half full for each.
+            turns = slices * (phases if is_crowded else 1)
+            if block < ranks and stretch * itemsize * turns >= _STRETCH:
+                return Rounds(slices, phases, axes, block, is_crowded), 2 * chunk * block
     return None
 
 

@@ -14,6 +14,8 @@ from skerry.plan.maps import WHOLE, IndexingMap, Operand
 from skerry.plan.rounds import in_pairs
 from skerry.plan.steps import Compute, Reading, Step
 
+_SHORTEST_STACK = 8
+
 
 class Member(NamedTuple):
     step: Step
@@ -167,13 +169,23 @@ class CombiningExchange(Step):
     beside: tuple[int, ...]  # and the one that is the kernel's other operand
 
     may_forget = True
+    is_stack = False  # then a slice of the leading dimensions needs only that slice of the array
 
     def __post_init__(self) -> None:
         self.results, self.moved = self.compute.results, self.exchange.moved
         self.exchange = exchange = replace(self.exchange, in_place=False)  # a copy, to be changed
         ((old, maps),), ((new, dtype),) = exchange.sources, exchange.results
         buffer = max(exchange.scratch, 2 * exchange.floor)
-        if not any(maps) and (paired := in_pairs(old, new, dtype.itemsize, buffer)):
+
+        def stays(d: int) -> bool:
+            return (
+                self.sent[d] == self.beside[d] == d and old.dims[d] is new.dims[d] and not maps[d]
+            )
+
+        leading = itertools.takewhile(stays, range(len(maps)))
+        self.is_stack = math.prod(new.dims[d].longest for d in leading) >= _SHORTEST_STACK
+        paired = in_pairs(old, new, dtype.itemsize, buffer)
+        if paired and not (any(maps) or self.is_stack):
             exchange.rounds, exchange.scratch = paired
         self.scratch = exchange.scratch
 

@@ -100,7 +100,8 @@ class Exchanger:
         """Pieces that lie apart grow from their own fronts, and a huge page at each adds up.
         That counts the pieces of every phase, and not only those that are due first."""
         first = [part for piece, view in targets if not piece.term for part in self._chunk(view, 0)]
-        return huge_page_overshoot(first) > self._step.results[0].shard_bytes // 5
+        ends = 2 * memory.HUGE_PAGE * (self._step.rounds.phases > 1)  # of what phases have filled
+        return max(ends, huge_page_overshoot(first)) > self._step.results[0].shard_bytes // 5
 
     def fetch_halo(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         """Receive only the pieces that lie elsewhere, end to end."""
@@ -153,9 +154,10 @@ class Exchanger:
     def combining(
         self, step: CombiningExchange, shards: list[Any], scalars: tuple[Any, ...]
     ) -> list[Local]:
-        """Each chunk goes through the kernel, with the same chunk of the array that stays. One
-        phase ends before the next begins, as only then are both uses of its blocks over."""
-        (array,), phases = shards, self._step.rounds.phases
+        """Each chunk goes through the kernel, with the same chunk of the array that stays. But for
+        a stack, a phase ends before the next begins, as only then are both uses of its blocks over.
+        """
+        (array,), phases = shards, 1 if step.is_stack else self._step.rounds.phases
         rounds = sorted(range(self._step.rounds.total), key=lambda index: index % phases)
         sent, beside = array.transpose(step.sent), array.transpose(step.beside)
 

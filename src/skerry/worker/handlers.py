@@ -15,7 +15,7 @@ from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.stages import CombiningExchange, Halo, SlabExchange
-from skerry.worker import memory
+from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
@@ -131,7 +131,13 @@ def _report(step: steps.Report, worker: Worker) -> Handler:
 
 @prepare.register
 def _exchange(step: Exchange, worker: Worker) -> Handler:
-    return Exchanger(step, worker).run
+    def run_and_forget(shards: list[Any], arguments: tuple[Any, ...]) -> list[Local]:
+        """Its lists of pieces would otherwise stay, at 1 MiB for each shape on 512 workers."""
+        exchanger = Exchanger(step, worker)
+        pieces.forget()
+        return exchanger.run(shards, arguments)
+
+    return run_and_forget if step.rounds.is_crowded else Exchanger(step, worker).run
 
 
 @prepare.register

@@ -19,18 +19,34 @@ from skerry.worker.lazy import Lazy, Local
 
 
 class Window:
-    """A strided block of a shard: for each dimension a start, and a step for each of its runs."""
+    """A strided block of a shard: for each dimension a start, and a step for each of its runs.
+
+    There are three for each peer of an all-to-all, so it keeps nothing that it can work out.
+    """
+
+    __slots__ = ("sides",)
 
     def __init__(self, sides: Sequence[tuple[int, tuple[int, ...], tuple[int, ...]]]) -> None:
         self.sides = tuple(sides)
-        self.shape = tuple(n for _, _, shape in sides for n in shape)
-        self.size = math.prod(self.shape)
-        self.box: Box | None = None
-        if len(self.shape) == len(sides):
-            ends = ((start, start + step * n, step) for start, (step,), (n,) in sides)
-            self.box = tuple(
-                slice(a, b if b >= 0 else None, None if s == 1 else s) for a, b, s in ends
-            )
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return tuple([n for _, _, shape in self.sides for n in shape])
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def box(self) -> Box | None:
+        """None if a dimension has several runs."""
+        box = []
+        for start, steps, shape in self.sides:
+            if len(shape) != 1:
+                return None
+            step, stop = steps[0], start + steps[0] * shape[0]
+            box.append(slice(start, stop if stop >= 0 else None, None if step == 1 else step))
+        return tuple(box)
 
     def within(self, d: int, low: int, high: int) -> tuple["Window", slice]:
         """Its part in a slab of the shard, as a window of that slab, and which rows those are."""
@@ -55,8 +71,8 @@ class Window:
             lows = [(min(start, start + step * (n - 1)), n) for start, step, n in sides]
             box = shard.read(tuple(slice(low, low + n) for low, n in lows))
             return np.flip(box, tuple(d for d, (_, step, _) in enumerate(sides) if step < 0))
-        if self.box is not None:
-            return inside(shard, self.box)
+        if (whole := self.box) is not None:
+            return inside(shard, whole)
         corner = shard[tuple(slice(start, None) for start, _, _ in self.sides)]
         units = zip(self.sides, shard.strides, strict=True)
         return as_strided(
@@ -126,6 +142,11 @@ def incoming(sources: tuple[Source, ...], target: Layout, rank: int) -> list[Inc
                     Incoming(operand, peer, _source_window(piece), into, int(terms[peer]))
                 )
     return pieces
+
+
+def forget() -> None:
+    for cached in (incoming, _runs_from, _runs_into):
+        cached.cache_clear()
 
 
 def foldings(pieces: Sequence[Incoming], ways: Sequence[int]) -> list[tuple[int, int]]:

@@ -21,9 +21,10 @@ Messages = Callable[[int], Iterator[tuple[int, list[np.ndarray]]]]  # a round's,
 class SendAhead:
     def __init__(self, worker: Worker, rounds: Rounds) -> None:
         self._worker, self._rounds = worker, rounds.total
-        self._strangers = [
-            p for p in peers(worker.mesh, rounds.axes, worker.rank) if p != worker.rank
-        ]
+        phases = rounds.phase_by_peer(worker.mesh, worker.rank)
+        self._strangers = [list[int]() for _ in range(rounds.phases)]
+        for peer in peers(worker.mesh, rounds.axes, worker.rank):
+            self._strangers[phases[peer]] += [peer] * (peer != worker.rank)
         self.gone = Counter[int]()  # by peer: how many of its next messages need not be sent again
 
     def before_round(self, index: int, messages: Messages) -> None:
@@ -36,8 +37,10 @@ class SendAhead:
                     self.gone[peer] += 1
 
     def _make_links(self) -> None:
-        """Nothing can be offered to a peer that has never been called."""
-        strangers, self._strangers = self._strangers, []
-        sends, receives = ([(peer, np.zeros(1)) for peer in strangers] for _ in range(2))
-        with self._worker.uncounted():
-            self._worker.transfer(sends, receives)
+        """Nothing can be offered to a peer that has never been called. Handshakes take memory, so
+        only those of one phase are made at a time."""
+        phases, self._strangers = self._strangers, []
+        for strangers in phases:
+            sends, receives = ([(peer, np.zeros(1)) for peer in strangers] for _ in range(2))
+            with self._worker.uncounted():
+                self._worker.transfer(sends, receives)

@@ -12,8 +12,7 @@ that a pass knows of which elements a step needs comes from its indexing map, in
 5. `selections` narrows each step to what is needed of it, and `halos` widens a chain of shifts so
    that one halo serves them all. Both rewrite the graph by `regions`. Between them, `composition`
    makes one exchange of several slices of one array. Then `thick_moves` keeps the exchanges that
-   should release their sources from being read as views, and `hops` spares a small array a link
-   between every two workers.
+   should release their sources from being read as views.
 6. `roots` chooses the values that may be stored, and gives each a fusion group.
 7. `fusion` merges groups into stages wherever `tiling` says that it pays. `intervals` is the bounds
    inference beneath that.

@@ -25,7 +25,7 @@ def avoid_moves(terms: Sequence[Term], policy: Policy) -> bool:
     for term in terms:
         if is_thin(term):  # one deep halo serves many such moves
             continue
-        if not is_move(term) or term.nbytes <= policy.floor or not _is_formula(term.operands[0]):
+        if not _is_move(term) or term.nbytes <= policy.floor or not _is_formula(term.operands[0]):
             continue
         (formula,), relayout = term.operands, _Relayout(term.spec.layout, policy)
         is_rebuilt = relayout.needs(formula, term.spec.layout) is not None
@@ -36,7 +36,7 @@ def avoid_moves(terms: Sequence[Term], policy: Policy) -> bool:
     return is_changed
 
 
-def is_move(term: Term) -> bool:
+def _is_move(term: Term) -> bool:
     """Whether it only changes the layout of one array, which is not partial."""
     step = term.step
     if type(step) is not Exchange or not step.moved or step.onto or len(step.sources) > 1:
@@ -115,4 +115,4 @@ class _Relayout:
 
 
 def _source(term: Term) -> Term:
-    return term.operands[0] if is_move(term) else term
+    return term.operands[0] if _is_move(term) else term

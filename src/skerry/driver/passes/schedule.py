@@ -10,7 +10,6 @@ from skerry.driver.passes import (
     composition,
     fusion,
     halos,
-    hops,
     ordering,
     outputs,
     relayout,
@@ -113,8 +112,6 @@ def _fused(batch: Batch) -> _Fused:
         cheap = rematerialisation.recomputable(terms, batch)  # as views, should memory be short
         thick_moves.run_alone(moves, policy)
         terms = after("thick moves", wanted)
-    if hops.split(terms, policy):
-        terms = after("hops", wanted)
     halos.split_off(terms, policy)
     rematerialisation.finish_reductions(terms, policy.small)
     terms = after("views", wanted)
