@@ -1,6 +1,6 @@
 # More room can store an array that crowds out the next
 
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed.
 
 ## How it showed
 
@@ -16,11 +16,20 @@ It is given up as the last thing before a refusal, with a warning, and is then p
 driver finds the file's stamps unchanged, no write has been aimed at the file since, and no step on the way has been persisted. Otherwise the refusal stands,
 since it is better than a loss.
 
+At first it was given up even for work that was then refused all the same, so that a refusal could cost an array whose file was removed later.
+It now goes only if all that can go would make up the lack. An array that took an exchange, such as an anomaly, goes like any other.
+
+Still open: a write straight from a file holds the buffers of both at once. If a shard is about one chunk, storing it first would take less, but no such schedule
+is tried. So a limit under which it happened to be stored can succeed where a larger one is refused. That needs a new kind of schedule, and was not attempted.
+
 ## Cost
 
-One look at each chunk's stamp, when a batch would be refused. The array then needs its file again.
+One look at each chunk's stamp, when a batch would be refused. The array then needs its file again, like any that is pending: if the file is
+overwritten, even by Skerry, reading the array raises.
 
 ## Tests
 
-`tests/plan/cases_bounds.py`: `more_room_stores_an_array_that_crowds_out_the_next`.
-`tests/plan/test_limit.py`: `test_an_array_from_a_file_makes_way_and_says_so`, `test_it_stays_if_that_could_lose_it`, `test_it_stays_while_its_own_file_is_being_written`.
+`tests/plan/cases_bounds.py`: `more_room_stores_an_array_that_crowds_out_the_next`, `more_room_stores_a_moved_array_that_crowds_out_the_next`,
+and `more_room_leaves_a_file_to_be_copied_with_more_buffers`, which is expected to fail.
+`tests/plan/test_limit.py`: `test_an_array_from_a_file_makes_way_and_says_so`, `test_it_stays_if_that_could_lose_it`, `test_it_stays_while_its_own_file_is_being_written`,
+`test_it_stays_if_the_work_is_refused_all_the_same`.

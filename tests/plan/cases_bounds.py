@@ -10,6 +10,7 @@ import logging
 import os
 import resource
 import shutil
+import signal
 import warnings
 from pathlib import Path
 
@@ -386,6 +387,65 @@ def a_join_of_files_is_refused_for_a_chunk_of_our_own():
         parts = [sk.open_zarr(name) for name in "ab"]
         assert [float(x.sum()) for x in parts] == [48 * 400 * 400] * 2
         assert float(sk.concat(parts).sum()) == 96 * 400 * 400
+
+
+@case("promise", seconds=90)
+def more_room_stores_a_moved_array_that_crowds_out_the_next():
+    """docs/memory.md: "More room should never make a program fail"."""
+
+    def program(mesh):
+        moved = sk.roll(noise((4000, 4000)), 1, 0)
+        mesh.wait()
+        return moved, noise((4000, 2000)).persist()
+
+    assert not (refused := refused_under(range(40, 200, 8), program, 2, spill=False)), refused
+
+
+@known_bug
+@case("promise", seconds=90)
+def more_room_leaves_a_file_to_be_copied_with_more_buffers():
+    """docs/memory.md: "More room should never make a program fail". This is seed 57000079.
+
+    Cause: a write straight from a file has the buffers of both at once, and no schedule is tried
+    that stores a shard of one chunk first. Under the smaller limit it happened to be stored.
+    """
+    from tests.programs import campaign  # which adds a verifier that other cases do not want
+
+    kind, shape, program, _ = campaign.parse(Path(campaign.__file__).parent / "open/57000079.txt")
+    with sk.Mesh(shape, dry_run=True) as mesh:
+        campaign.KINDS[kind].checks["more room"](mesh, mesh, program)
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_large_chunk_is_refused_under_a_tiny_limit():
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can".
+
+    Cause: Zarr's codecs decode a whole chunk into memory of their own, which cannot be spilled.
+    """
+    zarr.create_array("maps", data=np.ones((4, 2048, 1024)), chunks=(1, 2048, 1024))
+    with sk.Mesh(2, memory_limit=4 * MiB):
+        assert float(sk.open_zarr("maps").max()) == 1
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_mesh_that_recovers_without_its_spill_disk_never_spills_again():
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can".
+
+    Cause: the disk's free room is measured only as workers start. A file in the folder's place
+    stands in for a disk that is full just then.
+    """
+    with sk.Mesh(2, memory_limit=4 * MiB, spill=(folder := Path("spill").absolute())) as mesh:
+        folder.rmdir()
+        folder.touch()
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        with contextlib.suppress(sk.MeshError):
+            mesh.wait()
+        mesh.recover()
+        folder.unlink()
+        folder.mkdir()
+        assert float(noise((4000, 4000)).persist().max()) < 1
 
 
 @known_bug

@@ -287,6 +287,19 @@ def test_it_stays_if_that_could_lose_it(crowded, tmp_path, why):
     assert float(crowded.max()) == 2
 
 
+@pytest.mark.parametrize("spill", [True, False])
+def test_it_stays_if_the_work_is_refused_all_the_same(tmp_path, spill):
+    zarr.create_array(tmp_path / "maps", data=np.ones((20, 400, 400)), chunks=(1, 400, 400))
+    zarr.create_array(tmp_path / "huge", shape=(2, 2**24), chunks=(1, 2**24), dtype=float)
+    with sk.Mesh(2, memory_limit=80 * MiB, spill=spill):
+        doubled = sk.open_zarr(tmp_path / "maps") * 2
+        assert float(doubled.sum()) == 2 * doubled.size
+        with pytest.raises(sk.PlanError):
+            float(sk.open_zarr(tmp_path / "huge").sum())
+        shutil.rmtree(tmp_path / "maps")
+        assert float(doubled.max()) == 2
+
+
 def test_it_stays_while_its_own_file_is_being_written(crowded, tmp_path):
     with contextlib.suppress(sk.PlanError):
         sk.to_zarr(noise(100, 400, 400).T, tmp_path / "maps", chunks=(400, 400, 1), overwrite=True)
@@ -324,6 +337,36 @@ def test_a_library_that_workers_must_import_counts_against_the_limit():
         arrays = [noise(2**23, seed=k).persist() for k in range(6)]
         assert grown(mesh, base) <= 200 * MiB + MARGIN + 16 * MiB
         assert float(arrays[0].max()) < 1
+
+
+@pytest.mark.parametrize("shard", [110, 150, 190])
+def test_what_has_no_room_beside_that_library_is_spilled(shard):
+    with sk.Mesh(2, memory_limit=200 * MiB, dry_run=True) as mesh:
+        xr.DataArray(x := sk.ones((40, 30)))
+        flox.groupby_reduce(x, np.arange(30) % 7, func="argmax")
+        large = noise(2, shard * MiB // 8).persist()
+        assert (stats := mesh.stats()).bytes_spilled >= large.nbytes
+        assert stats.held_bytes < MiB and 128 * MiB < stats.peak_bytes <= 200 * MiB
+
+
+@pytest.mark.parametrize("field", [lambda dt: dt.month, lambda dt: dt.floor("D")])
+def test_so_does_pandas_for_the_fields_of_dates(field):
+    dates = np.arange(5000).astype("M8[h]").astype("M8[ns]")
+    with sk.Mesh(2, memory_limit=8 * MiB), pytest.raises(sk.PlanError, match="import pandas"):
+        field(xr.DataArray(sk.asarray(dates)).dt)
+    with sk.Mesh(2, memory_limit=64 * MiB) as mesh:
+        assert (field(xr.DataArray(sk.asarray(dates)).dt) == field(xr.DataArray(dates).dt)).all()
+        noise(15 * 2**20).persist()
+        assert mesh.stats().bytes_spilled
+
+
+def test_a_tall_matrix_is_factorised_in_blocks_on_one_worker_too():
+    a = np.random.default_rng(0).random((550_000, 3))
+    with sk.Mesh(1, memory_limit=4 * MiB):
+        x = sk.asarray(a)
+        fitted = sk.linalg.lstsq(x, x @ sk.arange(1.0, 4))[0].to_numpy()
+        np.testing.assert_allclose(fitted, [1, 2, 3])
+        np.testing.assert_allclose(sk.matmul(*sk.linalg.qr(x)).to_numpy(), a, atol=1e-12)
 
 
 @pytest.mark.parametrize("chunks", [(700_000,), (400_000, 300_001, 450_000, 349_999)])

@@ -140,7 +140,7 @@ class Graph:
         self.cancelled_at = -1  # a serial; older nodes are computed only when they are needed
         # The places that the latest writes were about to change, each time with a serial.
         self.targets: deque[tuple[int, tuple[str, ...]]] = deque(maxlen=_MOST_TARGETS)
-        self.libraries: set[str] = set()  # that workers have imported, and `nbytes` counts
+        self.libraries: dict[str, int] = {}  # that workers have imported, with their bytes
 
     def add(
         self, step: Step, operands: tuple[Node, ...], arguments: tuple[Any, ...], site: int

@@ -273,7 +273,8 @@ class Program:
         return [Value(self, node) for node in self._add(step, self._nodes(operands), arguments)]
 
     def count_import(self, library: str, nbytes: int) -> None:
-        """Workers are about to import a large library for a step of ours. It stays for good."""
+        """Workers are about to import a large library for a step of ours. It stays for good, so
+        later batches are planned under a limit that is smaller by that much."""
         if library in self.graph.libraries:
             return
         if (limit := self.ledger.limit) is not None and nbytes > limit:
@@ -281,8 +282,7 @@ class Program:
                 f"for this, each worker must import {library}, which needs a memory_limit of "
                 f"{format_bytes(nbytes)} or more, and it is {format_bytes(limit)}. Nothing has run"
             )
-        self.graph.libraries.add(library)
-        self.graph.nbytes += nbytes
+        self.graph.libraries[library] = nbytes
 
     def compute(self, values: Sequence[Value], alone: bool = False) -> None:
         """Have the workers start on these now, and keep them. If `alone`, on nothing else."""
@@ -578,7 +578,7 @@ class Program:
         if spilled:
             self._note_spill(nodes, planned, idle)
         self.counted(nodes, planned)
-        ledger.peak = max(ledger.peak, graph.nbytes + planned.peak)
+        ledger.peak = max(ledger.peak, graph.nbytes + sum(graph.libraries.values()) + planned.peak)
         counted = [
             (nodes[x.calls[0]].step if type(x.step) is Placeholder else x.step, x)
             for x in planned.instructions

@@ -21,6 +21,7 @@ from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
 from skerry.errors import PlanError
 from skerry.io.formats import blocks
 from skerry.net.threads import attended
+from skerry.units import MiB
 from skerry.worker.chunked import Read
 
 _T = TypeVar("_T")
@@ -35,11 +36,12 @@ def with_resources(
 ) -> Batch:
     if ledger.limit is None:
         return batch
-    batch = batch._replace(limit=ledger.limit, may_spill=ledger.disk is not None)
+    limit = max(ledger.limit - sum(graph.libraries.values()), min(ledger.limit, MiB))
+    batch = batch._replace(limit=limit, may_spill=ledger.disk is not None)
     if graph.disk_bytes:
         batch = batch._replace(on_disk=frozenset(k for k, x in enumerate(nodes) if x.on_disk))
     if has_files:  # it is rounded, so that it seldom makes one turn of a loop differ from the last
-        batch = batch._replace(spare=1 << ((ledger.limit - graph.nbytes) // 4).bit_length() >> 1)
+        batch = batch._replace(spare=1 << ((limit - graph.nbytes) // 4).bit_length() >> 1)
     return batch
 
 
@@ -97,12 +99,14 @@ def _fitted(
     else:
         (fitted, planned), idle = _watched(look, fit_without_spill, batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
-            if _evict_unasked(graph, planned.peak, look):
+            spilling = [closest[0].peak + closest[1] - batch.limit - SLACK] if closest else []
+            lacking = min([planned.peak - room, *spilling])
+            if _evict_unasked(graph, inside, planned.peak, lacking, look):
                 return None
             # Where spill comes closer, the step that is to blame is the one that it cannot help.
             ways = [(planned, graph.nbytes), *filter(None, [closest])]
             planned, held = min(ways, key=lambda way: way[0].peak + way[1])
-            node = nodes[planned.fullest]
+            node, held = nodes[planned.fullest], held + sum(graph.libraries.values())
             error = ledger.refusal(node.step, held + planned.peak, held)
             raise PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
     limit = batch.limit + sum(node.nbytes for node in idle)
@@ -113,19 +117,22 @@ def _fitted(
     return fitted, planned, [node for node in idle if node.name is not None]
 
 
-def _evict_unasked(graph: Graph, needed: int, look: Look) -> bool:
+def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, look: Look) -> bool:
     """Make pending again what was stored only because there was room, and say if anything was.
 
     Under a smaller limit it might have stayed pending, and more room must never be why a batch is
     refused. But what the program has waited for stays, unless it is larger than the bytes that are
     `needed`: no limit that left it pending would have had room for more.
 
-    What comes from files goes last, and only if they can still be read as they were.
+    What comes from files goes last, and only if they can still be read as they were. Nor does it go
+    in vain: all that could go must make up what is `lacking`, unless it is `inside` the batch.
     """
     unasked = (x for x in graph.stored if x.nbytes and not (x.is_asked or x.on_disk))
     unwanted = (x for x in unasked if x.nbytes > needed * (x.serial < graph.waited_at))
     large = (x for x in unwanted if x.nbytes * NEGLIGIBLE > needed)
     able = {x: own for x in large if (own := [] if x.rereadable else _files_behind(x)) is not None}
+    if sum(x.nbytes for x in able) < lacking:
+        able = {x: files for x, files in able.items() if not files or x in inside}
     for node in sorted(able, key=lambda x: (not able[x], x.nbytes, x.serial), reverse=True):
         if all(attended(partial(_can_be_read_again, graph, x), look) for x in able[node]):
             if able[node]:
@@ -150,14 +157,14 @@ def _can_be_read_again(graph: Graph, file: Node) -> bool:
 
 
 def _files_behind(node: Node) -> list[Node] | None:
-    """The reads from which a few local steps would make it again, or None if they would not. Once
+    """The reads from which a few steps would make it again, or None if they would not. Once
     any of those steps has been persisted, the user is free to remove the files."""
     reached, left, files = {node}, [node], list[Node]()
     while left and len(reached) <= LONGEST_RECIPE:
         step = (next_node := left.pop()).step
         if type(step) is Read:
             files.append(next_node)
-        elif step.foreign or step.moved or not (step.shareable or step.may_raise):
+        elif step.foreign or not (step.shareable or step.may_raise):
             return None
         left += (new := {x for x in next_node.operands if x.name is None or x.is_loaded} - reached)
         reached |= new

@@ -63,12 +63,13 @@ def projection(operands: Operands, policy: Policy) -> Plan:
 
 
 def is_long(x: Spec, policy: Policy) -> bool:
-    """Whether its matrices are better factorised by all workers together than by one each."""
+    """Whether its matrices are better factorised by all workers together than by one each.
+    A lone worker gains too, since it then needs room for only a block of rows."""
     short, long = sorted(x.shape[-2:])
     count, workers = math.prod(x.shape[:-2]), math.prod(x.layout.mesh)
     nbytes, square = short * long * x.dtype.itemsize, short * short * x.dtype.itemsize
     return (
-        0 < count < workers
+        0 < count < max(2, workers)
         and long > 2 * short
         and nbytes > (policy.tiny if count == 1 else policy.large // 4)
         and square <= max(policy.large, x.nbytes // workers // 8)

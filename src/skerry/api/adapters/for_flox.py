@@ -16,18 +16,13 @@ import pandas as pd
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api import times
-from skerry.api.adapters.wrapping import Function, mesh_of, sk, wraps
+from skerry.api.adapters.wrapping import Function, count_import, mesh_of, sk, wraps
 from skerry.api.array import Array
-from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.grouping import STATISTICS, reduce_groups
 from skerry.ops.grouping import ends_of_groups
 from skerry.ops.quantiles import Quantiles
-from skerry.units import MiB
 
-# A worker that unpickles any function of this module imports flox, pandas, SciPy and Numba. That
-# takes about 170 MiB, of which the rest fits in the margin by which it may pass its limit.
-_IMPORT = 128 * MiB
 _WORKSPACE = 32  # bytes for each element of a line, for sorting it into its groups
 
 
@@ -112,18 +107,13 @@ def _codes(labels: Any, groups: Any) -> Any:
     if isinstance(labels, Array):
         if (codes := _codes_by_search(labels, groups)) is not None:
             return codes
-        _count_import(labels)
+        count_import(labels, "flox")  # as any function of this module does
         lookup = functools.partial(_codes, groups=groups)
         return times.apply_gufunc(lookup, "()->()", labels, output_dtypes=np.intp)
     if labels.dtype.kind in "iu" and groups.equals(pd.RangeIndex(len(groups))):
         return np.where((labels >= 0) & (labels < len(groups)), labels.astype(np.intp), -1)
     flat = labels.astype(np.intp if labels.dtype == bool != groups.dtype else labels.dtype).ravel()
     return np.where(pd.isnull(flat), -1, groups.get_indexer(flat)).reshape(labels.shape)
-
-
-@operation
-def _count_import(x: Array) -> None:
-    x._program.count_import("flox", _IMPORT)
 
 
 def _codes_by_search(labels: Array, groups: Any) -> Any:
@@ -227,7 +217,7 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
         dtype = call(np.ones(few, x.dtype), np.zeros(few, np.intp), options=trial).dtype
     own = _quantiles_of_groups(x, codes, count, func, options, dtype)
     if not (own := own or _ends(x, reduced, count, func, options, dtype)):
-        _count_import(x)
+        count_import(x, "flox")
     call = own or call
     inputs = [f"n{d}" for d in range(codes.ndim)]
     outputs = [*inputs[: codes.ndim - reduced], "groups", *["q"] * len(quantiles)]
@@ -292,7 +282,7 @@ def _scan(original: Function, array: Any, *by: Any, axis: Any = -1, **options: A
     call: Any = functools.partial(flox.groupby_scan, axis=axis - x.ndim, **options)
     dtype = call(np.ones((2,) * x.ndim, x.dtype), np.zeros((2,) * codes.ndim, np.intp)).dtype
     whole = max(codes.ndim, x.ndim - axis)
-    _count_import(x)
+    count_import(x, "flox")
     ours, theirs = (",".join(f"n{d}" for d in range(n, 0, -1)) for n in (whole, codes.ndim))
     scanned = times.apply_gufunc(
         call, f"({ours}),({theirs})->({ours})", x, codes, output_dtypes=dtype, workspace=_WORKSPACE

@@ -14,11 +14,16 @@ import skerry
 from skerry.api import tracebacks
 from skerry.api.adapters.patching import Function, Patch, declared
 from skerry.api.array import Array
+from skerry.api.calls import operation
 from skerry.api.wrappers import is_wrapper
+from skerry.units import MiB
 
 sk: Any = skerry  # its names are found at run time
 # The attributes in which xarray's objects keep what they hold.
 _CONTENTS = ("_variables", "_variable", "_data", "_original_obj", "array", "_key")
+# With SciPy and Numba, flox takes a worker about 170 MiB, and with xarray, pandas takes about 80.
+# The rest of each fits in the margin by which it may pass its limit.
+_IMPORTS = {"flox": 128 * MiB, "pandas": 32 * MiB}
 
 
 def array_in(things: Iterable[Any]) -> Array | None:
@@ -55,6 +60,12 @@ def is_dasks(x: Any) -> bool:
 def mesh_of(*things: Any) -> Any:
     """The mesh of the first of our arrays in `things`, or None if there are none."""
     return None if (x := array_in(things)) is None else x.mesh
+
+
+@operation
+def count_import(x: Array, library: str) -> None:
+    """The workers of `x` are about to be sent a function that imports this library."""
+    x._program.count_import(library, _IMPORTS[library])
 
 
 def setting(variable: ContextVar[Any], value: Any = True) -> Function:

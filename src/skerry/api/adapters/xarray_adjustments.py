@@ -19,7 +19,15 @@ from xarray.core import indexing
 from skerry.api import times, trends
 from skerry.api.adapters import xarray_files
 from skerry.api.adapters.without_dask import HAS_DASK
-from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
+from skerry.api.adapters.wrapping import (
+    Function,
+    array_in,
+    count_import,
+    is_dasks,
+    mesh_of,
+    sk,
+    wraps,
+)
 from skerry.api.adapters.xarray_writers import staging_writer
 from skerry.api.array import Array, caller
 from skerry.api.black_boxes import place_by_place
@@ -286,6 +294,7 @@ def _date_field(original: Function, values: Any, name: str, dtype: Any) -> Any:
     # With a date missing, pandas gives floats. A dtype cannot depend on the block, so ask first.
     dtype = float if np.dtype(dtype).kind != "b" and np.isnat(values).any() else dtype
     access: Any = xarray.core.accessor_dt._access_through_series
+    count_import(values, "pandas")
 
     def field(*index: int) -> Any:
         call = lambda block: access(block, name)[(*index, ...)]  # noqa: E731
@@ -298,6 +307,7 @@ def _date_field(original: Function, values: Any, name: str, dtype: Any) -> Any:
 def _round_dates(original: Function, values: Any, name: str, freq: str) -> Any:
     rounded = xarray.core.accessor_dt._round_through_series_or_index
     call = functools.partial(rounded, name=name, freq=freq)
+    count_import(values, "pandas")
     return times.apply_gufunc(call, "()->()", values, output_dtypes=values.dtype)
 
 

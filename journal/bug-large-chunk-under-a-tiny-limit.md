@@ -1,0 +1,23 @@
+# A large chunk is refused under a tiny limit
+
+Kind: promise. State: open.
+
+## How it showed
+
+With spill on and a limit of 4 MiB, a file whose chunks have 16 MiB cannot be read. It is refused beforehand, and nothing is harmed.
+
+## Cause
+
+A chunk is in memory twice as it is decoded, in buffers that the codecs make for themselves. Those cannot be spilled, and may pass a limit by only 24 MiB.
+
+## Fix
+
+None was attempted. It would take decoding a part of a chunk at a time, which Zarr's and HDF5's codecs do not offer. Letting it run would break the limit instead.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/plan/cases_bounds.py`: `a_large_chunk_is_refused_under_a_tiny_limit`, which is expected to fail.
