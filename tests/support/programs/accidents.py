@@ -1,6 +1,7 @@
 """Lines in which something may go wrong. Each checks its own outcome, and changes no array."""
 
 import contextlib
+import math
 import os
 import random
 import signal
@@ -19,6 +20,12 @@ import skerry as sk
 from skerry.api.files import write_into
 
 _OLD = 0.5  # which no array of whole numbers holds
+chunk_sizes: set[int] = set()  # in elements, of all the files of the latest program
+
+
+def noted(chunks: tuple[int, ...]) -> tuple[int, ...]:
+    chunk_sizes.add(math.prod(chunks))
+    return chunks
 
 
 def failed_write(folder: str, x: sk.Array, seed: int) -> None:
@@ -30,7 +37,7 @@ def failed_write(folder: str, x: sk.Array, seed: int) -> None:
         return block
 
     everything = (slice(None),) * x.ndim
-    chunks = (-(-len(x) // 4), *x.shape[1:])
+    chunks = noted((-(-len(x) // 4), *x.shape[1:]))
     with tempfile.TemporaryDirectory(dir=folder) as path:
         source, target = (
             zarr.create_array(f"{path}/{k}", data=np.full(x.shape, _OLD), chunks=chunks)

@@ -19,7 +19,7 @@ import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.driver.data import saving
 from skerry.plan.policy import Policy
-from tests.support.programs.accidents import ACCIDENTS
+from tests.support.programs.accidents import ACCIDENTS, chunk_sizes, noted
 from tests.support.programs.writing import NUMPY_ERRORS, Line, Program, execute, numpy_scope
 
 SINKS = ("read", "to_zarr", "to_store")
@@ -32,6 +32,7 @@ class Trial:
     """The lines of a program that NumPy accepts, what NumPy reads, and a folder for the files."""
 
     def __init__(self, program: Program, folder: str) -> None:
+        chunk_sizes.clear()
         self.wanted: Readings = []
         scope = numpy_scope() | numpy_helpers(self.wanted)
         self.program = program._replace(lines=tuple(runnable(program.lines, scope)))
@@ -165,7 +166,7 @@ def _sources(mesh: sk.Mesh, folder: str) -> dict[str, Any]:
     def from_columns(x: np.ndarray, seed: int) -> sk.Array:
         """Maps that are split over time, each in several chunks."""
         if not os.path.exists(path := f"{folder}/{next(names)}"):
-            chunks = 3, -(-x.shape[1] // (1 + seed % 3)), -(-x.shape[2] // 3)
+            chunks = noted((3, -(-x.shape[1] // (1 + seed % 3)), -(-x.shape[2] // 3)))
             zarr.create_array(path, data=x, chunks=chunks, compressors=None)
         return sk.open_zarr(path, placements=(sk.Shard(0),) * mesh.ndim)
 
@@ -232,4 +233,4 @@ def _chunks(seed: int, shape: tuple[int, ...]) -> tuple[int, ...]:
     cuts = [rng.choice([1, 1, 2, 3]) for _ in shape]
     if shape:
         cuts[rng.randrange(len(shape))] = rng.choice([1, 4, 7])
-    return tuple(max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True))
+    return noted(tuple(max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True)))

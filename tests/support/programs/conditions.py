@@ -17,10 +17,12 @@ from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 from skerry.worker.chunked import Read
 from tests.support.loops import compiled_loops, threads
+from tests.support.programs.accidents import chunk_sizes
 from tests.support.programs.running import Bits, assert_same_bits
 from tests.support.programs.writing import Program
 
 Between = Callable[[Any], None]  # is called after each line
+_COPIES = 4  # of a chunk of doubles, which reading or writing it may take
 _SPOIL_FILES = ("failed_write", "swapped_file")
 
 
@@ -83,7 +85,10 @@ def unless_indivisible() -> Iterator[None]:
             if not refused:
                 raise
             step, limit = refused[-1]
-            is_whole = is_transform(step) or step.foreign or type(step) in (Read, Write)
+            # The step's own figure is not enough, as it may have chosen a chunk that no file has.
+            is_coarse = _COPIES * 8 * max(chunk_sizes, default=0) > limit + SLACK
+            is_chunk = type(step) in (Read, Write) and is_coarse
+            is_whole = is_transform(step) or step.foreign or is_chunk
             if not (is_whole and step.scratch_when_spilled(limit) > limit + SLACK):
                 raise
     if refused:
