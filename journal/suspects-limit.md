@@ -8,7 +8,7 @@
 | And 4 shards for `coarsen` or `xr.corr` with few time steps | Not reproduced | At 3 TB on 16x32, with 4, 40 and 2,500 time steps, they take 1.0 to 2.0 shares, their operand included |
 | `hanning`, `kaiser` and `geomspace` are built whole on the driver | Real and fixed | Beyond a million points, workers make them and the other tapers, with NumPy's bits. A `geomspace` that is complex, or not of doubles, is still made on the driver |
 | The driver's room ignores its control group | Real and fixed | A read is refused if it passes the group's limit, less the driver's own memory. The test stands in for the group, and other processes in it are not counted |
-| Random programs' chunks are capped at 300,000 elements | Cap lifted | It hid [the join's refusal](bug-join-refused-for-its-chunk.md), and a read that counted its block both as a buffer and in its spilled result. A chunk must still be decoded whole, so one of over 12 MiB is refused under a tiny limit. The harness excuses just that: the refused step is a read, a write, a transform or a user's function, and its own buffers pass the limit by 24 MiB. Seed 41000078 showed that the refusal blamed another step, and asked for 170 times the limit; it now names the step that spill cannot help |
+| Random programs' chunks are capped at 300,000 elements | Cap lifted | It hid [the join's refusal](bug-join-refused-for-its-chunk.md), and a read that counted its block both as a buffer and in its spilled result. A chunk must still be decoded whole, so one of over 12 MiB is refused under a tiny limit. The harness excuses just that: the refused step is a read, a write, a transform or a user's function, and its own buffers pass the limit by 24 MiB. For a read or a write, the program's files must really have such a chunk. Seed 41000078 showed that the refusal blamed another step, and asked for 170 times the limit; it now names the step that spill cannot help |
 | Their lines are capped at 60,000 | Cap lifted | With the same excuse |
 | Lines with masks, `unique` or `nonzero` are left out of the checks of refusals | Put back | They are planned in the checks of refusals and of more room, and are left out only where counts must agree |
 | Their memory is never `VmHWM` | Added | Each run beside a dry run checks it. But their shards are small beside the margin of 64 MiB, so the real check is `tests/plan/test_limit.py`. [What it caught](bug-workspaces-not-counted.md) |
