@@ -99,15 +99,14 @@ def _fitted(
     else:
         (fitted, planned), idle = _watched(look, fit_without_spill, batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
-            spilling = [closest[0].peak + closest[1] - batch.limit - SLACK] if closest else []
-            lacking = min([planned.peak - room, *spilling])
-            if _evict_unasked(graph, inside, planned.peak, lacking, look):
-                return None
             # Where spill comes closer, the step that is to blame is the one that it cannot help.
             ways = [(planned, graph.nbytes), *filter(None, [closest])]
-            planned, held = min(ways, key=lambda way: way[0].peak + way[1])
-            node, held = nodes[planned.fullest], held + sum(graph.libraries.values())
-            error = ledger.refusal(node.step, held + planned.peak, held)
+            best, held = min(ways, key=lambda way: way[0].peak + way[1])
+            lacking = best.peak + held - graph.nbytes - room - SLACK * batch.may_spill
+            if _evict_unasked(graph, inside, planned.peak, lacking, look):
+                return None
+            node, held = nodes[best.fullest], held + sum(graph.libraries.values())
+            error = ledger.refusal(node.step, held + best.peak, held)
             raise PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
     limit = batch.limit + sum(node.nbytes for node in idle)
     for node in sorted(spare, key=lambda node: -node.nbytes):
