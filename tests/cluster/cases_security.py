@@ -20,7 +20,9 @@ import time
 from importlib.util import find_spec
 from pathlib import Path
 
-from tests.support.cases import Skipped, case, main
+import psutil
+
+from tests.support.cases import Skipped, case, known_bug, main
 
 STORE, ANN, BOB, LAB = 62100, 62101, 62102, 62110  # three accounts, and Ann's and Bob's group
 NAMES = {STORE: "store", ANN: "ann", BOB: "bob"}
@@ -238,6 +240,103 @@ def moved_link_does_not_lead_out_of_the_store():
         lab.python(ANN, save.format(group, 3))  # to refuse this is right
         load = f"sk.Mesh(1, store='file://{own}'); print(int(sk.load('run-7/analysis')[0]))"
         assert (found := last(lab.python(ANN, load))) == "1", f"her closed store now has {found}"
+
+
+@case("lost", seconds=120)
+def zarr_write_deletes_no_folder_that_is_swapped_for_its_store():
+    """Bob exchanges the names of Ann's store and of her closed folder, which he cannot empty, just
+    as she publishes. Her write may fail, but must not empty it for him."""
+    with Lab() as lab:
+        code = """
+            import contextlib
+            from skerry import linux
+            def exchange(*names, real=linux.exchange):
+                turns.append(names[3])
+                is_his_turn = names[3] == "out.zarr" and turns.count("out.zarr") == 1
+                if is_his_turn and moment != "after":
+                    print("swap"); input()
+                real(*names)
+                if is_his_turn and moment != "before":
+                    print("swap"); input()
+            sk.Mesh(1); sk.to_zarr(sk.ones(3), "out.zarr")
+            linux.exchange, turns, moment = exchange, [], input()
+            with contextlib.suppress(OSError):
+                sk.to_zarr(sk.zeros(3), "out.zarr", overwrite=True)
+            """
+        for moment in "before", "after", "both":
+            folder = lab.group_folder(moment)
+            lab.shell(ANN, f"mkdir -m 700 {folder}/thesis; echo text > {folder}/thesis/one.tex")
+            ann = lab.script(ANN, code, cwd=folder)
+            print(moment, file=ann.stdin, flush=True)
+            for line in ann.stdout:
+                assert line == "swap\n", line + ann.stdout.read()
+                lab.shell(BOB, f"cd {folder}; mv thesis x; mv out.zarr thesis; mv x out.zarr")
+                print(file=ann.stdin, flush=True)
+            assert any(folder.rglob("one.tex")), f"her closed folder was emptied ({moment})"
+
+
+@case("lost", seconds=60)
+def look_deletes_no_folder_that_is_swapped_for_one_of_its_own():
+    """A script that is being explained makes a folder, and renames it over its last output. Bob has
+    meanwhile given that name to Ann's closed folder."""
+    with Lab() as lab:
+        group = lab.group_folder("project")
+        lab.shell(ANN, f"cd {group}; mkdir -m 700 thesis out; echo text > thesis/one.tex")
+        code = """
+            def job():
+                os.mkdir("draft"); print("swap"); input()
+                os.replace("draft", "out")
+            sk.Mesh(1); sk.explain(job, show=False)
+            """
+        ann = lab.script(ANN, code, cwd=group)
+        assert (line := ann.stdout.readline()) == "swap\n", line + ann.stdout.read()
+        assert not lab.shell(BOB, f"cd {group}; mv draft other; mv thesis draft")
+        ann.communicate("\n")
+        assert any(group.rglob("one.tex")), "her closed folder was emptied"
+
+
+@case("security", seconds=120)
+def link_in_a_common_store_learns_nothing_of_a_private_one():
+    """Bob leaves links to the metadata of Ann's closed store, in a member of a group that she
+    writes to. He can write in that member alone, or he fakes a write that was cut off."""
+    with Lab() as lab:
+        group, private = lab.group_folder("project"), lab.top / "ann/private"
+        start = "import warnings, xarray as xr, zarr; warnings.simplefilter('ignore')\n"
+        stores = [(form, trick) for form in (2, 3) for trick in ("whole", "member", "cut")]
+        write = f"""
+            sk.Mesh(1)
+            for form, trick in {stores}:
+                data = xr.Dataset({{"sst": ("t", sk.ones(9))}})
+                data.to_zarr(f"{{trick}}{{form}}", group="g", mode="a", zarr_format=form)
+            """
+        code = f"for k in 2, 3: zarr.create_group(f'{private}{{k}}', zarr_format=k, attributes=own)"
+        assert not lab.python(ANN, f"{start}own = dict(site='a secret')\n{code}", umask=0o077)
+        assert not (said := lab.python(ANN, start + textwrap.dedent(write), cwd=group)), said
+        for form, trick in stores:
+            store = group / f"{trick}{form}"
+            opened = f"{store}/g" if trick == "member" else f"{store} {store}/g"
+            assert not lab.shell(ANN, f"chgrp {LAB} {opened}; chmod g+w {opened}")
+            names = ["zarr.json"] if form == 3 else [".zgroup", ".zattrs"]
+            files = " ".join(f"{private}{form}/{name}" for name in names)
+            assert not lab.shell(BOB, f"mkdir {store}/g/bait; ln -s {files} {store}/g/bait")
+            if trick == "cut":
+                assert not lab.shell(BOB, f"mkdir {store}/g/skerry-old-0")
+        assert not (said := lab.python(ANN, start + textwrap.dedent(write), cwd=group)), said
+        assert not (said := lab.shell(BOB, f"grep -rls 'a secret' {group}")), said
+
+
+@known_bug
+@case("security", seconds=60)
+def store_folder_that_another_made_first_is_not_taken_for_shared():
+    """Ann keeps her files closed, and means to make a store in the scratch area. Bob has made a
+    folder of that name first, which anybody may write to."""
+    with Lab() as lab:
+        os.mkdir("scratch")
+        os.chmod("scratch", 0o1777)
+        assert not lab.shell(BOB, "mkdir -m 777 ../scratch/anns-saves")
+        save = f"sk.Mesh(1, store='file://{lab.top}/scratch/anns-saves'); sk.save(sk.ones(3), 'x')"
+        lab.python(ANN, save, umask=0o077)  # to refuse this is right
+        assert not lab.shell(BOB, "find ../scratch -name 'c.*' -readable"), "Bob can read her save"
 
 
 @case("lost", seconds=90)
@@ -514,6 +613,32 @@ def made_up_dtype_neither_fills_a_server_nor_stops_repair():
         first, *others = chunks()
         first.unlink()
         assert until(lambda: len(chunks()) > len(others), 30), "no copy was made in 30 s"
+
+
+@known_bug
+@case("security", seconds=180)
+def one_persons_huge_records_cost_the_others_nothing():
+    """Bob commits 75 MB of records. Each listing and repair reads them all on every voter, and
+    passes are spaced by their cost, so a lost copy of Ann's then waits for minutes."""
+
+    def cost_of_repair():
+        before = sum(sum(psutil.Process(x.pid).cpu_times()[:2]) for x in lab.servers.values())
+        assert "thesis" in lab.skerry(STORE, "store", "repair", URL)
+        return (
+            sum(sum(psutil.Process(x.pid).cpu_times()[:2]) for x in lab.servers.values()) - before
+        )
+
+    with Lab() as lab:
+        usual = lab.with_disks() and cost_of_repair()
+        code = """
+            for name in "abcde":
+                record = dict(name=name, owner="bob", version=stamp, arrays=None)
+                record["readers"] = ["x" * 15_000_000]
+                fleet.ask(disks, "accept", roster, key_of(name, "bob"), stamp, record)
+            """
+        assert not (said := lab.python(BOB, BOBS + textwrap.dedent(code))), said
+        cost = cost_of_repair()
+        assert cost < 2 * usual + 1, f"it took the servers {cost:.1f} s, and before {usual:.1f} s"
 
 
 @case("crash", seconds=60)

@@ -141,8 +141,7 @@ class Files:
                         handle.close()
             for root in going:
                 with contextlib.suppress(OSError):
-                    if all(map(self._is_as_left, _downwards(root))):
-                        shutil.rmtree(root) if _is_folder(root) else os.remove(root)
+                    if _remove_if_all(self._is_as_left, root):
                         _log.info("skerry: %s was removed, since a look had made it", root)
             if self._folder:
                 shutil.rmtree(self._folder, ignore_errors=True)
@@ -151,6 +150,10 @@ class Files:
         """If not, a real job may have come there since. Empty files and folders lose nothing."""
         stamp = _stamp(path)
         return self.made.get(path) is not None and stamp in (self.made[path], _EMPTY)
+
+    def _may_be_as_left(self, path: str) -> bool:
+        """What `tempfile` has made has no stamp."""
+        return self.made.get(path, _EMPTY) is None or self._is_as_left(path)
 
     def _may_write(self, path: str) -> bool:
         if not self.is_spared(path):
@@ -321,8 +324,10 @@ class Files:
                 self.restore(new)
             if moves and self.is_spared(old):
                 self._note_removed(old)
-            elif moves:
-                shutil.rmtree(old) if _is_folder(old) else os.remove(old)
+            elif moves and not _is_folder(old):
+                os.remove(old)
+            elif moves and not _remove_if_all(self._may_be_as_left, old):
+                original(old, f"{old}-{os.urandom(4).hex()}")  # Another's work may be in it.
         return None
 
     def _spared(self, path: Any, folder: int | None, follow: bool = False) -> str | None:
@@ -482,6 +487,15 @@ def _downwards(path: str) -> Iterator[str]:
     yield path
     for folder, folders, names in os.walk(path) if _is_folder(path) else ():
         yield from (os.path.join(folder, name) for name in folders + names)
+
+
+def _remove_if_all(is_ours: Callable[[str], bool], root: str) -> bool:
+    """Only the names that were judged go, as a colleague may by then have swapped the folder."""
+    if not all(map(is_ours, paths := list(_downwards(root)))):
+        return False
+    for path in reversed(paths):
+        os.rmdir(path) if _is_folder(path) else os.remove(path)
+    return True
 
 
 def _is_folder(path: str) -> bool:

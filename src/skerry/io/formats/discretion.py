@@ -6,11 +6,12 @@ stores. So the entry of a member that one of them cannot read stays as it is, or
 """
 
 import contextlib
+import functools
 import json
 import os
 import posixpath
-from collections.abc import Callable
-from pathlib import Path
+from collections.abc import Callable, Container
+from pathlib import Path, PurePosixPath
 from typing import Any
 
 from skerry.io.formats.folders import closing
@@ -20,23 +21,28 @@ _PLACE = os.O_PATH | os.O_DIRECTORY
 
 
 class Audience:
-    """The others who may write in a folder, and could read a file that we made there."""
+    """The others who may write in a folder, and could read a file that we made there, or else in
+    the folder `top` above it."""
 
-    def __init__(self, folder: str) -> None:
+    def __init__(self, folder: str, top: str | None = None) -> None:
         real = Path(os.path.realpath(folder))
         self._reached = [os.stat(path) for path in (real, *real.parents)]
-        self.people = [x for x in rights.other_writers(str(real)) if _could_read_in(x, str(real))]
+        writers = rights.other_writers(str(real))
+        self.people = [x for x in writers if _could_read_in(x, top or str(real))]
 
     def is_kept_out_of(self, folder: str) -> bool:
         with closing(os.open(folder, _PLACE)) as opened:
             return not self._can_reach(opened)
 
-    def read(self, path: str) -> bytes | None:
-        """None unless they could all read it. It is the very file whose rights were looked at."""
+    def read(self, path: str, is_ours: bool) -> bytes | None:
+        """None unless they could all read it, or it `is_ours` to tell and no link leads to it. It
+        is the very file whose rights were looked at."""
         above, name = os.path.split(os.path.realpath(path))
         with closing(os.open(above, _PLACE)) as folder:
             flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
             with open(os.open(name, flags, dir_fd=folder), "rb") as file:
+                if is_ours and os.readlink(f"/proc/self/fd/{file.fileno()}") == path:
+                    return file.read()
                 is_open = self._can_use(file.fileno(), os.R_OK) and self._can_reach(folder)
                 return file.read() if is_open else None
 
@@ -56,20 +62,37 @@ def may_list_members(path: str, content: bytes) -> bool:
 
 
 def without_secrets(
-    path: str, old: bytes | None, new: bytes, is_ours: Callable[[str], bool]
+    path: str, old: bytes | None, new: bytes, is_ours: Callable[[str], bool], held: Container[str]
 ) -> bytes:
     """What to write in the file of metadata at `path`, in place of `new`. The members that we have
-    been asked to write into this group are listed, whoever can read them."""
+    been asked to write into this group are listed, whoever can read them. The files in `held` are
+    yet to be written. Whoever may write anywhere on the way to a member can have left a link there.
+    """
     folder, name = os.path.split(path)
     if not (entries := _entries(name, document := json.loads(new))):
         return new
-    if not os.path.isdir(folder) or not (audience := Audience(folder)).people:
+    if not os.path.isdir(folder):
         return new
+    top = os.path.realpath(folder)
+
+    @functools.cache
+    def audiences_of(member: PurePosixPath) -> list[Audience]:
+        above = audiences_of(member.parent) if member.parts else []
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            audience = Audience(os.path.join(top, member), top)
+            return [*above, audience] if audience.people else above
+        return above
+
     before, secret = _entries(name, json.loads(old or b"{}")), set[str]()
     for key, entry in entries.items():
         member, file = (key, name) if name == "zarr.json" else posixpath.split(key)
-        is_news = _text(entry) != _text(before.get(key)) and not is_ours(member)
-        if is_news and not _is_known_to(audience, os.path.join(folder, member, file), entry):
+        source = os.path.join(top, member, file)
+        if _text(entry) == _text(before.get(key)):
+            continue
+        if os.path.join(folder, member, file) in held and not os.path.islink(source):
+            continue
+        audiences = audiences_of(PurePosixPath(member))
+        if not all(_is_known_to(x, source, entry, is_ours(member)) for x in audiences):
             secret.add(member)
     if not secret:
         return new
@@ -93,13 +116,13 @@ def _entries(name: str, document: Any) -> dict[str, Any]:
     return entries
 
 
-def _is_known_to(audience: Audience, path: str, entry: Any) -> bool:
+def _is_known_to(audience: Audience, path: str, entry: Any, is_ours: bool) -> bool:
     """The file is read again, since another may have been at its path when zarr read it."""
     name = os.path.basename(path)
     if name == ".zattrs" and not entry and not os.path.lexists(path):  # zarr lists it all the same
-        return not audience.is_kept_out_of(os.path.dirname(path))
+        return is_ours or not audience.is_kept_out_of(os.path.dirname(path))
     with contextlib.suppress(OSError, ValueError):
-        if (content := audience.read(path)) is not None:
+        if (content := audience.read(path, is_ours)) is not None:
             stored = json.loads(content)
             if name == ".zattrs":
                 return _text(stored) == _text(entry)

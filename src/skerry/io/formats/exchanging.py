@@ -44,12 +44,12 @@ class Lobby:
             os.lstat(UNTOUCHED, dir_fd=new)  # or it is some other folder, which must stay closed
             self._try_exchanging()
             _make_like(top, new)
+            self._pair = os.fstat(top), os.fstat(new)
             os.rename(draft, _GUEST, src_dir_fd=top, dst_dir_fd=self._folder)
         except OSError:  # as when the place is a mount point, or has a quota of its own
             return False
         os.unlink(UNTOUCHED, dir_fd=new)
         folders.sync(new)
-        self._pair = os.fstat(top), os.fstat(new)
         return True
 
     def dismiss(self, top: int, draft: str, new: int) -> None:
@@ -77,11 +77,20 @@ class Lobby:
         folders.sync(self._parent)
         folders.sync(self._folder)
 
+    def _turn_away_stranger(self) -> None:
+        """A colleague can change what is in the place between an exchange and its undoing."""
+        with contextlib.suppress(FileNotFoundError):
+            guest = os.lstat(_GUEST, dir_fd=self._folder)
+            if self._pair and not any(os.path.samestat(guest, own) for own in self._pair):
+                name = f"{self._place[:50]} (moved {secrets.token_hex(4)})"
+                os.rename(_GUEST, name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
+
     def clear(self, tree: Tree, has_replaced: bool) -> None:
         """Remove it, and those that killed writers have left for the same place."""
         assert isinstance(tree, Disk)
-        os.close(self._folder)
         with closing(self._parent) as parent:
+            with closing(self._folder):
+                self._turn_away_stranger()
             for name in self._name, *(self._earlier if has_replaced else ()):
                 with contextlib.suppress(OSError):
                     with closing(os.open(name, _FOLDER, dir_fd=parent)) as lobby:

@@ -350,7 +350,8 @@ class MetadataLast(WrapperStore[Any]):
             node = join(group, member).rstrip("/")
             return node in written or own in trees.chain_to(node)
 
-        return discretion.without_secrets(join(self.tree.root, key), old, new, is_ours)
+        held = {join(self.tree.root, x) for x in self._held}
+        return discretion.without_secrets(join(self.tree.root, key), old, new, is_ours, held)
 
     @contextlib.contextmanager
     def abandoned_on_error(self) -> Iterator[None]:
