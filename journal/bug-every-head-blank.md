@@ -20,7 +20,7 @@ is not called new until they have all shown blank disks too. So a cluster that i
 **Stores that meet are joined** (`protocol/joining.py`), in a cluster alone; elsewhere a stranger's disk is a mistake, and is
 still refused. Each store is sealed on all its voters, or all but a few of many. A store that names them as
 its ancestors is then installed, and their disks catch up with it as stale ones do. Of a name that both have, the later stamp keeps it, and
-the other save gets a record `skerry-kept/<stamp>`, whose chunks stay where they are. A removal never outranks the other store's save, and
+the other save gets a record `skerry-kept/<stamp>`, whose chunks stay where they are. A removal never outranks a save that its store has not [inherited](bug-join-lost-a-running-save.md), and
 a save keeps the readers that it had in its own store; one that is set aside has none. Guests of `disks://` cannot seal a disk, and that kind never joins.
 A disk that has no vote is now told whose it is, so that a second store cannot clear its chunks away.
 

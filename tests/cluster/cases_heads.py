@@ -74,7 +74,9 @@ class Cluster:
             processes = self.processes(k)
             self._nodes[k].kill()
             self._nodes.pop(k).wait()
-            until(lambda ended=processes[1:]: not any(map(is_running, ended)))
+            with contextlib.suppress(Skipped):
+                until(lambda ended=processes[1:]: not any(map(is_running, ended)))
+            assert not any(map(is_running, processes[1:])), "a machine has not stopped"
 
     def processes(self, k):
         return psutil.Process(self._nodes[k].pid).children(recursive=True)

@@ -35,9 +35,9 @@ class Reminder:
         self._noted = ()
         with contextlib.suppress(OSError, msgspec.DecodeError):
             # In a folder such as /tmp, anybody could have put a link or a pipe there.
-            fd = os.open(self._path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-            with open(fd, "rb") as file:
-                if os.fstat(fd).st_uid == os.geteuid():
+            flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+            with open(self._path, "rb", opener=lambda path, _: os.open(path, flags)) as file:
+                if os.fstat(file.fileno()).st_uid == os.geteuid():
                     voters = msgspec.json.decode(file.read(), type=list[str])
                     return seat | {"former": {"voters": voters, "file": str(self._path)}}
         return seat

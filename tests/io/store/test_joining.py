@@ -5,6 +5,8 @@ import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -255,3 +257,35 @@ def test_a_save_that_was_set_aside_is_mended_and_kept_for_its_reader(tmp_path):
             assert command._show(store, catalog, [], deep=True) == 0
     mend(store := cluster(tmp_path, "ABC"))
     assert len(version_folders(tmp_path)) == 1
+
+
+def test_a_voter_that_answers_is_not_forgotten_for_a_join(tmp_path, monkeypatch):
+    """D has the first store's last save, and cannot be sealed, as a node of an earlier release."""
+
+    def unsealable(disk, method, *arguments, **more):
+        if method == "seal" and disk._volume._root.name == "D":
+            raise PermissionError("a disk has no method 'seal'")
+        return call(disk, method, *arguments, **more)
+
+    save(cluster(tmp_path, "ACD"), 0)
+    two_stores(tmp_path, first="AD")
+    with monkeypatch.context() as patch, cluster(tmp_path, "ABCD").catalog() as catalog:
+        call, catalog.dead = Disk.call, ["D"]
+        patch.setattr(Disk, "call", unsealable)
+        with contextlib.suppress(sk.StoreError):
+            catalog.answering()
+    mend(store := cluster(tmp_path, "ABCD"))
+    assert saves_in(store) == {"x": 2, "kept": 1}
+
+
+@pytest.mark.parametrize("planted", ["file", "folder", "link", "pipe"])
+def test_what_another_has_put_in_a_reminders_place_is_passed_over(tmp_path, planted):
+    if os.geteuid():
+        pytest.skip("it needs root, to make another person's files")
+    path = (reminder := Reminder(tmp_path / "secret", b"key", "A", "data"))._path
+    (own := tmp_path / "own").write_text('["C"]')
+    make = {"file": partial(shutil.copy, own), "link": partial(os.symlink, own)}
+    (make | {"folder": os.mkdir, "pipe": os.mkfifo})[planted](path)
+    os.lchown(path, 54321, 54321)
+    assert reminder(BLANK_SEAT) == BLANK_SEAT
+    assert str(path) not in (os.path.realpath(x) for x in Path("/proc/self/fd").iterdir())

@@ -249,6 +249,28 @@ def test_the_daily_reading_needs_no_process_to_last_a_day(tmp_path):
     watch_until(lambda: chunk.read_bytes() == sound and marks[0].stat().st_mtime > time.time() - 99)
 
 
+def test_the_daily_reading_is_not_repeated_where_it_cannot_be_noted(tmp_path, monkeypatch):
+    def refuse(disk):
+        raise PermissionError("this store may only be read")
+
+    def counted(catalog, *, deep, **_):
+        passes.append(deep)
+        return {}
+
+    saved_in(tmp_path, 2)
+    for mark in (tmp_path / f"machine-{k}/.skerry-scrubbed" for k in range(2)):
+        mark.touch()
+        os.utime(mark, (time.time() - 25 * 3600,) * 2)
+    passes = []
+    monkeypatch.setattr(Disk, "note_scrub", refuse)
+    monkeypatch.setattr(repair, "repair", counted)
+    monkeypatch.setattr(repair, "_INTERVAL", 0.01)
+    with contextlib.closing(open_store(tmp_path, 2, idle=True)) as store:
+        store.watch()
+        eventually(lambda: True in passes and passes.count(False) > 10)
+    assert passes.count(True) == 1
+
+
 def test_a_stand_ins_server_that_dies_as_a_save_begins_is_started_again(tmp_path, monkeypatch):
     def kill_and_view(catalog):
         while doomed:

@@ -271,6 +271,7 @@ class Scrubber:
         self._open_catalog, self._grace, self._on_duty = open_catalog, grace, on_duty
         self._last_seen: dict[str, float] = {}
         self._scrubbed = self._due = time.monotonic()
+        self._has_scrubbed = False
         self._disks: object = None  # as they were before the last pass
         self._advice = ""
         self._stopping = threading.Event()
@@ -313,7 +314,7 @@ class Scrubber:
                 repair(catalog, deep=True)
                 if catalog.copies > 1:
                     catalog.fleet.ask(catalog.view().roster.members, "note_scrub")
-            scrubbed = began
+            scrubbed, self._has_scrubbed = began, True
         except (OSError, NoQuorum) as error:
             _log.info("the store's chunks cannot be read for now: %s", error)
         finally:
@@ -324,6 +325,8 @@ class Scrubber:
 
         A folder or a bucket has no second copy to mend from, so it is not read at every job's cost.
         """
+        if self._has_scrubbed and now - self._scrubbed < _SCRUB_INTERVAL:
+            return now - self._scrubbed  # Whoever may only read cannot have told the disks.
         if catalog.copies > 1 and (members := catalog.view().roster.members):
             if ages := catalog.fleet.ask(members, "since_scrub").values():
                 return min(map(abs, ages))

@@ -38,7 +38,7 @@ def join(
     machine_of: Callable[[str], str] = str,
 ) -> Procedure[None]:
     """`seats` are those of a survey. Someone has sworn that the `dead` will never return."""
-    stores, tables = stores_of(seats), []
+    stores, tables, dead = stores_of(seats), [], set(dead) - seats.keys()
     if len(stores) == 1 and not dead:
         raise NoQuorum(
             "it was being joined to another store, whose disks do not answer. Start them, or if "
