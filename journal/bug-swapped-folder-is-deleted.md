@@ -15,7 +15,7 @@ The write saw the change and undid its exchange, which brought the closed folder
 ## Fix
 
 What is left in a lobby is deleted only if it is the old store or the draft. Anything else goes back beside the store, as `NAME (moved …)`.
-A look removes only the names that it has made and that are as it left them, one at a time. A folder that holds others is given a suffix instead.
+A look removes only the names that it has made, one at a time, and leaves a folder that holds any other.
 
 ## Cost
 

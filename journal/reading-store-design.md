@@ -15,7 +15,7 @@ and reused checkpoint names. For what a colleague can do, also `io/formats/{exch
 ## What held
 
 - Real nodes, one of them of 212931b. It served its disk, held a join up without harm, and was joined once upgraded, under an open mesh that had a pin.
-- Random joins of two or three stores, on up to 11 disks in one process, with clocks two minutes out, joins cut short, disks away, and removals, saves and
+- 96 random joins of two or three stores, on up to 11 disks in one process, with clocks two minutes out, joins cut short, disks away, and removals, saves and
   repairs in between. Every request was carried out twice, as a resent one may be. Exactly the saves that should be left were, and each loaded.
 - With a clock two minutes behind, the later save loses the name. It is kept, and survives repair, a later save and the name's removal.
 - Another account's file, link or pipe in the reminder's place. No recipe in the documents founds a new cluster that it would stop.

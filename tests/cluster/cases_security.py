@@ -280,19 +280,20 @@ def look_deletes_no_folder_that_is_swapped_for_one_of_its_own():
     """A script that is being explained makes a folder, and renames it over its last output. Bob has
     meanwhile given that name to Ann's closed folder."""
     with Lab() as lab:
-        group = lab.group_folder("project")
-        lab.shell(ANN, f"cd {group}; mkdir -m 700 thesis out; echo text > thesis/one.tex")
-        code = """
-            def job():
-                os.mkdir("draft"); print("swap"); input()
-                os.replace("draft", "out")
-            sk.Mesh(1); sk.explain(job, show=False)
-            """
-        ann = lab.script(ANN, code, cwd=group)
-        assert (line := ann.stdout.readline()) == "swap\n", line + ann.stdout.read()
-        assert not lab.shell(BOB, f"cd {group}; mv draft other; mv thesis draft")
-        ann.communicate("\n")
-        assert any(group.rglob("one.tex")), "her closed folder was emptied"
+        for k, make in enumerate(["os.mkdir('draft') or 'draft'", "tempfile.mkdtemp(dir='.')"]):
+            group = lab.group_folder(f"project-{k}")
+            lab.shell(ANN, f"cd {group}; mkdir -m 700 thesis out; echo text > thesis/one.tex")
+            code = f"""
+                import tempfile
+                def job():
+                    print(draft := {make}); input()
+                    os.replace(draft, "out")
+                sk.Mesh(1); sk.explain(job, show=False)
+                """
+            draft = (ann := lab.script(ANN, code, cwd=group)).stdout.readline().strip()
+            assert not lab.shell(BOB, f"cd {group}; mv {draft} other; mv thesis {draft}")
+            ann.communicate("\n")
+            assert any(group.rglob("one.tex")), f"her closed folder was emptied, after {make}"
 
 
 @case("security", seconds=120)

@@ -407,11 +407,18 @@ class Files:
             if moves and self.is_spared(old):
                 self._note_removed(old)
                 moves = False
-        if moves and _is_folder(old) and any(map(self.is_spared, _downwards(old))):
-            self._note_removed(old)  # A real job has put something there.
-        elif moves:
-            with _unguarded():
-                shutil.rmtree(old) if _is_folder(old) else os.remove(old)
+        if moves:
+            self._remove_moved(old)
+
+    def _remove_moved(self, root: str) -> None:
+        """A real job may have put something in it, or a colleague another folder in its place."""
+        paths = list(_downwards(root))
+        if any(self.is_spared(x) or x not in self.made for x in paths[1:]):
+            return self._note_removed(root)
+        with _unguarded():
+            for path in reversed(paths):
+                os.rmdir(path) if _is_folder(path) else os.remove(path)
+        return None
 
     def _spared(self, path: Any, folder: int | None, follow: bool = False) -> str | None:
         place = _resolved(path, folder, follow)
