@@ -1,6 +1,6 @@
 # A script that is suspended in a request to S3 is told that the store has stopped answering
 
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 ## How it showed
 
@@ -14,13 +14,15 @@ count only the time for which they were awake.
 
 ## Fix
 
-None yet. A request that timed out while this process was not running could be made again. Reading and writing Zarr in S3 has obstore's
-timeouts too, and was not tried.
+A request to a store's bucket that times out is made again, unless this process was awake for 8 s of its silence. The deadline
+on the driver's requests for a Zarr store is now a `Watchdog`, like the others. A script that is suspended while it holds a
+lease still raises, as another writer may have taken over.
 
 ## Cost
 
-None.
+A short-lived thread for each request to a store's bucket.
 
 ## Tests
 
-`tests/history/cases_found.py`: `driver_that_is_suspended_in_a_request_to_s3_fails_nothing`.
+`tests/history/cases_found.py`: `driver_that_is_suspended_in_a_request_to_s3_fails_nothing`,
+`deadline_of_a_request_to_an_object_store_stops_while_the_driver_is_suspended`.

@@ -36,6 +36,11 @@ from skerry.io.formats import errands
 errands.begin_publishing = lambda: (print(flush=True), time.sleep(600))
 {FILLS_A_REGION}
 """
+WAITS_FOR_AN_ANSWER = """
+import asyncio
+from skerry.io.formats import zarrs
+zarrs.sync(zarrs.answered(asyncio.to_thread(input, "\\n"), "the store", seconds=10))
+"""
 LOADS_WHEN_TOLD = """
 import skerry as sk
 with sk.Mesh(1, store="s3://ocean/store"):
@@ -222,7 +227,20 @@ def write_that_waits_for_another_writer_tells_of_a_dead_worker():
             first.kill()
 
 
-@known_bug
+@case("crash", seconds=120)
+def deadline_of_a_request_to_an_object_store_stops_while_the_driver_is_suspended():
+    """The answer comes just after it wakes, as when its whole machine was asleep."""
+    words = sys.executable, "-c", WAITS_FOR_AN_ANSWER
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as script:
+        assert script.stdout.readline(), "the case was not set up"
+        script.send_signal(signal.SIGSTOP)
+        time.sleep(12)
+        script.send_signal(signal.SIGCONT)
+        time.sleep(0.5)
+        script.communicate(b"\n")
+        assert script.returncode == 0, "the request was given up"
+
+
 @case("crash", seconds=180)
 def driver_that_is_suspended_in_a_request_to_s3_fails_nothing():
     """P21: "a suspended driver [...] fails nothing".

@@ -22,6 +22,7 @@ from skerry.errors import StoreError
 from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
 from skerry.io.formats.folders import NEW, OLD, PATIENCE
 from skerry.io.formats.packing import ATTRIBUTES, unpacking
+from skerry.net.watchdog import Watchdog
 
 Options = Mapping[str, Any] | None
 METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
@@ -287,11 +288,17 @@ class Unanswered(StoreError):
 
 
 async def answered(call: Any, store: Any, seconds: float = PATIENCE) -> Any:
-    """A call to a remote store, with a deadline."""
+    """A call to a remote store, with a deadline that does not run while we are suspended."""
+    task, watchdog = asyncio.ensure_future(call), Watchdog(seconds)
     try:
-        return await asyncio.wait_for(call, seconds)
+        while not (await asyncio.wait([task], timeout=watchdog.remaining()))[0]:
+            if watchdog.expired():
+                return await asyncio.wait_for(task, 0)  # which cancels it, and waits for that
+        return task.result()
     except TimeoutError:
         raise Unanswered(f"{store} has not answered for {seconds:.0f} s") from None
+    finally:
+        task.cancel()
 
 
 def location(place: Any) -> str:

@@ -2,12 +2,13 @@
 
 import contextlib
 import errno
+import functools
 import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import timedelta
-from typing import Any
+from typing import Any, ParamSpec, TypeVar
 
 import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
@@ -15,8 +16,40 @@ from obstore.store import S3Store
 
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Bytes, Conflict
+from skerry.net.threads import in_background
+from skerry.net.watchdog import TICK, Watchdog
+
+_P = ParamSpec("_P")
+_T = TypeVar("_T")
 
 _SILENCE = 9.0  # seconds; a failure that takes longer has used up its retries, or its time
+
+
+def _outlasting_pauses(request: Callable[_P, _T]) -> Callable[_P, _T]:
+    """obstore's timeouts run on while this process is suspended, and then blame the bucket.
+
+    So a request that has timed out is made again, unless we were awake to see the silence. That is
+    as safe as obstore's own retries.
+    """
+
+    @functools.wraps(request)
+    def repeated(*args: _P.args, **kwargs: _P.kwargs) -> _T:
+        awake, ended = Watchdog(_SILENCE - TICK), threading.Lock()
+
+        def count() -> None:
+            while not ended.acquire(timeout=TICK):
+                awake.expired()
+
+        with ended:
+            in_background(count)
+            while True:
+                try:
+                    return request(*args, **kwargs)
+                except TimeoutError:
+                    if awake.expired():
+                        raise
+
+    return repeated
 
 
 class Bucket:
@@ -31,6 +64,7 @@ class Bucket:
             )
         self._here = threading.local()
 
+    @_outlasting_pauses
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
         seen = getattr(self._here, "seen", {})
         try:
@@ -53,6 +87,7 @@ class Bucket:
 
     sync_folder = make_folder
 
+    @_outlasting_pauses
     def sizes(self, key: str) -> dict[str, int]:
         with _as_os_errors():
             if key.count("/") < 2:
@@ -66,6 +101,7 @@ class Bucket:
                     advance()
         return {path.rpartition("/")[2]: size for path, size in paths.items()}
 
+    @_outlasting_pauses
     def age(self, key: str) -> float:
         with _as_os_errors():
             return time.time() - obstore.head(self._store, key)["last_modified"].timestamp()
@@ -73,6 +109,7 @@ class Bucket:
     def room(self) -> float:
         return math.inf
 
+    @_outlasting_pauses
     def remove(self, key: str) -> None:
         with _as_os_errors():
             for blobs in obstore.list(self._store, key, chunk_size=1000):
@@ -88,6 +125,7 @@ class Bucket:
         finally:
             del self._here.seen
 
+    @_outlasting_pauses
     def _put(self, key: str, data: Bytes, mode: Any) -> None:
         with _as_os_errors():
             obstore.put(self._store, key, memoryview(data), mode=mode, use_multipart=False)
