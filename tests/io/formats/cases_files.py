@@ -31,6 +31,7 @@ from xarray import save_mfdataset  # before xarray has met one of Skerry's array
 
 import skerry as sk
 from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.clusters import free_ports
 
 SKERRY = {"chunked_array_type": "skerry"}
 DIMS = ("time", "x")
@@ -114,8 +115,7 @@ def cluster():
     """Two stand-in machines, which a driver cannot kill. It gives their address and their nodes."""
     import psutil
 
-    taken = {link.laddr.port for link in psutil.net_connections("tcp")}
-    port = next(x for x in range(21000, 30000, 400) if taken.isdisjoint(range(x, x + 400)))
+    port = free_ports(400)
     os.environ["SKERRY_SECRET_FILE"] = os.path.abspath("secret")
     command = [sys.executable, "-m", "skerry", "up", "--data=data", "--cores=1", f"--port={port}"]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as short:  # for Ray's sockets

@@ -20,6 +20,7 @@ import psutil
 
 import skerry as sk
 from tests.support.cases import Skipped, case, main
+from tests.support.clusters import free_ports
 
 warnings.filterwarnings("ignore", "this store is one folder")
 SKERRY = sys.executable, "-m", "skerry"
@@ -199,8 +200,7 @@ def nodes(names, ports):
 def empty_machines_that_start_first_do_not_found_a_second_store():
     """A cluster's store is new only when every host in `--head` has shown a blank disk."""
     own_secret()
-    taken = {link.laddr.port for link in psutil.net_connections("tcp")}
-    first = next(p for p in range(21000, 30000, 300) if taken.isdisjoint(range(p, p + 300)))
+    first = free_ports(300)
     ports = {"a": first, "b": first + 100, "c": first + 200}
     with nodes("ab", ports) as heads, sk.Mesh(2, cluster=heads):
         sk.save(sk.arange(5), "x")
