@@ -151,6 +151,11 @@ def functions_among(attributes: Iterable[Any]) -> Iterator[FunctionType]:
             yield x
 
 
+def _is_setter(name: str, returns: bool, stores_argument: bool, is_keyed: bool) -> bool:
+    only_sets = not returns or name.startswith(("set", "use")) or (stores_argument and not is_keyed)
+    return name[0] != "_" and only_sets
+
+
 @functools.lru_cache(maxsize=8192)
 def _writes_of(code: CodeType) -> _Writes:
     assigned, added, given, emptied, tested, returned = (set[str]() for _ in range(6))
@@ -181,8 +186,7 @@ def _writes_of(code: CodeType) -> _Writes:
         if step.opname.startswith(("STORE", "POP", "RETURN")):
             pending.clear()
     names, is_keyed = assigned | added, bool(given & tested and assigned - given)
-    only_sets = not returns or code.co_name.startswith(("set", "use")) or (given and not is_keyed)
-    is_setter = code.co_name[0] != "_" and bool(only_sets)
+    is_setter = _is_setter(code.co_name, returns, bool(given), is_keyed)
     is_guarded = not is_setter and not tested.isdisjoint(names)
     sets = frozenset(names), frozenset(returned), frozenset(given), frozenset(emptied)
     return _Writes(*sets, is_setter, is_guarded, is_keyed)

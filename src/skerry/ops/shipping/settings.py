@@ -149,9 +149,7 @@ class Survey:
             is_set = name in own.settable and name not in self._assigned and self._reach.is_whole
             if type(state) is _Digest and name in self._assigned:  # It is made when needed.
                 continue
-            if type(state) is _Holder and state.kind == "dict" and guards.is_cache(module, name):
-                small = {k: x for k, x in state.parts.items() if type(x) is not _Digest}
-                state = state._replace(parts=small)
+            state = _without_cached_arrays(module, name, state)
             if type(state) is _Holder and is_set:
                 state = state._replace(is_needed=True)
             is_at_home = type(state) is _Name and state.path == name and name not in own.settable
@@ -246,6 +244,13 @@ class Survey:
                 state = self._of_users((key, value)) and _Value(value, True)
             states |= {key: state} if state else {}
         return states
+
+
+def _without_cached_arrays(module: str, name: str, state: Any) -> Any:
+    """A worker makes a cache's large entries for itself."""
+    if type(state) is not _Holder or state.kind != "dict" or not guards.is_cache(module, name):
+        return state
+    return state._replace(parts={k: x for k, x in state.parts.items() if type(x) is not _Digest})
 
 
 def _has_default(module: str, name: str) -> bool:
