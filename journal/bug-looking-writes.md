@@ -98,4 +98,4 @@ even a new remote place to zarr and fsspec, unless xarray is writing it.
 `explaining_a_script_leaves_its_last_output_alone` and `a_dry_run_appends_nothing` in
 `tests/io/formats/cases_files.py`.
 Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look` and
-`a_job_that_a_look_hands_to_a_running_server_writes_nothing`.
+`a_job_that_a_look_hands_to_a_running_server_writes_nothing`; and in `cases_files.py`, `another_client_of_s3_deletes_nothing_in_a_look`.

@@ -36,7 +36,7 @@ class Launcher:
         self._files, self._pid, self._has_ended = files, os.getpid(), False
         self._watchers: list[threading.Thread] = []
         self._starts: SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None] = SimpleQueue()
-        self._idle, self._lock = threading.Semaphore(0), threading.Lock()
+        self._idle, self._lock = threading.Semaphore(0), threading.RLock()
 
     def run(self, start: Callable[[], Any]) -> Any:
         if not _IS_POSSIBLE or self._pid != os.getpid():

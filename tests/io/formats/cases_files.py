@@ -591,6 +591,18 @@ def a_hash_in_an_object_stores_path_is_part_of_the_name():
         assert found == 1, f"member 1 holds the values of member {found}"
 
 
+@known_bug
+@case("lost", seconds=60)
+def another_client_of_s3_deletes_nothing_in_a_look():
+    """Cause: only zarr's and fsspec's writes are wrapped. Fix: wrap obstore's and boto3's too."""
+    with s3_server(), sk.Mesh(1):
+        from obstore.store import S3Store
+
+        (bucket := S3Store("ocean", client_options={"allow_http": True})).put("old", b"old")
+        sk.explain(lambda: bucket.delete("old"), show=False)
+        assert bucket.list().collect(), "the last output has gone"
+
+
 @case("lost", seconds=60)
 def a_persisted_array_outlives_its_file_when_memory_is_short():
     """A persisted array is spilled, and not dropped, since its file may have gone."""
