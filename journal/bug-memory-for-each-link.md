@@ -35,4 +35,4 @@ to replicate 16 MiB over 24 stand-in machines. Under MPI, on four cores, that to
 ## Tests
 
 `tests/cluster/cases_scale.py`: `sending_one_shard_to_many_machines_holds_under_two_shards`, and `an_all_to_all_of_512_workers_holds_under_two_shards`, which runs
-only with `--thorough`. `tests/net/test_conformance.py`: `test_a_buffer_that_goes_to_many_machines_is_not_sealed_for_all_at_once`. `tests/plan/test_moves.py`: `test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a_time`.
+only with `--thorough`. `tests/net/test_conformance.py`: `test_a_buffer_that_goes_to_many_machines_is_not_sealed_for_all_at_once`. `tests/net/test_resealing.py`. `tests/plan/test_moves.py`: `test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a_time`.

@@ -4,19 +4,21 @@ Kind: promise. State: open.
 
 ## How it showed
 
-A dry run counts over two shards for a save of one line that was flattened from over 64 parts. By reasoning, and not by measurement, three more pass the bound: a write
-in which each writer has only one chunk; `x = x + x.T` of an array that is split both ways, in blocks whose rows have under a page; and an all-to-all of shards of a
-few MiB among hundreds of workers, on a mesh of one axis.
+- A write in which each writer has only one chunk takes 3.5 shards.
+- `x = x + x.T` takes 2.08 if the rows of a block have under a page, as for a shape of (64, 8000, 64), and about 2.0 for small blocks on a mesh of 2 x 8.
+- An all-to-all of 2 MiB shards among 256 workers takes 8.7 MiB, where the bound and its floor allow 7. A run of moves of several shapes
+  among 512, with shards of 8 MiB, peaked at 17.4 to 18.4 MiB, where 15.9 is allowed. Each is within the bound but for the cipher's 4 MiB of code.
 
 ## Cause
 
-Planning a slab of a flattened dimension compares every pair of its parts. A chunk must be whole in memory to be encoded. Memory goes back only in
-whole pages. And a mesh of one axis has no layout at which [two hops](bug-memory-for-each-link.md) could meet.
+A chunk must be whole in memory to be encoded, beside the array that the program keeps. Memory goes back only in whole pages. And the first link to
+another machine maps the cipher's code, which a machine's workers share, but which alone takes all of the floor.
 
 ## Fix
 
-Slabs were tried for the save, and took 46 s to plan on 512 workers. [Other writes](bug-write-in-other-chunks.md) take plain slices instead, which a
-save cannot, as each block has its home. Nothing was tried for the other three.
+None is known for the first: the chunk alone is a second shard. The second would need rounds that follow a dimension which the transpose leaves in
+the middle, and whose rows fill pages; only [leading dimensions](bug-move-read-as-a-view.md) are followed so far. For the third,
+[what is kept for each peer](bug-memory-for-each-link.md) was cut by more than half. Mapping the code as a worker starts would only move it out of the measure.
 
 ## Cost
 
@@ -24,4 +26,5 @@ None.
 
 ## Tests
 
-Expected to fail, in `tests/plan/cases_bounds.py`: `saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy`.
+Expected to fail, in `tests/plan/cases_bounds.py`: `a_write_of_one_chunk_for_each_worker_passes_two_shards`, `adding_a_transpose_of_short_rows_passes_two_shards`.
+In `tests/cluster/cases_scale.py`, only with `--thorough`: `an_all_to_all_of_tiny_shards_among_hundreds_of_workers_passes_the_floor`.

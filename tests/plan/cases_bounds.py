@@ -436,8 +436,8 @@ def adding_a_transpose_of_short_rows_passes_two_shards():
 
     Cause: memory goes back in whole pages, and each page has elements that the last round needs.
     """
-    with sk.Mesh((2, 12)) as mesh:
-        base, x = idle(mesh), noise((5400, 5400), (sk.Shard(0), sk.Shard(1)))
+    with sk.Mesh(4) as mesh:
+        base, x = idle(mesh), noise((64, 8000, 64), ROWS[:1])
         mesh.wait()
         x = x + x.T
         mesh.wait()

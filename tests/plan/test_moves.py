@@ -2,6 +2,7 @@
 source goes before its last use. A page that has gone reads as zeros, and raises nothing."""
 
 import contextlib
+import gc
 import threading
 import time
 from concurrent.futures import CancelledError
@@ -14,10 +15,13 @@ from footprint import Footprint, shard_bytes
 
 import skerry as sk
 from skerry.layout import Dim, Layout
+from skerry.plan import rounds
 from skerry.plan.exchange import Exchange, _held_before
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage
+from skerry.plan.steps import Task
 from skerry.units import KiB, MiB
+from skerry.worker import pieces
 from tests.driver.passes.support import steps, watching
 from tests.support.loops import threads
 
@@ -223,6 +227,19 @@ def test_what_a_slab_takes_of_each_flattened_part_is_counted_exactly(placements)
         ends = np.arange(line.size + 1)
         held = [np.asarray(line.positions(part, slice(None))) for part in range(line.parts)]
         assert _held_before(line, ends).tolist() == [x.searchsorted(ends).tolist() for x in held]
+
+
+def test_the_pieces_of_a_crowded_exchange_are_not_kept(monkeypatch):
+    def count(worker, shards):
+        worker.reply = sum(type(x) is pieces.Incoming for x in gc.get_objects())
+
+    monkeypatch.setattr(rounds, "FEW_PEERS", 1)
+    with sk.Mesh(4) as mesh:
+        x = sk.asarray(data := drawn(1511), placements=[S0]).persist()
+        before = mesh._program.ask(Task(count, replies=True))
+        x = x.redistribute([S1]).persist()
+        assert mesh._program.ask(Task(count, replies=True)) == before
+        assert np.array_equal(x.to_numpy(), data)
 
 
 def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch, tmp_path):
