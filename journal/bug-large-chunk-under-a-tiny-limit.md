@@ -4,7 +4,8 @@ Kind: promise. State: open.
 
 ## How it showed
 
-With spill on and a limit of 4 MiB, a file whose chunks have 16 MiB cannot be read. It is refused beforehand, and nothing is harmed.
+With spill on and a limit of 4 MiB, a file whose chunks have 16 MiB cannot be read. It is refused beforehand, and nothing is harmed. The threshold is 12 MiB,
+or 8 if only a thin slice is wanted, as in random program 57100126.
 
 ## Cause
 
@@ -12,7 +13,8 @@ A chunk is in memory twice as it is decoded, in buffers that the codecs make for
 
 ## Fix
 
-None was attempted. It would take decoding a part of a chunk at a time, which Zarr's and HDF5's codecs do not offer. Letting it run would break the limit instead.
+None. For a thin slice, three chunks are still counted, since a codec with several filters may really take them. A fix
+would take decoding a part of a chunk at a time, which Zarr's and HDF5's codecs do not offer. Letting it run would break the limit instead.
 
 ## Cost
 

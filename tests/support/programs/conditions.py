@@ -89,7 +89,10 @@ def unless_indivisible() -> Iterator[None]:
             is_coarse = _COPIES * 8 * max(chunk_sizes, default=0) > limit + SLACK
             is_chunk = type(step) in (Read, Write) and is_coarse
             is_whole = is_transform(step) or step.foreign or is_chunk
-            if not (is_whole and step.scratch_when_spilled(limit) > limit + SLACK):
+            # A chunk cannot be decoded into a result that is smaller than itself.
+            is_thin = type(step) is Read and step.results[0].shard_bytes < step.placed
+            buffers = step.scratch if is_thin else step.scratch_when_spilled(limit)
+            if not (is_whole and buffers > limit + SLACK):
                 raise
     if refused:
         gc.collect()  # the error's frames hold the program's arrays
