@@ -19,12 +19,14 @@ gets its checksum as soon as it is whole. Operands are checked again after a ste
 beneath a streamed value. An array that is on disk already keeps its checksums.
 
 A stage that writes straight over its operand checks each run just before its tile, as does a user's gufunc.
+A stencil in place does so as each cell is copied out of its ring, and so does a stage that has a sum among its other results.
+Narrow tiles leave a run half written for much of the stage, so `worker/stages/guarding.py` also adds up the bits that they replace and write.
 A scan of a long line checks and seals the runs as it passes them. Sorts, `unique` and indexing go over their files in no
 such order, but only move elements. So `ops/conservation.py` compares the sum of the bits that went in with that of the
 result. A quickselect, which need not end on a damaged run, now has a limit.
 
 Still sealed only at the step's end: results that are added to or assigned to in any order (`bincount`, totals of groups,
-`x[index] = y`, sums of terms), `searchsorted`'s, and those written in stretches of under 256 bytes. Scratch that is on disk has no
+`x[index] = y`, sums of terms), `searchsorted`'s, and those that an exchange writes in stretches that are short or far apart. Scratch that is on disk has no
 checksums, and any other donated operand is checked only before its step. Closing that needs a check around each batch in each kernel; the
 system does not tell us reliably which pages have been written.
 
@@ -32,11 +34,12 @@ system does not tell us reliably which pages have been written.
 
 Each step checks its spilled operands twice. If they do not fit in the system's cache, that is a
 third read from the disk where there were two. A sort, `unique` or selection that spills goes over its elements twice more. One that
-does not spill pays one small all-reduce to find that out, unless it is a selection.
+does not spill pays one small all-reduce to find that out, unless it is a selection. A stage with narrow tiles reads a spilled result once more, and a spilled
+operand beneath it once more too.
 
 ## Tests
 
 `spill_that_is_damaged_as_it_is_written_is_noticed` in `tests/io/cases_disks.py`;
 `test_damage_while_a_step_reads_never_becomes_a_value` in `tests/io/formats/test_spill.py`.
-Also the other cases named `spill_that_is_damaged_...` there, and the tests of false alarms at the end of `test_spill.py`.
+Also `test_damage_during_a_stencil_or_a_sum_in_place_is_noticed` there, the other cases named `spill_that_is_damaged_...`, and the tests of false alarms at the end of `test_spill.py`.
 Expected to fail, in the first file: `spill_that_is_damaged_while_counts_are_added_to_it_is_noticed`.

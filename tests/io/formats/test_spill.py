@@ -1,10 +1,13 @@
 """Memory limits speed, and not what can run."""
 
 import contextlib
+import itertools
 import logging
 import os
 import resource
+import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +17,7 @@ import zarr
 import skerry as sk
 from skerry import linux
 from skerry.layout.tiles import tiles
+from skerry.net.watchdog import comes_true
 from skerry.plan.steps import Task
 from skerry.units import GiB, MiB
 from skerry.worker.spill import Spill
@@ -369,3 +373,59 @@ def test_nor_do_selections(tmp_path):
         x = sk.asarray(data)
         for select in selections:
             assert np.array_equal(select(x).to_numpy(), select(data), equal_nan=True)
+
+
+IN_PLACE = {
+    "a stencil": lambda x: [np.sin(x + np.roll(x, 1, 0))],
+    "a window": lambda x: [x.__setitem__(slice(1, -1), np.sin(x[2:] - x[:-2])) or x],
+    "a stencil and its sum": lambda x: [y := np.sin(x + np.roll(x, 1, 0)), y.sum(0)],
+    "a sine and its sum": lambda x: [y := np.sin(x), y.sum()],
+}
+
+
+@pytest.mark.parametrize("is_ahead", [False, True])
+@pytest.mark.parametrize("step", IN_PLACE)
+def test_damage_during_a_stencil_or_a_sum_in_place_is_noticed(tmp_path, step, is_ahead):
+    """The worker is paused a quarter of the way through, and a number is changed far from there."""
+    with sk.Mesh(1, memory_limit="16 MiB", spill=tmp_path) as mesh, ThreadPoolExecutor() as pool:
+        x = (sk.arange(2.0**24).reshape(2**13, -1) + 2).persist()
+        (path,), size, pid = spill_files(mesh, tmp_path), x.nbytes, mesh.workers[0].pid
+        has_ended = threading.Event()
+
+        def is_written(offset):
+            return abs(np.frombuffer(os.pread(file.fileno(), 8, offset))[0]) <= 1
+
+        def damage():
+            while not is_written(size // 4):
+                assert not has_ended.is_set() or is_written(size // 4), "it was not in place"
+            os.kill(pid, signal.SIGSTOP)
+            assert comes_true(lambda: linux.is_stopped(pid), 10)
+            eighths = 7 if is_ahead and not is_written(size // 2) else 1
+            os.pwrite(file.fileno(), np.float64(0.123).tobytes(), size // 8 * eighths)
+            os.kill(pid, signal.SIGCONT)
+
+        with path.open("r+b", buffering=0) as file, pytest.raises(sk.StoreError, match="damaged"):
+            harm = pool.submit(damage)
+            try:
+                x, *_totals = IN_PLACE[step](x)
+                x.persist()
+            finally:
+                has_ended.set()
+                harm.result()
+            x.max().item()
+
+
+@pytest.mark.parametrize("shape", [(2**21 + 5,), (1201, 1753), (3, 700_001), (67, 181, 173)])
+def test_nor_do_stencils_and_totals_in_place(tmp_path, shape):
+    data = np.random.default_rng(0).integers(-9, 9, shape)
+    with sk.Mesh(2, memory_limit="6 MiB", spill=tmp_path) as mesh:
+        x = sk.asarray(data)
+        for axis, shift in itertools.product(range(len(shape)), (1, -40)):
+            x, data = (own + np.roll(own, shift, axis) for own in (x, data))
+            totals = [x.sum(axis), x.max()]
+            x.persist()
+            assert np.array_equal(totals[0].to_numpy(), data.sum(axis))
+            x[1:-1] = x[2:] - x[:-2]
+            data[1:-1] = data[2:] - data[:-2]
+            x.persist()
+        assert np.array_equal(x.to_numpy(), data) and mesh.stats().bytes_spilled

@@ -74,6 +74,8 @@ class Lowered:
         self.totals: list[Totals] = []
         self._finishing: list[passes.Reduction] = []  # last, so as not to part the others' sweep
         self.last_copies: list[tuple[Patch, Patch, np.dtype]] = []  # from and to, after all tiles
+        self._copied: dict[int, Spans] = {}  # what each tile copies out of a result's ring
+        self._totalled: set[int] = set()  # results to which several tiles add
         self.tile: calls.Operand | None = None  # of a lazy result
         self._open: dict[tuple[Shape, Spans], _Loop] = {}
         self._waiting: dict[int, _Loop] = {}
@@ -108,18 +110,14 @@ class Lowered:
                 self.tile = self._operand(slot, self._cells(slot))
 
     def written_once(self) -> dict[int, Spans]:
-        """By their places, the results of which each tile writes a box that no other touches."""
-        if self.totals or self._finishing or self._stage.lazy:
-            return {}
-        slots = [sink.slot for sink in self._stage.sinks[: len(self._stage.results)]]
+        """By their places, the results of which each tile writes a box that no other writes."""
+        sinks = () if self._stage.lazy else self._stage.sinks[: len(self._stage.results)]
+        slots = [sink.slot for sink in sinks]
         return {
-            place: self._cells(slot)
+            place: self._copied.get(slot) or self._cells(slot)
             for place, slot in enumerate(slots)
-            if (
-                slot not in self._delayed or _keeps_to_its_cell(self._boxes, slot, self._over[slot])
-            )
-            and slots.count(slot) == 1
-            and _is_cut_by_every_loop(self._boxes, self._cells(slot))
+            if slot not in self._totalled and slots.count(slot) == 1
+            if slot in self._copied or _is_cut_by_every_loop(self._boxes, self._cells(slot))
         }
 
     def hazards(self) -> set[int]:
@@ -172,7 +170,8 @@ class Lowered:
         self.frames.columns[ring.block.shift] = shift
         self.storage.shared[number] *= delay.slots
         source = ring._replace(block=Block(number, self.frames.add(delay.of_copied(shift))))
-        self._copy([source] if cells else [], [out], slot, delay.copied_cells())
+        self._copied[slot] = delay.copied_cells()
+        self._copy([source] if cells else [], [out], slot, self._copied[slot])
         for tile, box in delay.left():
             held = Patch(box, Block(number), int(np.ravel(shift)[tile]), ring.strides)
             self.last_copies.append((held, out._replace(box=box), dtype))
@@ -244,6 +243,7 @@ class Lowered:
         (out,) = patches.strided(self._views[slot] or self._outs[slot], form.result, lengths)
         if reducing.cut:
             out = self._partial_totals(reducing, out)
+            self._totalled.add(slot)
         self.calls += reducing.passes(self.storage, terms, given, out)
         return True
 

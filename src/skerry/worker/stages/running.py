@@ -22,11 +22,12 @@ from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, Patchwork
 from skerry.worker.rechecking import checked
-from skerry.worker.spill import pages_of, spill
+from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages import forms, releasing
-from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.calls import KernelCall
 from skerry.worker.stages.forms import Form
+from skerry.worker.stages.guarding import Guard
+from skerry.worker.stages.lowering import Lowered
 from skerry.worker.stages.nests import CompiledNest, Interpreted, Nest
 from skerry.worker.stages.reducing import suited_extents
 from skerry.worker.stages.storage import CONSTANT_BYTES
@@ -94,9 +95,7 @@ class StageRunner:
             totals.start(blocks)
         parts = form.shares(nest)
         runs = [_Run(self, form, nest, blocks, arguments) for _ in parts]
-        for k, cells in lowered.written_once().items() if spill.mapped else ():
-            for run in runs if pages_of(outs[k]) else ():
-                run.spilled.append((outs[k], cells, None if self.stage.over[k] is None else set()))
+        guards = runs[0].guards = self._guards(lowered, outs) if spill.mapped else []
         if lowered.calls and released:
             growing = {k: x for k, x in enumerate(outs) if self.stage.over[k] is None}
             for tiles in releasing.in_rounds(form, parts, blocks, released, growing):
@@ -104,10 +103,20 @@ class StageRunner:
         elif lowered.calls:
             self._share(runs, parts)
         for held, place, dtype in lowered.last_copies:
-            place.array(blocks, dtype)[...] = held.array(blocks, dtype)
+            _copy(held.array(blocks, dtype), place.array(blocks, dtype), guards)
+        for guard in guards:
+            guard.end()
         for totals in lowered.totals:
             totals.finish(blocks)
         return outs, {k: error for run in reversed(runs) for k, error in run.errors.items()}
+
+    def _guards(self, lowered: Lowered, outs: list[np.ndarray]) -> list[Guard]:
+        """While anything is on disk, one thread takes all the tiles."""
+        return [
+            Guard(outs[k], cells, self.stage.over[k] is not None)
+            for k, cells in lowered.written_once().items()
+            if cells and pages_of(outs[k]) and not failure_of(outs[k])
+        ]
 
     def defer(self, shards: list[np.ndarray], arguments: Sequence[Any]) -> Local:
         """The one result, as a view of the operands if it can be."""
@@ -203,6 +212,15 @@ class StageRunner:
         return slots
 
 
+def _copy(held: np.ndarray, cell: np.ndarray, guards: list[Guard]) -> None:
+    """Write a cell that the tiles have left in a ring."""
+    if guard := next((x for x in guards if pages_of(x.out) is pages_of(cell)), None):
+        guard.before(cell)
+    cell[...] = held
+    if guard:
+        guard.after(cell)
+
+
 @cache
 def _threads(count: int) -> futures.ThreadPoolExecutor:
     return futures.ThreadPoolExecutor(count, "skerry-tiles")
@@ -225,8 +243,7 @@ class _Run:
             if type(call) is KernelCall
         }
         self.errors: dict[int, Exception] = {}
-        # Results on disk, each tile's box of them, and the checked runs of any operand beneath.
-        self.spilled: list[tuple[np.ndarray, Spans, set[int] | None]] = []
+        self.guards: list[Guard] = []  # of results on disk
 
     def take(self, tiles: range, between: Callable[[], None]) -> None:
         """If every call is compiled, many tiles run with no Python between them."""
@@ -235,7 +252,7 @@ class _Run:
         while start < tiles.stop:
             between()
             frames = self._nest.frames_from(start)[: min(most, tiles.stop - start)]
-            if self.spilled:
+            if self.guards:
                 self._run_onto_disk(frames, start)
             else:
                 self.run(frames)
@@ -244,19 +261,13 @@ class _Run:
     def _run_onto_disk(self, frames: np.ndarray, tile: int) -> None:
         """One tile, with its checksums checked just before it, and taken anew just after."""
         assert len(frames) == 1
-        index, written = np.unravel_index(tile, self._form.grid), []
-
-        def own(column: np.ndarray) -> int:
-            return int(column[tuple(k % n for k, n in zip(index, column.shape, strict=True))])
-
-        for out, cells, sound in self.spilled:
-            box = tuple(slice(own(x.first), own(x.first) + own(x.length)) for x in cells)
-            written.append(cell := inside(out, box))
-            if sound is not None:
-                spill.check_before_writing(cell, sound)
+        index = np.unravel_index(tile, self._form.grid)
+        cells = [(guard, guard.cell(index)) for guard in self.guards]
+        for guard, cell in cells:
+            guard.before(cell)
         self.run(frames)
-        for cell in written:
-            spill.finish(cell)
+        for guard, cell in cells:
+            guard.after(cell)
 
     def run(self, frames: np.ndarray) -> None:
         spill.trim()
