@@ -172,3 +172,15 @@ def test_collectives_of_several_rounds_join_uneven_parts():
 
     with sk.Mesh(3, machines=2):
         assert sk.local_map(model, placements=(sk.Shard(0),)).to_numpy().all()
+
+
+def test_a_short_timeout_holds_on_a_mesh_that_recovers():
+    """Such a mesh takes 6 s to rule out a cut link, and the late rank has come by then."""
+
+    def late(comm):
+        spin(4.5 * comm.rank)
+        return comm.all_reduce(np.ones(()))
+
+    failure = pytest.raises(sk.MeshError, match=r"after 0\.5 s rank 1 had not reached")
+    with sk.Mesh(2, machines=2, on_failure="recover"), failure:
+        float(sk.local_map(late, placements=(sk.Replicate(),), timeout=0.5))

@@ -2,10 +2,10 @@
 
 from types import SimpleNamespace as Stub
 
-from skerry.cluster.cuts import Cuts
+from skerry.cluster.cuts import TIME_TO_DOUBT, Cuts
 from skerry.cluster.messages import Failed
 
-AGENTS = [Stub(machine=k, name=f"n{k}", workers={k: None}) for k in range(4)]
+AGENTS = [Stub(machine=k, name=f"n{k}", address="", workers={k: None}) for k in range(4)]
 
 
 def test_the_machine_that_reports_a_cut_is_blamed_if_all_its_links_are_silent():
@@ -19,3 +19,13 @@ def test_a_link_that_broke_makes_a_suspect_only_a_second_time():
     broken = Failed("broke", secondhand=True, ends=(0, 1))
     assert (first := Cuts(AGENTS, 15, ())).blame(broken, []) is None
     assert Cuts(AGENTS, 15, first.ends).blame(broken._replace(ends=(2, 1)), []) == 1
+
+
+def test_a_link_that_was_just_silent_excuses_a_timeout_and_nothing_else():
+    cuts, late = Cuts(AGENTS, 15, ()), Failed("rank 0: local_map timed out: ...", lasting=True)
+    cuts.watch(silent := [Stub(rank=0, site=0, cut=-1, doubted=1)], 1)
+    assert cuts.excuse(Failed("rank 0 took 9 GiB of memory", lasting=True), silent) is None
+    cuts.watch([], 1)
+    assert not cuts.excuse(late, []).lasting
+    cuts.watch([], TIME_TO_DOUBT)
+    assert cuts.excuse(late, []) is None

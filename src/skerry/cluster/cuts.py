@@ -10,10 +10,11 @@ from collections.abc import Sequence
 
 from skerry.cluster.messages import AgentInfo, Failed, Reading
 from skerry.cluster.relay import describe
+from skerry.worker.spmd.collective_check import TIMED_OUT
 
 _HOLD = 3  # deadlines for which a link that has been found silent is waited for
 # Seconds from the start of a wait on a cut link until the driver has heard of a doubt about it. A
-# `local_map` that timed out any sooner would be taken for the user's mistake, and never recovered.
+# timeout of a `local_map` that was reported any sooner would be taken for the user's mistake.
 TIME_TO_DOUBT = 6.0
 _log = logging.getLogger("skerry")
 
@@ -32,10 +33,13 @@ class Cuts:
         self.cause: str | None = None  # the last cut
         self.present: Failed | None = None  # the cut that is being waited for
         self.held = 0.0  # seconds for which some link has been known to be silent
+        self._doubt: Reading | None = None  # of the last rank that had a silent link
+        self._doubt_age = 0.0
 
     def watch(self, readings: Sequence[Reading], elapsed: float) -> Failed | None:
         """Called every tick. Gives a cut that has lasted too long."""
         self.present = None
+        self._note_doubt(readings, elapsed)
         if not (cut_off := [reading for reading in readings if reading.cut in self._agent_of]):
             if self.held:
                 _log.warning("skerry: the link is back, and the job goes on where it had stopped")
@@ -58,10 +62,10 @@ class Cuts:
         self.ends = self._agent_of[near.rank].name, far.name
         return self.present
 
-    def excuse(self, readings: Sequence[Reading]) -> Failed | None:
-        """A link that is cut, or may be, and so would make ranks late for a `local_map`."""
-        near = next((x for x in readings if x.doubted in self._agent_of), None)
-        if self.present or not near:
+    def excuse(self, failure: Failed, readings: Sequence[Reading]) -> Failed | None:
+        """A link that is cut, or has just been silent, and so made ranks late for a `local_map`."""
+        self._note_doubt(readings, 0.0)
+        if self.present or not (near := self._doubt) or TIMED_OUT not in failure.reason:
             return self.present
         far = self._agent_of[near.doubted]
         reason = f"the link from rank {near.rank} to rank {near.doubted} on {describe(far)} is cut"
@@ -80,6 +84,14 @@ class Cuts:
         doubts = [self._link(x.rank, x.doubted) for x in readings if x.doubted in self._agent_of]
         suspect = self._likeliest([*((near, machine) for machine in far), *doubts])
         return suspect if self._earlier[suspect] or failure.suspect is not None else None
+
+    def _note_doubt(self, readings: Sequence[Reading], elapsed: float) -> None:
+        """A doubt is kept for a moment, since a timeout is reported as the link comes back."""
+        self._doubt_age += elapsed
+        if near := next((x for x in readings if x.doubted in self._agent_of), None):
+            self._doubt, self._doubt_age = near, 0.0
+        elif self._doubt_age > TIME_TO_DOUBT:
+            self._doubt = None
 
     def _suspect(self, cut_off: Sequence[Reading]) -> tuple[Reading, int]:
         """A cut of the machine that is most likely at fault, and that machine."""

@@ -150,7 +150,7 @@ def _transport(
     by_rank = {rank: endpoint for agent in start.agents for rank, endpoint in agent.workers.items()}
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
-    worker.least_timeout = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
+    worker.time_to_doubt = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
     sockets = SocketTransport(
         peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
     )

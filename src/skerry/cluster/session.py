@@ -355,7 +355,7 @@ class Session:
         cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
         # A cut makes ranks late for a `local_map`. A real mistake will come again after recovery.
         if cause.lasting:
-            cause = self.cuts.excuse(self.readings) or cause
+            cause = self.cuts.excuse(cause, self.readings) or cause
         self._firsthand = self._firsthand or Watchdog(_FIRSTHAND_WAIT)
         if not cause.secondhand or self._firsthand.expired():
             site = cause.site or self.last_site

@@ -70,7 +70,7 @@ class Worker:
     def __init__(self, rank: int, mesh: tuple[int, ...], board: memoryview) -> None:
         self.rank, self.mesh, self.board = rank, mesh, board
         self.cores = 1  # that it may keep busy
-        self.least_timeout = 0.0  # of a `local_map`; see `cluster.cuts`
+        self.time_to_doubt = 0.0  # see `cluster.cuts`
         self.sequence = self.fingerprint = 0  # of the running instruction
         self.bytes_moved = self.bytes_read = 0
         self.rests = 0  # how often it has run out of batches

@@ -16,12 +16,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.errors import misuse
+from skerry.errors import MeshError, misuse
 from skerry.layout.folding import relatives
-from skerry.net.transport import receive_messages, send_messages
+from skerry.net.transport import Message, Transfer, receive_messages, send_messages
 from skerry.net.watchdog import Watchdog
 from skerry.worker.context import Worker
 
+TIMED_OUT = "local_map timed out"
 _FAN_IN = 32
 _SLACK = 1.5  # seconds more for ranks that cannot tell who is missing, so that one who can is first
 
@@ -59,40 +60,50 @@ class CollectiveCheck:
         self._children = [child for level in levels for child in level]
 
     def take(self, intended: Call, timeout: float = math.inf) -> Calls:
-        timeout = max(timeout, self._worker.least_timeout)
+        """Once `timeout` has passed, this fails whoever comes. But it may first listen for a little
+        longer, so that the driver can tell a cut link from a late rank."""
         worker, watchdog, greeted = self._worker, Watchdog(timeout), False
+        late: MeshError | None = None
 
         def on_wait(peer: int) -> None:
-            if watchdog.expired():
+            nonlocal late
+            if watchdog.expired() and not late:
                 who = "some rank" if greeted else f"rank {peer}"
-                raise misuse(
-                    f"local_map timed out: rank {worker.rank} {intended}, and after {timeout:g} s "
+                late = misuse(
+                    f"{TIMED_OUT}: rank {worker.rank} {intended}, and after {timeout:g} s "
                     f"{who} had not reached it. If that rank is only slow, raise timeout="
                 )
+            if late and watchdog.silence >= worker.time_to_doubt:
+                raise late
+
+        def transfer(sends: Sequence[Message], receives: Sequence[Message]) -> None:
+            worker.transfer(sends, receives)
+            if late:
+                raise late
 
         worker.on_wait = on_wait
         with worker.uncounted(), contextlib.ExitStack() as stack:
             stack.callback(setattr, worker, "on_wait", None)
             # Until neighbours in the tree have greeted, a wait is for one who has not arrived.
             greetings = [(peer, np.zeros(1)) for peer in (*self._parent, *self._children)]
-            worker.transfer(greetings, [(peer, np.empty(1)) for peer, _ in greetings])
+            transfer(greetings, [(peer, np.empty(1)) for peer, _ in greetings])
             greeted, calls = True, {intended: [worker.rank]}
             watchdog.slack = _SLACK
-            for below in self._receive(self._children):
+            for below in _receive(transfer, self._children):
                 for call, ranks in below.items():
                     calls.setdefault(call, []).extend(ranks)
-            self._send(self._parent, calls)
-            (calls,) = self._receive(self._parent) or [calls]
-            self._send(self._children, calls)
+            _send(transfer, self._parent, calls)
+            (calls,) = _receive(transfer, self._parent) or [calls]
+            _send(transfer, self._children, calls)
             return calls
 
-    def _send(self, peers: Sequence[int], calls: Calls) -> None:
-        send_messages(self._worker.transfer, peers, [_Tally(list(calls.items()))] * len(peers))
 
-    def _receive(self, peers: Sequence[int]) -> list[Calls]:
-        return [
-            dict(tally.calls) for tally in receive_messages(self._worker.transfer, peers, _Tally)
-        ]
+def _send(transfer: Transfer, peers: Sequence[int], calls: Calls) -> None:
+    send_messages(transfer, peers, [_Tally(list(calls.items()))] * len(peers))
+
+
+def _receive(transfer: Transfer, peers: Sequence[int]) -> list[Calls]:
+    return [dict(tally.calls) for tally in receive_messages(transfer, peers, _Tally)]
 
 
 class OrderCheck:
