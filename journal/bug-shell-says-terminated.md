@@ -13,12 +13,12 @@ driver shows because users' functions print there.
 
 ## Fix
 
-That line is kept back, as Slurm's own are. It still goes to the job's log, if there is one.
+That shell has no standard error of its own. The prologue and the pilot keep theirs. At first the driver dropped the line, and with it any that a function had printed.
 
 ## Cost
 
-A function that prints just that word is not shown.
+None.
 
 ## Tests
 
-`tests/cluster/test_slurm.py`: `the_shell_of_a_pilot_is_the_last_to_be_ended`.
+`tests/cluster/test_slurm.py`: `the_shell_of_a_pilot_is_the_last_to_be_ended`, which also has a function print that word.

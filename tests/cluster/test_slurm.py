@@ -179,6 +179,10 @@ def the_shell_of_a_pilot_is_the_last_to_be_ended():
     """Slurm signals a job's processes one by one, and a shell remarks on its child's end."""
     slurm = Slurm()
     own = notebook(slurm)
+    own.begin("say = lambda _: os.write(2, b'Terminated\\n')")
+    own.begin("_ = int(sk.local_map(say, placements=[sk.Replicate()] * 2))")
+    said = [own.finish(), own.finish()]
+    until(lambda: said.append(own("pass")) or "".join(said).count("Terminated") == 4)
     (passer, *_) = (x for x in slurm.processes() if x.name() == "cat")
     pipeline = passer.parent().parent().children()
     for process in sorted(pipeline, key=lambda x: x != passer.parent()):

@@ -38,10 +38,11 @@ exec {pilot} "$@"
 
 if [ $# != 0 ]; then
     # The driver runs this part on every node, by `srun --jobid`.
+    exec 3>&2 2>/dev/null  # This shell would say "Terminated" if Slurm ended its children first.
     say() {{ echo "skerry-pilot $SLURMD_NODENAME $1 ${watchword}"; }}
-    while say starting; do sleep 2 >&- 2>&-; done &
+    while say starting; do sleep 2 >&- 2>&- 3>&-; done &
     ticker=$!
-    start_pilot "$@" | {{ grep -m1 '^skerry-pilot' || say failed; kill $ticker; cat; }}
+    start_pilot "$@" 2>&3 3>&- | {{ grep -m1 '^skerry-pilot' || say failed; kill $ticker; cat; }}
 else
     # The job lasts until the driver hangs up, or is found to have no pilots in it.
     trap 'kill $!; exit 0' HUP

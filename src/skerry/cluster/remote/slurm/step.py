@@ -32,8 +32,7 @@ _OPTIONS = (
 # A prologue may hold a token. Other users can read a command line, but not the environment.
 _RUN_SCRIPT = ("/bin/bash", "-c", 'eval "$SKERRY_SCRIPT"', "skerry")
 _NEWS = re.compile(r"skerry-pilot (\S+) (starting|failed|here|(?:[0-9a-f]{2})+) (\w+)\n")
-# What Slurm says, and the pilot's shell when Slurm ends its children first. Errors quote these.
-_NOT_THE_USERS = "srun: ", "slurmstepd", "Terminated\n"
+_SLURMS_OWN = "srun: ", "slurmstepd"  # Errors quote these lines.
 _PIECE = 2**16  # bytes, which is all that a pipe holds
 _ANSWER = 2.0  # seconds for running pilots to answer, or to end
 
@@ -129,5 +128,5 @@ class Step:
         with contextlib.suppress(OSError):  # A full disk must not end the mesh.
             if self._log:
                 print(line, end="", file=self._log, flush=True)
-            elif not line.startswith(_NOT_THE_USERS):
+            elif not line.startswith(_SLURMS_OWN):
                 print(line, end="", file=sys.stderr, flush=True)
