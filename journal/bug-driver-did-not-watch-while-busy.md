@@ -23,6 +23,10 @@ failure at the latest. That goes for the trial of a function, for an argument th
 our code: the mesh's thread knows from their frames that they will give it their arrays. No signal reaches another thread,
 so a trial there runs on a thread of its own, whose operations the caller does for it, and which can be left behind.
 
+At first such a trial hung if it waited for the mesh or asked for an array's `flags`, which take the lock without being operations. The caller now does
+those too. And a slow opening could get the error of a failed mesh, though it was for a dry run or named another mesh in `from_array_kwargs`.
+The main thread now checks that before it raises, and does not raise inside xarray's locks.
+
 A thread for every trial was rejected. Functions that set handlers would no longer run, and one that Ctrl-C had left behind
 would go on using libraries, such as HDF5, that two threads must not share. So one call into compiled code that ignores signals
 is still waited for, as is xarray's own opening on another thread than the main one.

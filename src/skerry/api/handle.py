@@ -15,7 +15,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from skerry.driver import looks, operations
+from skerry.driver import foreign, looks, operations
 from skerry.driver.deferred import detached
 from skerry.driver.graph import Value
 from skerry.layout import Layout, Spec
@@ -323,6 +323,7 @@ class Handle:
     def _order_is_unknown(self) -> bool:
         return (bool(self._permuted) and not self._fortran) or self._is_doubtful
 
+    @foreign.takes_the_lock
     def _is_contiguous(self, order: str) -> bool:
         """Whether NumPy's array is known to be, in order "C" or "F"."""
         with self._program.lock:
@@ -331,6 +332,7 @@ class Handle:
             flags = self._mimic().flags
         return flags.c_contiguous if order == "C" else flags.f_contiguous
 
+    @foreign.takes_the_lock
     def _mimic(self, memory: np.ndarray | None = None) -> np.ndarray:
         """An array with the strides of NumPy's, if the root's order is known. Never read it."""
         with self._program.lock:  # The mesh's own thread makes a root of a view that is left alone.

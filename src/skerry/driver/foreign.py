@@ -15,10 +15,10 @@ import threading
 import traceback
 from collections import deque
 from collections.abc import Callable
-from functools import partial
+from functools import partial, wraps
 from pathlib import Path
 from types import FrameType
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar, cast
 
 from skerry.driver import current, hooks
 from skerry.errors import Cancelled, MeshError, Unwinding
@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from skerry.driver.program import Program
 
 _T = TypeVar("_T")
+_P = ParamSpec("_P")
 Look = Callable[[], object]
 
 _OURS = f"{Path(__file__).parents[1]}/"
@@ -44,10 +45,12 @@ class _BreakIn(NamedTuple):
     entry: FrameType  # the outermost frame that is to be left
     error: BaseException
     is_urgent: bool  # if not, it waits for the end of a `try` that would swallow the error
+    applies: Callable[[], bool] = lambda: True  # It is asked on the main thread.
 
 
 _requests: list[_BreakIn] = []
 _endings = deque[Callable[[], None]](maxlen=8)  # see `insist`
+_caller = contextvars.ContextVar[hooks.Around | None]("caller", default=None)  # of a trial's thread
 
 
 def listen() -> bool:
@@ -67,6 +70,18 @@ def watched(call: Callable[[], _T], look: Look) -> _T:
     return _in_place(call, look) if listen() else _at_arms_length(call, look)
 
 
+def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
+    """For what is no operation, and yet may be called by a function on trial."""
+
+    @wraps(function)
+    def call(*args: _P.args, **kwargs: _P.kwargs) -> _T:
+        if hand_over := _caller.get():
+            return cast(_T, hand_over(function, args, kwargs))
+        return function(*args, **kwargs)
+
+    return call
+
+
 class Lookout:
     """Once a mesh has failed, it looks in the main thread's stack for other calls to break into."""
 
@@ -82,12 +97,18 @@ class Lookout:
             frames = _stack(sys._current_frames().get(threading.main_thread().ident or 0))
             entry = _argument_being_read(frames, self._program)
             raised: BaseException = Unwinding(error.with_traceback(None))
-            if not entry and self._program.owner is (current.innermost() or current.newest()):
-                entry, raised = _opening_for_us(frames), error
+            named: object = self._program.owner
+            if not entry and (opening := _opening_for_us(frames)):
+                named = _mesh_named_in(opening)
+                entry, raised = opening if self._is_meant(named) else None, error
             is_new, self._entry = id(entry) != self._entry, id(entry)
             if self._patience.expired(alive=is_new) and entry:
                 self._patience.silence -= TICK
-                _break_in(_BreakIn(entry, raised, True))
+                _break_in(_BreakIn(entry, raised, True, partial(self._is_meant, named)))
+
+    def _is_meant(self, named: object) -> bool:
+        """The main thread asks again, as only it can tell which block or dry run it is in."""
+        return self._program.owner is (named or current.innermost() or current.newest())
 
 
 def _argument_being_read(frames: list[FrameType], program: "Program") -> FrameType | None:
@@ -112,6 +133,12 @@ def _opening_for_us(frames: list[FrameType]) -> FrameType | None:
             if is_chunked and manager == "skerry":
                 return own
     return None
+
+
+def _mesh_named_in(opening: FrameType) -> object:
+    given = {**opening.f_locals.get("kwargs", {}), **opening.f_locals}
+    options = given.get("from_array_kwargs") or {}
+    return options.get("mesh") or options.get("device")
 
 
 def _in_place(call: Callable[[], _T], look: Look) -> _T:
@@ -173,6 +200,7 @@ def _at_arms_length(call: Callable[[], _T], look: Look) -> _T:
 
     def work() -> None:
         hooks.around.set(hand_over)
+        _caller.set(hand_over)
         errands.put(partial(results.append, _outcome(call)))
 
     ticker = Ticker()
@@ -214,8 +242,8 @@ def _break_in(request: _BreakIn) -> None:
 def _on_nudge(_: int, frame: FrameType | None) -> None:
     if not _requests:
         return
-    entry, error, is_urgent = _requests.pop()
-    frames = _up_to(entry, frame)
+    entry, error, is_urgent, applies = _requests.pop()
+    frames = _up_to(entry, frame) if applies() else []
     if frames and not _is_delicate(frames) and (is_urgent or not any(map(would_swallow, frames))):
         _endings.append(insist(error, frames))
         raise error
@@ -234,4 +262,6 @@ def _up_to(entry: FrameType, frame: FrameType | None) -> list[FrameType]:
 def _is_delicate(frames: list[FrameType]) -> bool:
     """Whether it is in our own code or an import, or is taking or leaving a lock."""
     is_importing = any("<frozen importlib" in x.f_code.co_filename for x in frames)
-    return is_importing or frames[0].f_code.co_filename.startswith(_OURS) or is_at_a_lock(frames[0])
+    is_at_xarrays = frames[0].f_globals.get("__name__") == "xarray.backends.locks"
+    is_ours = frames[0].f_code.co_filename.startswith(_OURS)
+    return is_importing or is_ours or is_at_xarrays or is_at_a_lock(frames[0])

@@ -284,6 +284,7 @@ class Mesh:
         """Return once everything issued has finished, but for what has been cancelled."""
         self.stats()
 
+    @foreign.takes_the_lock
     def stats(self) -> Stats:
         """Wait, then give the workers' own counts. A dry run gives the predicted ones."""
         program = self._program

@@ -12,6 +12,7 @@ import pytest
 
 import skerry as sk
 from skerry.driver import foreign
+from skerry.net.threads import in_background
 from tests.chaos.test_cancelling import cut_short
 from tests.driver.recovery.test_caught_failures import Swallowing
 
@@ -187,3 +188,39 @@ def test_an_argument_that_never_answers_does_not_hide_a_dead_worker(use):
         with pytest.raises(sk.MeshError, match="killed"):
             use(Stuck(mesh.workers[0].pid))
         assert time.monotonic() - began < 30
+
+
+def test_a_function_on_trial_on_another_thread_may_wait_and_ask_for_flags():
+    def scaled(rows):
+        if isinstance(own := sk.exp(np.zeros(2)), sk.Array):
+            own.device.wait()
+            assert own.flags.c_contiguous and np.may_share_memory(own, own[:1])
+        return rows
+
+    def work():
+        totals.append(float(sk.apply_gufunc(scaled, "(i)->(i)", sk.ones((2, 2))).sum()))
+
+    totals, mesh = [], sk.Mesh(1)
+    in_background(work).join(60)
+    assert totals == [4]
+    mesh.close()
+
+
+@pytest.mark.parametrize("way", ["a dry run", "from_array_kwargs"])
+def test_a_slow_opening_for_one_mesh_does_not_get_the_error_of_another(tmp_path, monkeypatch, way):
+    xr = pytest.importorskip("xarray")
+    xr.Dataset({"v": ("x", np.ones(3))}).to_zarr(tmp_path / "in")
+    monkeypatch.setattr(foreign, "_FORBEARANCE", 1.0)
+    load = xr.backends.ZarrStore.load
+    monkeypatch.setattr(xr.backends.ZarrStore, "load", lambda own: time.sleep(4) or load(own))
+    with contextlib.ExitStack() as stack:
+        sound = stack.enter_context(contextlib.closing(sk.Mesh(1)))
+        failed = stack.enter_context(contextlib.closing(sk.Mesh(1)))
+        os.kill(failed.workers[0].pid, signal.SIGKILL)
+        with pytest.raises(sk.MeshError):
+            failed.wait()
+        if way == "a dry run":
+            sound = stack.enter_context(sk.Mesh(1, dry_run=True))
+        options = {} if way == "a dry run" else {way: {"mesh": sound}}
+        opened = xr.open_zarr(tmp_path / "in", chunked_array_type="skerry", **options)
+        assert opened.v.data.device is sound
