@@ -205,6 +205,15 @@ def test_linear_algebra_keeps_the_chunks_of_its_batch(mesh):
     assert {result.chunks[0] for result in (*results, *more)} == {(4, 4, 2)}
 
 
+def test_a_running_sum_by_group_keeps_its_chunks(mesh):
+    flox = pytest.importorskip("flox")
+    data, groups = sample().values, np.arange(12) % 3
+    x = sk.asarray(data).rechunk({0: 5, 1: 4})
+    result = flox.groupby_scan(x.T, groups, func="nancumsum").T
+    assert result.chunks[:2] == ((5, 5, 2), (4, 2))
+    np.testing.assert_allclose(result[::3].to_numpy(), data[::3].cumsum(0))
+
+
 @pytest.mark.parametrize("method", ["linear", "nearest", "cubic", "pchip"])
 @pytest.mark.parametrize("places", ["f4", "f8"])
 def test_interp_has_xarrays_dtype_and_values(mesh, method, places):
