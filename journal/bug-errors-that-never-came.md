@@ -1,6 +1,6 @@
 # A `try` does not see an error in the data, and a scalar wraps when it is stored
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 ## How it showed
 
@@ -21,9 +21,11 @@ the next read, and no value comes of it. To wait at every call would read each a
 `cholesky` waits in any case, and so do `inv` and `solve` of one matrix, or on another thread than the main one. A scalar that may not fit a signed integer is
 read first. `maximum.at` and `minimum.at` refuse a value that would wrap. `cond` is NumPy's own.
 
-A handler for every `Exception` counts only in the function that makes the call, except for `inv` and `solve`.
-Further up it mostly guards a whole program, which would then wait at each index. It still sees the error at a read.
-So does a handler that the source does not show, as inside a context manager of the user's own.
+A context manager of the user's own counts too: a generator by the handlers around its `yield`, and a class if its `__exit__` may return a value.
+
+A handler for every `Exception` counts unless the mesh was opened inside it. It then mostly guards a whole program, which would wait at each
+index, so it counts only in the function that makes the call, and for `inv` and `solve`. It still sees the error at a read.
+So does a handler that the source does not lead to, such as a manager that was given to an `ExitStack` or as an argument.
 
 ## Cost
 
@@ -37,3 +39,4 @@ tests/api/test_catching.py. tests/api/cases_values.py: `cholesky_tells_whether_a
 tests/api/adapters/cases_adapters.py: `storing_a_scalar_that_does_not_fit_raises`.
 tests/api/test_hard_values.py: `test_one_singular_matrix_raises_at_the_call`,
 `test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was`.
+Expected to fail, in cases_values.py: `handler_for_everything_around_the_opening_of_the_mesh_sees_an_unread_error`.

@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -294,6 +294,23 @@ def inv_tells_whether_a_batch_has_a_singular_matrix():
 
     with sk.Mesh((2, 2)):
         assert not is_regular(sk.zeros((10, 3, 3))), "no error was raised"
+
+
+@known_bug
+@case("wrong")
+def handler_for_everything_around_the_opening_of_the_mesh_sees_an_unread_error():
+    """Cause: such a handler is taken to guard the whole job, and calls under it do not wait. Fix:
+    wait there too, which would make most jobs do the work of each index and fit twice."""
+
+    def check():
+        with sk.Mesh(1):
+            np.linalg.eigvals(sk.zeros((9, 2, 2)) + np.nan)
+
+    try:
+        check()
+    except Exception:
+        return
+    raise AssertionError("no error was raised")
 
 
 # Views, products and sums

@@ -95,6 +95,53 @@ def by_suppress(matrices):
     return True
 
 
+def by_a_handler_for_each_item(matrices):
+    def decompose():
+        return np.linalg.eigvals(matrices + np.nan)
+
+    try:
+        decompose()
+    except Exception:
+        return True
+
+
+@contextlib.contextmanager
+def noting(seen):
+    try:
+        yield
+    except LinAlgError:
+        seen.append(True)
+
+
+def by_a_generator_of_ones_own(matrices):
+    with noting(seen := []):
+        invert(matrices)
+    return seen
+
+
+class Forgiving:
+    def __enter__(self):
+        return self
+
+    def __exit__(self, kind, *_):
+        return kind is not None
+
+
+def by_a_class_of_ones_own(matrices):
+    with Forgiving():
+        invert(matrices)
+        return False
+    return True
+
+
+def by_an_object_of_ones_own(matrices):
+    manager = Forgiving()
+    with manager:
+        invert(matrices)
+        return False
+    return True
+
+
 @pytest.mark.parametrize(
     "is_caught",
     [
@@ -105,6 +152,10 @@ def by_suppress(matrices):
         by_a_handler_around_a_generator,
         by_a_future,
         by_suppress,
+        by_a_handler_for_each_item,
+        by_a_generator_of_ones_own,
+        by_a_class_of_ones_own,
+        by_an_object_of_ones_own,
     ],
 )
 def test_every_way_of_catching_sees_the_error(mesh, is_caught):
@@ -142,6 +193,34 @@ def test_a_handler_that_cannot_see_the_error_leaves_it_to_the_read(mesh):
         pytest.fail("no key was looked up")
     with pytest.raises(LinAlgError):
         inverse.to_numpy()
+
+
+class Stopwatch(Forgiving):
+    def __exit__(self, *_):
+        self.has_stopped = True
+
+
+@contextlib.contextmanager
+def timing():
+    try:
+        yield
+    finally:
+        pass
+
+
+def test_so_do_a_guard_of_the_whole_job_and_managers_that_catch_nothing():
+    def job():
+        with sk.Mesh(1), Stopwatch(), timing():
+            values = np.linalg.eigvals(sk.zeros((9, 2, 2)) + np.nan)
+            reached.append("the read")
+            values.to_numpy()
+
+    reached = []
+    try:
+        job()
+    except Exception:
+        reached.append("the handler")
+    assert reached == ["the read", "the handler"]
 
 
 @pytest.mark.parametrize("function", [np.linalg.inv, np.linalg.cholesky])

@@ -5,8 +5,10 @@ import logging
 import math
 import os
 import pickle
+import sys
 import threading
 import time
+import traceback
 import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
@@ -116,6 +118,8 @@ class Program:
         self.in_operation = False  # one of the user's is running
         self._visiting: Program | None = None  # whose lock that operation is waiting for
         self.site = 0
+        # The line that each caller was on as the mesh was opened; see `api.catching`.
+        self.opened_at = {x.f_code: line for x, line in traceback.walk_stack(sys._getframe())}
         self.closed = False
         self.why_closed = "this mesh is closed, and its arrays are gone; open a new sk.Mesh"
         self.is_unanswered = False  # the last `ask` was left while the workers were at it
