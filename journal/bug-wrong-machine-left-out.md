@@ -20,7 +20,7 @@ On a mesh that does not wait for links, the same rule is applied to all the sile
 that other ranks have begun to doubt. Before that, which machine was left out went by which rank was first.
 
 A firewall that rejects looks like a worker that has died. A mesh that waits for links now takes calls that are refused for the whole
-deadline for a cut. On any other, a link that broke with no other cause makes a suspect of a machine that has had a part in one before.
+deadline for a cut, but no longer once the far kernel has taken one, as the peer may only be too busy to answer. On any other, a link that broke with no other cause makes a suspect of a machine that has had a part in one before.
 
 ## Cost
 
@@ -31,4 +31,4 @@ A report of a failure has one more field.
 tests/cluster/cases_clusters.py: `machine_that_no_other_can_reach_is_the_one_left_out`,
 `machine_that_is_cut_off_from_its_one_partner_is_left_out`,
 `recovery_by_hand_leaves_out_the_machine_that_no_other_can_reach`.
-tests/cluster/test_blame.py. In the first file, also `recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut` and `machine_behind_a_firewall_that_rejects_is_left_out`.
+tests/cluster/test_blame.py and tests/net/test_doubts.py. In the first file, also `recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut` and `machine_behind_a_firewall_that_rejects_is_left_out`.

@@ -148,6 +148,8 @@ class SocketTransport:
             watchdog = watchdogs.setdefault(link, Watchdog(peers.deadline, slack=TICK))
             if sock := _socket_of(link):
                 keep_alive(sock, on=True)
+                if link.peer in self._turned_away and _is_connected(sock):
+                    self._turned_away.remove(link.peer)  # It may be too busy for the handshake.
             is_turned_away = link.sock is None and link.peer in self._turned_away
             if watchdog.expired(alive=not (is_turned_away or (sock and is_unanswered(sock)))):
                 cut = cut or peers.cut_off(link.peer, watchdog.error())
@@ -172,6 +174,13 @@ class SocketTransport:
             else:
                 self._links[peer] = RemoteLink(peers.rank, peer, peers.encrypt, self._backlog)
         return self._links[peer]
+
+
+def _is_connected(sock: socket.socket) -> bool:
+    try:
+        return bool(sock.getpeername())
+    except OSError:
+        return False
 
 
 def _socket_of(link: Link) -> socket.socket | None:
