@@ -208,9 +208,11 @@ def test_linear_algebra_keeps_the_chunks_of_its_batch(mesh):
 def test_a_running_sum_by_group_keeps_its_chunks(mesh):
     pytest.importorskip("flox")
     plain = sample().assign_coords(kind=("time", np.arange(12) % 3))
-    result = on_mesh(plain).chunk(time=5, y=4).groupby("kind").cumsum()
-    assert result.chunks[:2] == ((5, 5, 2), (4, 2))
-    np.testing.assert_allclose(result.values[::3], plain.values[::3].cumsum(0))
+    result = (
+        plain.copy(data=sk.asarray(plain.values).rechunk({0: 5, 1: 4})).groupby("kind").cumsum()
+    )
+    assert result.chunksizes["time"] == (5, 5, 2) and result.chunksizes["y"] == (4, 2)
+    np.testing.assert_allclose(result.transpose(*plain.dims).values[::3], plain.values[::3].cumsum(0))
 
 
 @pytest.mark.parametrize("method", ["linear", "nearest", "cubic", "pchip"])
