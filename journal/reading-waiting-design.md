@@ -22,7 +22,7 @@ These had a stand-in for Slurm's time limit.
 - 79 random chains on a file gave the bits of a plain run when they were sent in short batches: after Ctrl-C, after a kill, and after a kill
   whose replay was made to use the job's own batches.
 - 45 dry runs that fitted a tight limit also fitted it in short batches. Of 24 real runs, some with a random function, none gave other bits or was newly refused.
-  Those that spilled wrote 1.6 to 3.9 times as much.
+  Those that spilled wrote up to 3.9 times as much.
 - Trends with gaps over 11 kinds of time axis, spreads of large maps, and `polyfit` with seven sets of options agreed with NumPy.
 
 `_without_objects`, `as_written` and `without_dask.py` were read and not attacked. Nor was a cut in MPI's fabric tried.

@@ -212,7 +212,9 @@ def test_a_running_sum_by_group_keeps_its_chunks(mesh):
         plain.copy(data=sk.asarray(plain.values).rechunk({0: 5, 1: 4})).groupby("kind").cumsum()
     )
     assert result.chunksizes["time"] == (5, 5, 2) and result.chunksizes["y"] == (4, 2)
-    np.testing.assert_allclose(result.transpose(*plain.dims).values[::3], plain.values[::3].cumsum(0))
+    np.testing.assert_allclose(
+        result.transpose(*plain.dims).values[::3], plain.values[::3].cumsum(0)
+    )
 
 
 @pytest.mark.parametrize("method", ["linear", "nearest", "cubic", "pchip"])
