@@ -16,7 +16,7 @@ import threading
 import time
 import urllib.request
 import warnings
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from unittest import mock
 
@@ -561,6 +561,28 @@ def a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new()
                     except sk.StoreError as error:
                         assert ("will be finished" if is_late else "given up") in str(error)
             assert xr.load_dataset(path).equals(holding(1 + is_late)), path
+
+
+@case("hang", seconds=120)
+def a_file_system_that_freezes_as_netcdf_takes_the_values_is_given_up():
+    """Those of a compressed variable go through the driver, on a thread of their own."""
+    errands.PATIENCE, wrapper = 1.0, xr.backends.netCDF4_.NetCDF4ArrayWrapper
+    put = wrapper.__setitem__
+    with drive(), sk.Mesh((1,)), ThreadPoolExecutor() as threads:
+        holding(1).to_netcdf("drive/a.nc")
+        with thawed_at_the_end() as freeze:
+
+            def frozen(*arguments):
+                freeze()
+                put(*arguments)
+
+            with mock.patch.object(wrapper, "__setitem__", frozen):
+                how = {"encoding": {"sst": {"zlib": True}}}
+                write = threads.submit(holding(2, sk).to_netcdf, "drive/a.nc", **how)
+                wait([write], 30)
+                assert write.done(), "it is still waiting after 30 s"
+                assert "given up" in str(write.exception())
+        assert xr.load_dataset("drive/a.nc").equals(holding(1))
 
 
 @case("hang", seconds=120, measured=True)

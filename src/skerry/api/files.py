@@ -22,7 +22,6 @@ from skerry.io.formats.base import ANYWHERE, File, opening, span
 from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
-from skerry.net.threads import attended
 from skerry.units import MiB
 
 _THROUGH_DRIVER = 64 * MiB  # at a time, for a target that only the driver can write
@@ -312,10 +311,7 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
         errands.check_is_wanted()
         place = tuple(span(positions[side]) for positions, side in zip(ranges, box, strict=True))
         put = partial(target.__setitem__, place or ..., x[(*box, ...)].to_numpy())
-        if errands.is_under_way():  # it may hang, and must not keep the mesh's lock if it does
-            attended(put, errands.check_is_wanted)
-        else:
-            put()
+        errands.aside(put)
         del put  # so that two blocks are never in memory at once
 
 

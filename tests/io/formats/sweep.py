@@ -170,6 +170,8 @@ def main():
         for order in map(json.loads, sys.stdin):
             mesh.wait()
             print(mesh.workers[1].pid, flush=True)
+            if not order:
+                continue
             store = store_at(order["store"], order["path"], order["s3"])
             steps.moment, steps.count = order["moment"], itertools.count()
             steps.can_exchange, outcome = order["store"] != "nfs", "returned"

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import resource
+import signal
 import subprocess
 import sys
 import threading
@@ -23,7 +24,8 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.api.adapters import writing
-from skerry.io.formats import folders, trees
+from skerry.io.formats import errands, folders, trees
+from skerry.net.watchdog import comes_true
 from tests.io.formats.test_failed_writes import MAPS, SKERRY, damaged, overlapping  # noqa: F401
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 from tests.io.formats.test_replacing import files
@@ -409,3 +411,63 @@ def test_a_region_is_not_filled_if_it_has_been_packed_otherwise_since_it_was_ope
     with pytest.raises(sk.StoreError, match="another program"):
         ours(OLD[:2] + 1).drop_vars("time").to_zarr(target, region={"time": slice(2)})
     xr.testing.assert_equal(xr.open_zarr(target, chunks=None), dataset(OLD + 2))
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_ctrl_c_as_a_template_is_made_brings_the_old_file_back(mesh, tmp_path, monkeypatch, mode):
+    """The caller gets nothing with which to fill it."""
+    dataset(OLD)[["sst"]].to_netcdf(path := tmp_path / "a.nc")
+    dump = xr.backends.writers.dump_to_store
+
+    def interrupted(*arguments, **options):
+        dump(*arguments, **options)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        assert comes_true(lambda: errands._current.get()._is_given_up, 60)
+
+    monkeypatch.setattr(xr.backends.writers, "dump_to_store", interrupted)
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            ours(OLD + 1).to_netcdf(path, mode, compute=False)
+    finally:
+        signal.signal(signal.SIGINT, earlier)
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD)[["sst"]])
+
+
+def test_netcdf_is_written_while_h5py_visits_a_file(tmp_path):
+    """h5py holds its lock meanwhile, which no other thread could take."""
+    script = """if True:
+        import h5py, skerry as sk, xarray as xr
+        with sk.Mesh(1), h5py.File("in.h5", "w") as file:
+            file["a"] = [1.0, 2.0]
+            convert = lambda x: xr.Dataset({"a": ("x", sk.asarray(x[:]))})
+            file.visititems(lambda _, x: convert(x).to_netcdf("a.nc", engine="h5netcdf"))
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True, timeout=120)
+    assert xr.load_dataset(tmp_path / "a.nc").a.values.tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("mode", ["a", "w-"])
+def test_a_group_that_is_added_has_the_version_of_its_store(mesh, tmp_path, mode):
+    target = archive(tmp_path / "out", 2)
+    ours(OLD + 1).to_zarr(target, mode=mode, group="g/h")
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD))
+    xr.testing.assert_identical(xr.open_zarr(target, "g/h", chunks=None), dataset(OLD + 1))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root, to give a folder to another group")
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_member_with_closed_files_is_not_dropped_from_its_groups_list(mesh, tmp_path, version):
+    """Only the top was opened to a project, so new files below it are still the writer's alone."""
+    earlier = os.umask(0o022)
+    try:
+        os.chown(target := archive(tmp_path / "out", version), 0, 54322)
+        target.chmod(0o2775)
+        os.umask(0o027)
+        with pytest.raises(sk.StoreError, match="closed to others"):
+            sk.to_zarr(sk.asarray(OLD + 1), target / "sst", overwrite=True)
+        xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD))
+        sk.to_zarr(sk.asarray(OLD + 1), target, "sst", overwrite=True)
+    finally:
+        os.umask(earlier)
+    assert_array_equal(zarr.open_consolidated(target)["sst"][...], OLD + 1)

@@ -23,6 +23,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.io.formats import errands, folders, trees
+from skerry.io.formats.exchanging import Lobby
 from skerry.io.formats.metadata_last import MetadataLast
 from skerry.io.formats.targets import ZarrTarget
 from tests.io.formats.test_failed_writes import SKERRY, overlapping
@@ -65,9 +66,22 @@ KINDS = {
 }
 
 
+@pytest.fixture(params=[*KINDS, "replace, exchanged", "array, exchanged"])
+def kind(request):
+    kind, _, is_exchanged = request.param.partition(", ")
+    if not is_exchanged:
+        request.getfixturevalue("without_exchange")
+    return kind
+
+
+def least_steps(request):
+    """An exchange has fewer: one at which the old store is whole, and one at which the new is."""
+    return 2 if "exchanged" in request.node.name else 5
+
+
 @contextlib.contextmanager
 def before_each_step(monkeypatch, act):
-    """A step is a change to a name that is not within a draft."""
+    """A step is a change to a name that is not within a draft. Around an exchange, so is a sync."""
     busy = threading.RLock()
 
     def watched(function):
@@ -81,9 +95,14 @@ def before_each_step(monkeypatch, act):
 
         return call
 
+    def preceded(function):
+        return lambda *arguments: act() or function(*arguments)
+
     with monkeypatch.context() as patch:
         for name in "rename", "replace", "unlink", "rmdir":
             patch.setattr(os, name, watched(getattr(os, name)))
+        for name in "admit", "exchange", "sync":
+            patch.setattr(Lobby, name, preceded(getattr(Lobby, name)))
         yield
 
 
@@ -119,9 +138,9 @@ def finish_by_hand(path):
 
 
 @pytest.mark.parametrize("version", [2, 3])
-@pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.usefixtures("without_exchange")
-def test_a_driver_that_dies_at_any_step_loses_nothing(mesh, tmp_path, monkeypatch, kind, version):
+def test_a_driver_that_dies_at_any_step_loses_nothing(
+    mesh, tmp_path, monkeypatch, request, kind, version
+):
     """A copy of the store as it is before a step is what a kill at that moment would leave."""
     (write, right), target, states = KINDS[kind], archive(tmp_path / "out", version), {}
 
@@ -133,7 +152,7 @@ def test_a_driver_that_dies_at_any_step_loses_nothing(mesh, tmp_path, monkeypatc
 
     with before_each_step(monkeypatch, copy):
         write(target)
-    assert len(states) > 4
+    assert len(states) >= least_steps(request)
     assert [np.array_equal(found, right) for found in readings(target)] == [True, True]
     assert not list(target.rglob("*skerry*"))
     for left in states.values():
@@ -151,8 +170,6 @@ def test_a_driver_that_dies_at_any_step_loses_nothing(mesh, tmp_path, monkeypatc
         assert zarr.open_array(left / "salt").shape == found[0].shape
 
 
-@pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.usefixtures("without_exchange")
 def test_a_failure_at_any_step_loses_nothing(mesh, tmp_path, monkeypatch, kind):
     write, right = KINDS[kind]
     for failing in itertools.count():
@@ -348,9 +365,9 @@ def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD))
 
 
-@pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.usefixtures("without_exchange")
-def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, monkeypatch, kind):
+def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(
+    mesh, tmp_path, monkeypatch, request, kind
+):
     """The handler raises as one for a time limit does."""
 
     has_rung = threading.Semaphore(0)
@@ -378,7 +395,7 @@ def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, mo
                 break
     finally:
         signal.signal(signal.SIGUSR1, earlier)
-    assert moment > 4
+    assert moment >= least_steps(request)
 
 
 @pytest.mark.parametrize("kind", ["remote", "obstore", "s3"])

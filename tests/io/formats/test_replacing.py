@@ -129,6 +129,27 @@ def test_an_exchange_that_fails_is_undone(mesh, tmp_path, monkeypatch):
     assert not list(tmp_path.rglob("*skerry*"))
 
 
+def test_no_other_writer_gets_into_a_folder_whose_exchange_is_yet_to_be_undone(
+    mesh, tmp_path, monkeypatch
+):
+    """Its write would return, and then be deleted."""
+    zarr.create_array(place := tmp_path / "a", data=OLD)
+    exchange, were_claimed = linux.exchange, []
+
+    def watched(*arguments):
+        if arguments[1] != "a":
+            were_claimed.append((place / folders.CLAIM).exists())
+        exchange(*arguments)
+
+    monkeypatch.setattr(linux, "exchange", watched)
+    monkeypatch.setattr(metadata_last, "make_parents", lambda *_: 1 / 0)
+    before = files(place)
+    with pytest.raises(sk.StoreError, match="is as it was"):
+        sk.to_zarr(sk.asarray(NEW), place, overwrite=True)
+    assert all(were_claimed)
+    assert files(place) == before
+
+
 def test_a_replaced_folder_keeps_its_rights_and_a_link_still_leads_to_it(mesh, tmp_path):
     zarr.create_array(real := tmp_path / "real", data=OLD)
     (tmp_path / "link").symlink_to(real)

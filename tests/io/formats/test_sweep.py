@@ -29,7 +29,7 @@ from tests.io.formats.sweep import WRITES
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 STORES = "folder", "nfs", "fsspec", "s3"
-HARMS = "pause", "kill", "interrupt", "kill a worker"
+HARMS = "pause", "kill", "interrupt", "kill a worker", "pause a worker"
 REPLACEMENTS = "w", "w 2", "group w", "template", "array"
 EVERYTHING = [
     (kind, store, harm)
@@ -72,6 +72,10 @@ class Script:
                 self._process.send_signal(number)
             self._line = self._read()
         return json.loads(self._line)
+
+    def wait_for_workers(self):
+        print("{}", file=self._process.stdin, flush=True)
+        self._read()
 
     def kill(self):
         if process := self._process:
@@ -158,6 +162,8 @@ class Trials:
         elif harm == "kill":
             self.script.kill()
             self.write_again()
+        elif harm == "pause a worker":
+            self.outlast_a_worker()
         else:
             if harm == "kill a worker":
                 os.kill(self.script.worker, signal.SIGKILL)
@@ -166,6 +172,22 @@ class Trials:
             if outcome != "returned":
                 states += [self.old, self.after(*self.halfway)]
             assert is_one_of(views(self.kind, self.store), *states), outcome
+
+    def outlast_a_worker(self):
+        """The write ends without it. It wakes, if it still can, once another has been made."""
+        with folders.closing(os.pidfd_open(self.script.worker)) as worker:
+            signal.pidfd_send_signal(worker, signal.SIGSTOP)
+            try:
+                outcome, _ = self.script.end()
+                states = [self.old, self.after(*self.halfway)] * (outcome != "returned")
+                assert is_one_of(views(self.kind, self.store), self.new, *states), outcome
+                sweep.second_write(self.kind, replaces=True)(sk, self.store)
+                second = views(self.kind, self.store)[0]
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(worker, signal.SIGCONT)
+        self.script.wait_for_workers()
+        assert is_one_of(views(self.kind, self.store), second)
 
     def check_as_it_stands(self):
         """Which is what a kill would leave. Only a replacement may hide a variable, and then only

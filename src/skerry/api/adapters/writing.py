@@ -56,8 +56,10 @@ def as_errand(path: Any, arrays: Sequence[Array], write: Callable[[], _T]) -> _T
     programs = {x._program for x in arrays}
     for program in programs:
         program.refuse_handlers()
-    is_locked = any(program.lock._is_owned() for program in programs)  # type: ignore[attr-defined]
-    if is_locked or not file_drafts.is_local(path):
+    locks: list[Any] = [program.lock for program in programs]
+    if h5py := sys.modules.get("h5py._objects"):  # it holds its own while it visits a file
+        locks.append(h5py.phil)
+    if any(lock._is_owned() for lock in locks) or not file_drafts.is_local(path):
         return write()
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
     users = next((x for x in frames if not sites.is_library(x.f_code.co_filename)), None)

@@ -93,6 +93,8 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
             refuse_a_template_over_a_source(arrays, location)
         return _replace_zarr(original, call, store, place, target)
     metadata_last.refuse_if_half_replaced(store.tree, target.path)
+    if target.path and groups.group_at(target) is None:
+        call["zarr_format"] = groups.format_within(groups.above(target), call["zarr_format"])
     with store.abandoned_on_error():
         result = original(
             **call | {"store": type(place)(store, place.path) if place.path else store}

@@ -9,7 +9,7 @@ import contextlib
 import json
 import os
 import posixpath
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +30,10 @@ class Audience:
     def is_kept_out_of(self, folder: str) -> bool:
         with closing(os.open(folder, _PLACE)) as opened:
             return not self._can_reach(opened)
+
+    def could_read_all(self, files: Iterable[str]) -> bool:
+        """By their own rights, wherever they are moved."""
+        return all(person.may_use(file, os.R_OK) for file in files for person in self.people)
 
     def read(self, path: str) -> bytes | None:
         """None unless they could all read it. It is the very file whose rights were looked at."""

@@ -119,6 +119,24 @@ def check_answers(path: str | None) -> None:
         Errand(path).run(lambda: probe(path))
 
 
+def aside(call: Callable[[], object]) -> None:
+    """Make a call that may hang, where the caller has a lock that it must not keep if it does."""
+    if (errand := _current.get()) is None:
+        call()
+        return
+
+    def work() -> None:
+        check_is_wanted()
+        errand._clock = time.pthread_getcpuclockid(threading.get_ident())
+        call()
+
+    own = errand._clock  # which goes on while we only wait, and would pass for work
+    try:
+        attended(work, check_is_wanted)
+    finally:
+        errand._clock = own
+
+
 def is_under_way() -> bool:
     """Whether the caller is part of an errand."""
     return _current.get() is not None
@@ -126,6 +144,12 @@ def is_under_way() -> bool:
 
 def check_is_wanted() -> None:
     if (errand := _current.get()) and errand._is_given_up and not errand._is_publishing:
+        raise StoreError("this write has been given up")
+
+
+def check_is_awaited() -> None:
+    """For an errand that has begun to publish, and had better undo that if its caller has gone."""
+    if (errand := _current.get()) and errand._is_given_up:
         raise StoreError("this write has been given up")
 
 

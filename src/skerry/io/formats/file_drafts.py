@@ -177,6 +177,7 @@ def template_at(path: str, copy: bool) -> Iterator[None]:
     template = templates[path] = _unfilled[path] = Template(final, copy)
     try:
         yield
+        errands.check_is_awaited()  # or nobody could ever fill it
     except BaseException:
         templates.pop(path, None)
         template.put_back()

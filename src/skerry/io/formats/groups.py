@@ -38,16 +38,23 @@ def outside(store: Any, where: Any = None, options: Options = None) -> list[Any]
     return found
 
 
-def refuse_to_disclose(place: Any, parents: Sequence[Any]) -> None:
+def refuse_to_disclose(place: Any, parents: Sequence[Any], files: Sequence[str] = ()) -> None:
     """A group outside the store must list the node that we write, or it would hide it from its own
-    readers. But it may be a colleague's bait; see `discretion`."""
+    readers. But it may be a colleague's bait; see `discretion`. `files` have the new metadata."""
     for group in parents:
         if group.store is place.store or not (top := local_root(group.store)):
             continue
         if (node := group_at(group)) is None or node.metadata.consolidated_metadata is None:
             continue
         nearest = next(filter(os.path.isdir, [path := Path(location(place)), *path.parents]))
-        if discretion.Audience(top).is_kept_out_of(str(nearest)):
+        audience = discretion.Audience(top)
+        if not audience.could_read_all(files):
+            raise StoreError(
+                f"the new files of {nearest} would be closed to others who write in the Zarr group "
+                f"{top}, so nothing was written. Open them with your umask, or name that group as "
+                f"the store"
+            )
+        if audience.is_kept_out_of(str(nearest)):
             raise StoreError(
                 f"{nearest} is closed to others, but its metadata would be copied to that of the "
                 f"Zarr group {top}, so nothing was written. Open it, or move it out of that group"

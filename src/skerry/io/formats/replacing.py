@@ -66,6 +66,10 @@ class Replacement:
         with trees.claimed(tree, [place.path], outer or groups.outside(place.store)):
             tree.check_is_untouched(self.draft.path)
             check()
+            if isinstance(tree, Disk):
+                names = set(_METADATA).intersection(tree.names(self.draft.path))
+                files = [join(tree.root, self.draft.path, name) for name in names]
+                groups.refuse_to_disclose(place, self.parents, files)
             self._refresh()  # if it cannot be done, this is the time to find out
             errands.begin_publishing()
             if self.held is None:
@@ -140,8 +144,10 @@ class Replacement:
         if (lobby := exchanging.lobby_beside(top)) is None:
             return False
         self.lobby, is_in_place = lobby, False
-        try:
-            with _opened(top, draft) as new, folders.claimed(new):  # the claim is in the old folder
+        with contextlib.ExitStack() as stack:
+            try:
+                new = stack.enter_context(_opened(top, draft))
+                stack.enter_context(folders.claimed(new))  # the claim is in the old folder
                 if not lobby.admit(top, draft, new):
                     return False
                 self._refresh(is_absent=True)
@@ -156,18 +162,20 @@ class Replacement:
                 lobby.sync()
                 finish()
                 self._refresh()
-        except Exception as error:
-            outcome = _AS_IT_WAS
-            try:
-                if is_in_place:
-                    with contextlib.suppress(Exception):  # the old node must come back all the same
-                        self._refresh(is_absent=True)
-                    lobby.exchange()
-                    lobby.sync()
-                self._refresh()
-            except Exception:
-                outcome = "It is whole, but may be the old one or the new. Write it again"
-            raise self._failure(error, outcome) from None
+            except Exception as error:
+                outcome = _AS_IT_WAS
+                try:
+                    if is_in_place:
+                        with contextlib.suppress(
+                            Exception
+                        ):  # the old node must come back all the same
+                            self._refresh(is_absent=True)
+                        lobby.exchange()
+                        lobby.sync()
+                    self._refresh()
+                except Exception:
+                    outcome = "It is whole, but may be the old one or the new. Write it again"
+                raise self._failure(error, outcome) from None
         return True
 
     def _move_in(self, top: int, draft: str, finish: Callable[[], None]) -> None:
