@@ -10,6 +10,7 @@ import logging
 import os
 import resource
 import shutil
+import signal
 import warnings
 from pathlib import Path
 
@@ -18,7 +19,7 @@ import zarr
 
 import skerry as sk
 from skerry.plan.steps import Task
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 MiB = 2**20
 MARGIN = 64 * MiB
@@ -388,21 +389,119 @@ def a_join_of_files_is_refused_for_a_chunk_of_our_own():
         assert float(sk.concat(parts).sum()) == 96 * 400 * 400
 
 
+@case("promise", seconds=90)
+def more_room_stores_a_moved_array_that_crowds_out_the_next():
+    """docs/memory.md: "More room should never make a program fail"."""
+
+    def program(mesh):
+        moved = sk.roll(noise((4000, 4000)), 1, 0)
+        mesh.wait()
+        return moved, noise((4000, 2000)).persist()
+
+    assert not (refused := refused_under(range(40, 200, 8), program, 2, spill=False)), refused
+
+
 @known_bug
 @case("promise", seconds=90)
-def saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy():
-    """The bound. docs/memory.md gives "About one shard" for a save. An array that is split both
-    ways over more than 64 workers, and then flattened, is moved whole before it is saved.
+def more_room_leaves_a_file_to_be_copied_with_more_buffers():
+    """docs/memory.md: "More room should never make a program fail". This is seed 57000079.
 
-    Cause: `slabs` in src/skerry/io/store/format/grids.py does not cut such a dimension, since
-    planning a slab compares every pair of its parts: 46 s for 512.
-
-    Fix: count the pieces of a factored dimension for all parts at once, as `_shift_counts` does.
+    Cause: a write straight from a file has the buffers of both at once, and no schedule is tried
+    that stores a shard of one chunk first. Under the smaller limit it happened to be stored.
     """
+    from tests.programs import campaign  # which adds a verifier that other cases do not want
+
+    kind, shape, program, _ = campaign.parse(Path(campaign.__file__).parent / "open/57000079.txt")
+    with sk.Mesh(shape, dry_run=True) as mesh:
+        campaign.KINDS[kind].checks["more room"](mesh, mesh, program)
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_large_chunk_is_refused_under_a_tiny_limit():
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can".
+
+    Cause: Zarr's codecs decode a whole chunk into memory of their own, which cannot be spilled.
+    """
+    zarr.create_array("maps", data=np.ones((4, 2048, 1024)), chunks=(1, 2048, 1024))
+    with sk.Mesh(2, memory_limit=4 * MiB):
+        assert float(sk.open_zarr("maps").max()) == 1
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_mesh_that_recovers_without_its_spill_disk_never_spills_again():
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can".
+
+    Cause: the disk's free room is measured only as workers start. A file in the folder's place
+    stands in for a disk that is full just then.
+    """
+    with sk.Mesh(2, memory_limit=4 * MiB, spill=(folder := Path("spill").absolute())) as mesh:
+        folder.rmdir()
+        folder.touch()
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        with contextlib.suppress(sk.MeshError):
+            mesh.wait()
+        mesh.recover()
+        folder.unlink()
+        folder.mkdir()
+        assert float(noise((4000, 4000)).persist().max()) < 1
+
+
+@case("promise", seconds=90)
+def saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy():
+    """The bound. docs/memory.md gives "About one shard" for a save. That holds for an array that
+    is split both ways over 128 workers, and then flattened."""
     with sk.Mesh((8, 16), dry_run=True) as mesh:
         x = noise((16_384, 32_768), (sk.Shard(0), sk.Shard(1))).persist()
         sk.save(x.ravel(), "line")
         shards = mesh.stats().peak_bytes / (x.nbytes / mesh.size)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@case("promise", seconds=90, measured=True)
+def adding_the_transposes_of_a_stack_passes_two_shards():
+    """The bound, for `x = x + x.mT` of many small matrices, whose rows have under a page."""
+    with sk.Mesh(4) as mesh:
+        base, x = idle(mesh), noise((4, 2000, 64, 64), (sk.Shard(2),))
+        mesh.wait()
+        x = x + x.mT
+        mesh.wait()
+        shards = grown(mesh, base) / (x.nbytes / 4)
+        data = noise(x.shape)[:, ::7].to_numpy()
+        assert np.array_equal(x[:, ::7].to_numpy(), data + data.mT)
+    assert shards < 1.5, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_write_of_one_chunk_for_each_worker_passes_two_shards():
+    """The bound, for a write in which each chunk takes a part of every shard, and is as large.
+
+    Cause: a chunk must be whole to be encoded, so `_slabs` in driver/data/sinks.py cannot cut it.
+    """
+    with sk.Mesh(2) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300), compressors=None)
+        base, x = idle(mesh), noise((4000, 4000), ROWS[:1])
+        mesh.wait()
+        sk.to_zarr(x, "second", chunks=(4000, 2000), compressors=None)
+        shards = grown(mesh, base) / (x.nbytes / 2)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def adding_a_transpose_of_short_rows_passes_two_shards():
+    """The bound, for `x = x + x.T` of blocks whose rows have under a page.
+
+    Cause: memory goes back in whole pages, and each page has elements that the last round needs.
+    """
+    with sk.Mesh((2, 12)) as mesh:
+        base, x = idle(mesh), noise((5400, 5400), (sk.Shard(0), sk.Shard(1)))
+        mesh.wait()
+        x = x + x.T
+        mesh.wait()
+        shards = grown(mesh, base) / (x.nbytes / mesh.size)
     assert shards < 2, f"{shards:.2f} shards"
 
 

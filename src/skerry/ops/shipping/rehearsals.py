@@ -3,7 +3,7 @@
 It is run in a copy of this process. The kernel holds each of the copy's calls on a file until this
 process has judged it (see `seccomp_unotify`). That takes Linux 5.5, and elsewhere nothing is seen.
 
-The copy has no sockets, sends no signals, and cannot write to memory that it shares. Code that
+The copy has no network, sends no signals, and cannot write to memory that it shares. Code that
 needs one of those fails there, and what it would have done next is not seen.
 """
 
@@ -39,6 +39,7 @@ class Act(enum.Enum):
     REMOVE = "delete or replace"
     CREATE = "create"
     RUN = "run"
+    CONNECT = "connect"
 
 
 class Call(NamedTuple):
@@ -89,24 +90,55 @@ _SYSCALLS = {
     "mkdirat": _Syscall((258, 34), Act.CREATE, _PATH_AT),
     "mmap": _Syscall((9, 222), Act.WRITE, ((4, None),)),  # only if it is shared and writable
     "execve": _Syscall((59, 221), Act.RUN, _PATH),
+    # These fail, whatever the verdict. A socket for TCP can be made, as it is idle until connected.
+    "socket": _Syscall((41, 198), Act.CONNECT, ((None, None),)),
+    "connect": _Syscall((42, 203), Act.CONNECT, ((None, None),)),
+}
+# Those that a look's programs must ask for, by what they do.
+_CHANGES = {
+    "open": [_SYSCALLS[name] for name in ("open", "openat", "creat", "truncate")],
+    "remove": [_SYSCALLS[name] for name in ("unlink", "unlinkat", "rmdir")],
+    "rename": [_SYSCALLS[name] for name in ("rename", "renameat", "renameat2")],
+    "create": [
+        *(_SYSCALLS[name] for name in ("mkdir", "mkdirat")),
+        _Syscall((86, None), Act.CREATE, ((None, 1),)),  # link
+        _Syscall((265, 37), Act.CREATE, ((2, 3),)),  # linkat
+        _Syscall((88, None), Act.CREATE, ((None, 1),)),  # symlink
+        _Syscall((266, 36), Act.CREATE, ((1, 2),)),  # symlinkat
+    ],
 }
 _FORBIDDEN = {
-    "socket": (41, 198),
     "kill": (62, 129),
     "pidfd_send_signal": (424, 424),
     "process_vm_writev": (311, 271),
     "io_uring_setup": (425, 425),
     "openat2": (437, 437),
 }
+_FEIGNED = {"bind": (49, 200), "listen": (50, 201)}  # They seem to succeed.
 _PROCESSOR = {"x86_64": 0, "aarch64": 1}.get(os.uname().machine)
 _SECCOMP, _ARCHITECTURE = (317, 277), (0xC000003E, 0xC00000B7)
 _BY_NUMBER = {x.numbers[_PROCESSOR or 0]: x for x in _SYSCALLS.values()}
+_CHANGE_BY_NUMBER = {x.numbers[_PROCESSOR or 0]: (k, x) for k in _CHANGES for x in _CHANGES[k]}
 _SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
 _LOAD, _IF_EQUAL, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
-_ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.ENOSYS
+_ALLOW, _NOTIFY, _SUCCEED, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000, 0x50000 | errno.ENOSYS
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
+_ADD_DESCRIPTOR, _ADDITION = 0x40182103, struct.Struct("QIIII")
 _NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
+# A program that lets every call on a listener, its standard input, be made.
+LET_ALL_PASS = f"""
+import fcntl, os, select, struct
+if not os.fork():
+    os.setsid()
+    (poller := select.poll()).register(0, select.POLLIN)
+    while poller.poll()[0][1] & select.POLLIN:
+        try:
+            fcntl.ioctl(0, {_RECEIVE}, notice := bytearray({_NOTICE.size}))
+            fcntl.ioctl(0, {_SEND}, bytes(notice[:8]) + struct.pack("qiI", 0, 0, {_CONTINUE}))
+        except (FileNotFoundError, InterruptedError):
+            pass
+"""
 _libc = ctypes.CDLL(None, use_errno=True)
 _notes: socket.socket | None = None  # in the copy
 
@@ -168,15 +200,71 @@ def _be_watched(notes: socket.socket, with_reads: bool) -> None:
     signal.set_wakeup_fd(-1)
     sys.stdout = sys.stderr = nowhere = open(os.devnull, "r+")  # noqa: SIM115
     _share_nothing(nowhere.fileno(), notes.fileno())
-    steps = _filter(with_reads)
+    listener = _install(_filter(with_reads))
+    socket.send_fds(notes, [b"."], [listener])  # This raises if the kernel has refused.
+    os.close(listener)
+    _notes = notes
+
+
+def _install(steps: list[tuple[int, int, int, int]]) -> int:
+    """Returns the listener, or -1 if the kernel refuses."""
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
     _libc.prctl(_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
     arguments = map(ctypes.c_long, (_SECCOMP[_PROCESSOR or 0], _SET_MODE_FILTER, _NEW_LISTENER))
-    listener = _libc.syscall(*arguments, program)
-    socket.send_fds(notes, [b"."], [listener])  # This raises if the kernel has refused.
-    os.close(listener)
-    _notes = notes
+    return int(_libc.syscall(*arguments, program))
+
+
+def hold_changes(writing: int) -> int:
+    """From now on this thread, and whatever it starts, waits for `answer_change` before it changes
+    a name, or opens a file with any of the flags `writing`. Returns the listener, or else -1."""
+    if _PROCESSOR is None:
+        return -1
+    allow, notify = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)
+    steps = [
+        (_LOAD, 0, 0, 4),
+        (_IF_EQUAL, 1, 0, _ARCHITECTURE[_PROCESSOR]),
+        allow,
+        (_LOAD, 0, 0, 0),
+    ]
+    for number, (_, syscall) in _CHANGE_BY_NUMBER.items():
+        own = [notify]
+        if syscall.flags:
+            own = [(_LOAD, 0, 0, 16 + 8 * syscall.flags), (_IF_ANY_BIT, 0, 1, writing), *own, allow]
+        steps += [] if number is None else [(_IF_EQUAL, 0, len(own), number), *own]
+    return _install([*steps, allow])
+
+
+def answer_change(listener: int, judge: Callable[[str, list[str], int], str | bool]) -> None:
+    """`judge` gets what the call does, its files and `open`'s flags. It says whether the call is to
+    be made or only to seem so, or gives another file to be opened, or raises the call's error."""
+    with contextlib.suppress(FileNotFoundError, InterruptedError):  # The call was taken back.
+        fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
+        number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
+        act, syscall = _CHANGE_BY_NUMBER[code]
+        flags = arguments[syscall.flags] if syscall.flags else os.O_WRONLY | os.O_TRUNC
+        try:
+            paths = [_path_of(thread, arguments, *places) for places in syscall.files]
+        except (OSError, OverflowError):  # Some programs, such as ssh-agent, hide their memory.
+            paths = []
+        try:
+            verdict, result = judge(act, paths, flags), 0
+            if isinstance(verdict, str) and syscall is not _SYSCALLS["truncate"]:
+                result = _open_for(listener, number, verdict, flags)
+            answer = result, 0, _CONTINUE * (verdict is True)
+        except OSError as error:
+            answer = 0, -(error.errno or errno.EROFS), 0
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
+
+
+def _open_for(listener: int, number: int, path: str, flags: int) -> int:
+    """Returns its descriptor in the process that has made that call."""
+    own = os.open(path, flags & (os.O_ACCMODE | os.O_APPEND | os.O_TRUNC) | os.O_CREAT, 0o600)
+    try:
+        addition = bytearray(_ADDITION.pack(number, 0, own, 0, flags & os.O_CLOEXEC))
+        return fcntl.ioctl(listener, _ADD_DESCRIPTOR, addition)
+    finally:
+        os.close(own)
 
 
 def _share_nothing(nowhere: int, kept: int) -> None:
@@ -207,6 +295,7 @@ def _filter(with_reads: bool) -> list[tuple[int, int, int, int]]:
     processor = _PROCESSOR or 0
     held = [k for k, x in _BY_NUMBER.items() if k is not None and (with_reads or x.act != Act.READ)]
     outcomes = dict.fromkeys(held, _NOTIFY) | {x[processor]: _FAIL for x in _FORBIDDEN.values()}
+    outcomes |= {x[processor]: _SUCCEED for x in _FEIGNED.values()}
     mapping = _SYSCALLS["mmap"].numbers[processor] or 0
     steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, _ARCHITECTURE[processor]), (_RETURN, 0, 0, _FAIL)]
     steps += (_LOAD, 0, 0, 0), (_IF_ANY_BIT, 0, 1, 1 << 30), (_RETURN, 0, 0, _FAIL)  # x32's calls
@@ -255,15 +344,23 @@ def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool
         fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
         number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
         syscall, is_own = _BY_NUMBER[code], os.path.exists(f"/proc/{child}/task/{thread}")
-        paths = (_path_of(thread, arguments, *places) for places in syscall.files)
+        is_idle = syscall is _SYSCALLS["socket"] and _is_for_tcp(*arguments[:2])
+        paths = (_path_of(thread, arguments, *x) for x in syscall.files if not is_idle)
         verdicts = [judge(Call(_act_of(syscall, arguments), path, is_own)) for path in paths]
         if Verdict.STOP in verdicts:
             return False
         answer = 0, 0, _CONTINUE
-        if Verdict.PREVENT in verdicts:
+        if syscall.act is Act.CONNECT and not is_idle:
+            answer = 0, -errno.ENOSYS, 0
+        elif Verdict.PREVENT in verdicts:
             answer = (arguments[syscall.size], 0, 0) if syscall.size else (0, -errno.EROFS, 0)
         fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
     return True
+
+
+def _is_for_tcp(family: int, kind: int) -> bool:
+    kind &= ~(socket.SOCK_CLOEXEC | socket.SOCK_NONBLOCK)
+    return family in (socket.AF_INET, socket.AF_INET6) and kind == socket.SOCK_STREAM
 
 
 def _act_of(syscall: _Syscall, arguments: list[int]) -> Act:
@@ -272,6 +369,8 @@ def _act_of(syscall: _Syscall, arguments: list[int]) -> Act:
 
 
 def _path_of(thread: int, arguments: list[int], descriptor: int | None, text: int | None) -> str:
+    if descriptor is None and text is None:
+        return ""
     number = _AT_FDCWD if descriptor is None else ctypes.c_int(arguments[descriptor]).value
     try:
         start = os.readlink(f"/proc/{thread}/" + ("cwd" if number == _AT_FDCWD else f"fd/{number}"))
