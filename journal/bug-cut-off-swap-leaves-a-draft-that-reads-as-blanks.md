@@ -20,6 +20,8 @@ target always opens. That needs a folder of our own, in one that we may write to
 Elsewhere the members still move, but their metadata waits under names that zarr does not open (`_move_node`). Whatever
 opens is whole, and at every moment the target, the old copy or the new one does. The next write puts the old one back.
 
+The new folder stays claimed until a failed exchange has been undone. At first it did not, so another job could publish there and lose its write.
+
 To keep the draft whole with hard links was rejected. Removing them changes each chunk's time, so a job that had just
 opened the new store would take it for changed.
 
@@ -27,10 +29,12 @@ opened the new store would take it for changed.
 
 A replaced folder is a new one, with the old one's owners, mode and access lists, as it is when zarr replaces it. A killed
 script can leave litter beside the store, until that is next replaced. Zarr's consolidated lists above the store leave it
-out during the swap, and after a kill there until the next write to the group.
+out during the swap, and after a kill there until the next write to the group. If the lobby has been deleted as litter, that write must be one that
+consolidates, which a region does not.
 
 ## Tests
 
 `tests/history/cases_found.py`: `swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks`.
 `tests/io/formats/test_replacing.py`: `test_whatever_opens_while_members_move_is_whole`, `test_an_exchange_that_fails_is_undone`,
-`test_a_writer_that_waited_claims_the_folder_that_is_in_place_by_then`. The campaign again demands a draft that is whole as it stands.
+`test_a_writer_that_waited_claims_the_folder_that_is_in_place_by_then`,
+`test_no_other_writer_gets_into_a_folder_whose_exchange_is_yet_to_be_undone`. The campaign again demands a draft that is whole as it stands.

@@ -13,6 +13,7 @@ A write compared only the files that it was about to write with what it had firs
 ## Fix
 
 A write that makes an array or a group is refused if any other kind of metadata has appeared in that folder meanwhile.
+A group that is added to a store takes that store's version, where xarray would take its default and so hide the store, or now be refused.
 
 ## Cost
 
@@ -20,4 +21,4 @@ Two more lookups for each new array.
 
 ## Tests
 
-`tests/io/formats/test_crossed_writes.py`: `test_two_writes_do_not_make_one_store_in_two_versions`.
+`tests/io/formats/test_crossed_writes.py`: `test_two_writes_do_not_make_one_store_in_two_versions`, `test_a_group_that_is_added_has_the_version_of_its_store`.

@@ -22,6 +22,11 @@ It is given up if the file system has not answered a trivial call for 20 s, and 
 taken for a hang. An errand that has been given up cannot begin to publish. One that had begun keeps its claim, and finishes at the
 thaw, which the error says. Clearing up waits for it. That also replaces the holding back of signals, which land on no such thread.
 
+Four faults of errands were found afterwards. One that waited for a block to be put into NetCDF woke every second, and so was never idle: it is now the
+putting thread that is watched (`errands.aside`). Ctrl-C in `to_netcdf(compute=False)` raised, and yet left the blank template in place of the old file, which
+now comes back. Dask's part of a write went on after Ctrl-C. And a write from within h5py's `visit` waited for ever for h5py's lock, so
+it stays on the caller's thread, as one under the mesh's lock does. A reentrant lock of the user's own, that the write also needs, would still hang it until Ctrl-C.
+
 It does not cover a library that keeps Python's lock while it hangs, as h5py may. Nor does it cover one file that hangs while its folder
 answers, though Ctrl-C then works unless publishing has begun.
 
@@ -29,10 +34,13 @@ answers, though Ctrl-C then works unless publishing has begun.
 
 A thread for each step. With the other changes to publishing, a tiny Zarr write of five variables took 107 to 123 ms, against 90 to 100, on a busy machine.
 Litter may stay in a store that was silent. A NetCDF write that was left behind keeps HDF5's lock
-until the thaw.
+until the thaw. Ctrl-C cannot stop xarray between NumPy's variables. It waits for those for up to 15 s, and they then go on into a draft
+that is never published. While a template takes an old file's place, it waits until that is made.
 
 ## Tests
 
 `tests/io/formats/cases_files.py`: `a_write_to_a_silent_object_store_raises_within_30_s`. `tests/io/cases_disks.py`:
 `a_write_to_a_frozen_file_system_raises_within_30_s`, `ctrl_c_ends_a_netcdf_write_to_a_frozen_file_system`,
-`a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new`.
+`a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new`, `a_file_system_that_freezes_as_netcdf_takes_the_values_is_given_up`.
+`tests/io/formats/test_crossed_writes.py`: `test_ctrl_c_as_a_template_is_made_brings_the_old_file_back`,
+`test_ctrl_c_stops_dasks_part_of_a_netcdf_write`, `test_netcdf_is_written_while_h5py_visits_a_file`.

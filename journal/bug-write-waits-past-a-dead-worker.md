@@ -1,6 +1,6 @@
 # A write that waits for another writer does not tell of a dead worker
 
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 ## How it showed
 
@@ -15,12 +15,14 @@ On a file system the wait lasts for as long as the other writer is alive and hol
 
 ## Fix
 
-None yet. An errand that has not begun to publish could be given up when the mesh of its arrays fails and will not recover by itself.
+Each pause in the wait for a claim first looks at the meshes that the write is from (`errands.wait_for_claim`), unless publishing has begun.
+A dead writer's first lease must still lapse, so that its last requests have had time to land. Its others are then taken at once.
 
 ## Cost
 
-None.
+A write whose workers had done their part is given up if one dies while it waits, unless the mesh recovers by itself.
 
 ## Tests
 
 `tests/history/cases_found.py`: `write_that_waits_for_another_writer_tells_of_a_dead_worker`.
+`tests/io/formats/test_leases.py`: `test_the_leases_of_a_dead_writer_need_not_lapse_in_turn`.

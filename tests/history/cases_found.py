@@ -192,7 +192,6 @@ def all_to_all_of_512_workers_sends_only_the_bytes_that_they_lack():
     assert share == 511 / 512, f"it sends {share:.2f} times the array"
 
 
-@known_bug
 @case("hang", seconds=180)
 def write_that_waits_for_another_writer_tells_of_a_dead_worker():
     """P6: after a crash, "every operation in flight fails on all ranks within 30 s".

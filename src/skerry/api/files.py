@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -16,6 +16,7 @@ from skerry.api.time_array import ticks_of, time_dtype
 from skerry.driver import hooks, interrupts, looks, operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
+from skerry.driver.program import Program
 from skerry.io.formats import errands, groups, netcdf, plain, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import ANYWHERE, File, opening, span
@@ -136,7 +137,8 @@ def to_zarr(
     if not running().session:
         sinks.write(sinks.Job(value, ZarrTarget(zarrs.placed_at(model, place)), everything))
         return
-    replacing.recover(place, parents)
+    with telling_of_failures([running()]):
+        replacing.recover(place, parents)
     if not (overwrite or replacing.is_vacant(place)):
         raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
     replacing.check_is_one_array(place)
@@ -153,7 +155,13 @@ def to_zarr(
         attempt.commit(new.draft.path)
         check_again = partial(check, place)
         finish = partial(metadata_last.make_parents, place, model.metadata.zarr_format)
-        new.swap_in(check_again, finish)
+        with telling_of_failures([running()]):
+            new.swap_in(check_again, finish)
+
+
+def telling_of_failures(programs: Iterable[Program]) -> contextlib.AbstractContextManager[None]:
+    """For a block that may wait for another writer's claim."""
+    return hooks.setting(errands.meshes, [program.look_for_failure for program in programs])
 
 
 @operation
@@ -236,7 +244,7 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
         errands.check_answers(root)
     own: dict[int, MetadataLast] = {}  # by the identities of their stores
     staged, locations = [], [zarrs.location(target.store_path) for _, target, _ in jobs]
-    with contextlib.ExitStack() as stack:
+    with telling_of_failures([running()]), contextlib.ExitStack() as stack:
         for value, target, ranges in jobs:
             sinks.refuse_if_saved(zarrs.location(target.store_path))
             array, attempt = target, target.store
@@ -316,6 +324,6 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
 
 
 _INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file is_unread
-persist ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers
-write_into"""
+persist ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source telling_of_failures
+write_by_workers write_into"""
 publish(globals(), but=_INTERNAL.split())

@@ -471,3 +471,28 @@ def test_a_member_with_closed_files_is_not_dropped_from_its_groups_list(mesh, tm
     finally:
         os.umask(earlier)
     assert_array_equal(zarr.open_consolidated(target)["sst"][...], OLD + 1)
+
+
+def test_ctrl_c_stops_dasks_part_of_a_netcdf_write(mesh, tmp_path, monkeypatch):
+    others = xr.Dataset({f"v{k}": ("y", np.ones(2)) for k in range(5)})
+    whole = ours(OLD).merge(others.chunk(chunked_array_type="dask"))
+    wrapper, written = xr.backends.netCDF4_.NetCDF4ArrayWrapper, []
+    put = wrapper.__setitem__
+
+    def interrupted(target, *arguments):
+        if target.variable_name in others:
+            if not written:
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+                assert comes_true(lambda: errands._current.get()._is_given_up, 60)
+            written.append(target.variable_name)
+        put(target, *arguments)
+
+    monkeypatch.setattr(wrapper, "__setitem__", interrupted)
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with dask.config.set(scheduler="synchronous"), pytest.raises(KeyboardInterrupt):
+            whole.to_netcdf(tmp_path / "a.nc", engine="netcdf4")
+    finally:
+        signal.signal(signal.SIGINT, earlier)
+    assert comes_true(lambda: not os.listdir(tmp_path), 60)
+    assert len(written) == 1

@@ -147,6 +147,20 @@ def test_the_lease_of_a_writer_that_is_known_to_be_dead_is_taken_over(unrenewed)
         pass
 
 
+def test_the_leases_of_a_dead_writer_need_not_lapse_in_turn(unrenewed, monkeypatch):
+    store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
+    with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as writer:
+        told = {"drafts": [], "is_final": True, "process": leases._process(writer.pid)}
+        writer.communicate(b"\n")
+    for folder in "", "sst/":
+        store.store.put(f"{folder}{trees.LEASES}/0", json.dumps(told).encode())
+    with (tree := trees.tree_of(store)).claimed(""):
+        looks = [False]  # a second would raise
+        monkeypatch.setattr(folders.Silence, "is_too_long", lambda *_: looks.pop())
+        with tree.claimed("sst"):
+            pass
+
+
 def test_a_lease_cannot_have_anything_but_a_draft_taken_away(unrenewed):
     store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
     told = {"drafts": ["results", "."], "is_final": False, "process": None}

@@ -225,7 +225,9 @@ class Trials:
             assert all(is_mixed_from(view, states) for view in found), outcome
             if has_second:
                 written = {name for name in states[0] if all(name in x for x in states)}
-                assert all(written <= view.keys() for view in found), outcome
+                # Zarr 2's list is a file of its own, which comes last. xarray reads without it.
+                opened = found[:1] if self.kind == "w 2" and not (is_disk or found[1]) else found
+                assert all(written <= view.keys() for view in opened), outcome
 
     def write_again(self):
         """As a job that is run again would. One that appends or creates first looks if it must."""

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from skerry.api.adapters.without_dask import delayed
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
-from skerry.api.files import ranges_of, write_by_workers, write_into
+from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
 from skerry.driver import looks, sites
 from skerry.io.formats import errands, file_drafts, netcdf, working_folder
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
@@ -73,7 +73,18 @@ def as_errand(path: Any, arrays: Sequence[Array], write: Callable[[], _T]) -> _T
             program.cancel()
 
     path = os.path.join(working_folder.current(), os.path.expanduser(path))
-    return errands.Errand(path).run(work, stop)
+    with telling_of_failures(programs):
+        return errands.Errand(path).run(work, stop)
+
+
+def dask_stopping_with_errand() -> dict[str, Any]:
+    """Options for Dask's `store`. No signal lands on an errand's thread, to end its scheduler."""
+    if not errands.is_under_way():
+        return {}
+    from dask.callbacks import Callback
+
+    before_each_task = None, None, lambda *_: errands.check_is_wanted(), None, None
+    return {"callbacks": [*Callback.active, before_each_task]}
 
 
 def _filling(target: Any, write: Callable[[], None]) -> Callable[[], None]:

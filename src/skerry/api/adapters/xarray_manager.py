@@ -170,7 +170,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         for manager in (self, DaskManager()):
             theirs = [job for job in jobs if manager.is_chunked_array(job[0])]
             arrays, files, regions = map(list, zip(*theirs))
-            writes.append(manager.store(arrays, files, regions=regions, **kwargs))
+            own = {} if manager is self else writing.dask_stopping_with_errand()
+            writes.append(manager.store(arrays, files, regions=regions, **kwargs, **own))
         return writes
 
     def get_auto_chunk_size(self) -> int:

@@ -22,7 +22,11 @@ from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.adapters.writing import as_errand
-from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
+from skerry.api.files import (
+    refuse_a_template_over_a_source,
+    refuse_to_clear_a_source,
+    telling_of_failures,
+)
 from skerry.driver import interrupts
 from skerry.driver.data import sinks
 from skerry.io.formats import errands, file_drafts, groups, zarrs
@@ -63,14 +67,18 @@ def _shared_in(data: Any) -> set[str]:
 @unless_looking
 @interrupts.held_back_at_locks()
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """A template, made with `compute=False`, is meant to open before it has been filled."""
     if not (arrays := _arrays_of(data)):
         return original(data, *args, **kwargs)
+    with telling_of_failures({x._program for x in arrays}):
+        return _write_zarr(original, _by_name(original, data, *args, **kwargs), data, arrays)
+
+
+def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: list[Any]) -> Any:
+    """A template, made with `compute=False`, is meant to open before it has been filled."""
     from zarr.api.asynchronous import make_store_path
 
     from skerry.io.formats import metadata_last, replacing
 
-    call = _by_name(original, data, *args, **kwargs)
     mode = _choose_default_mode(
         mode=call["mode"], append_dim=call["append_dim"], region=call["region"]
     )

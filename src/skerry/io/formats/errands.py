@@ -10,7 +10,7 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from pathlib import Path
 from typing import TypeVar
@@ -25,6 +25,8 @@ _T = TypeVar("_T")
 PATIENCE = 20.0  # seconds for which a file system may be silent
 _TO_STOP = 15.0  # seconds to wait for an errand that was given up, while it is still busy
 _current = ContextVar["Errand | None"]("errand", default=None)
+# Each raises if a mesh that the write is from has failed.
+meshes = ContextVar[Sequence[Callable[[], None]]]("meshes", default=())
 
 
 class Errand:
@@ -145,6 +147,14 @@ def is_under_way() -> bool:
 def check_is_wanted() -> None:
     if (errand := _current.get()) and errand._is_given_up and not errand._is_publishing:
         raise StoreError("this write has been given up")
+
+
+def wait_for_claim(seconds: float) -> None:
+    """Another writer may hold it for any time, and a failure must not go untold meanwhile."""
+    if not ((errand := _current.get()) and errand._is_publishing):
+        for look in meshes.get():
+            look()
+    time.sleep(seconds)
 
 
 def check_is_awaited() -> None:

@@ -257,7 +257,7 @@ def _take_claim(folder: int, name: str) -> int:
                     f"{os.path.realpath(path_of(folder, name))}, so nothing was written. Let it "
                     f"finish, or end it and delete that file. Then write again"
                 )
-        time.sleep(0.02)
+        errands.wait_for_claim(0.02)
 
 
 def _kernel() -> bytes:

@@ -15,8 +15,7 @@ import os
 import posixpath
 import secrets
 import threading
-import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 from posixpath import join
@@ -31,6 +30,8 @@ LEASES = f"{CLAIM}s"  # the folder that they are in
 _KEPT = "-kept"  # ends the name of a draft that has been taken from its writer
 _held = ContextVar[tuple["Lease", ...]]("leases", default=())
 _in_use = set[str]()  # the names of those that this process holds or waits for
+# Writers whose last requests have had time to land. Their other leases need not lapse in turn.
+_long_dead = deque[bytes](maxlen=16)
 
 
 class Lease:
@@ -80,10 +81,11 @@ class Lease:
                 self._delete(self._key)
             for other in others:
                 sign = tree.read(join(claims, other))  # None may be of one that is coming back
-                if silences[other].is_too_long(sign) and sign is not None:
+                is_silent = silences[other].is_too_long(sign)
+                if sign is not None and (is_silent or any(x in sign for x in [*_long_dead])):
                     self._fence_off(join(claims, other), sign)
                     self._delete(join(claims, other))
-            time.sleep(0.05 + secrets.randbelow(450) / 1000)
+            errands.wait_for_claim(0.05 + secrets.randbelow(450) / 1000)
 
     def _fence_off(self, key: str, sign: bytes) -> None:
         """See to it that nothing which a silent writer has sent can land."""
@@ -94,6 +96,7 @@ class Lease:
         except (ValueError, KeyError, TypeError):  # an earlier version's says nothing
             return
         if _has_ended(process):
+            _long_dead.append(json.dumps(process).encode())
             return
         if process == _process() and posixpath.basename(key) not in _in_use:
             is_final = False  # we could not withdraw it, but have long stopped sending

@@ -113,6 +113,7 @@ class Replacement:
         except Exception as error:
             raise StoreError(
                 f"{self.place} could not be replaced: {error!r}. "
+                f"If another writer has taken over, it has added -kept to the name that follows. "
                 f"The new one is whole at {self.draft}"
             ) from None
         self.litter = others
