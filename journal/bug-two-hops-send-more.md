@@ -1,25 +1,24 @@
-# Among hundreds of workers, a move sends twice the bytes that it must
+# Among hundreds of workers, a move sent twice the bytes that it must
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## How it showed
 
 In a reading of [the list of promises](../docs/promises.md), whose P62 had gained a note of an exception. An all-to-all of 8 MiB shards on 16 by 32
-workers sends 1.97 times the array. At 212931b it sent 511 parts in 512. The values are right, and `explain` counts what is sent.
+workers sent 1.97 times the array. At 212931b it sent 511 parts in 512. The values were right.
 
 ## Cause
 
-It came with [the fix for the memory of links](bug-memory-for-each-link.md). The pass `hops` sends a small shard by way of a third worker, so that no
-worker has links to all the others.
+It came with [the fix for the memory of links](bug-memory-for-each-link.md). The pass `hops` sent a small shard by way of a third worker, so that no
+worker had links to all the others.
 
 ## Fix
 
-None has been tried. Taking `hops` out would break the memory bound (P9), which is the worse bug. Both would hold if a worker sent to its peers
-some at a time, and closed those links before it made the next, or if a peer cost under 8 KiB.
+`hops` is gone, and the memory of links is bounded [in another way](bug-memory-for-each-link.md).
 
 ## Cost
 
-None.
+That entry has it.
 
 ## Tests
 

@@ -180,7 +180,6 @@ def swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks():
     assert not blank, f"these open, and are neither the old array nor the new: {blank}"
 
 
-@known_bug
 @case("promise", seconds=120)
 def all_to_all_of_512_workers_sends_only_the_bytes_that_they_lack():
     """P62: "Between placements with no partial, each worker receives exactly the bytes that it
