@@ -128,14 +128,20 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [The runs of the check of promises](promise-checks.md)
 - [Reading the fixes of the readings of writers and of waiting](reading-claim-fixes.md)
+- [A reading of the fixes to the memory limit](reading-limit-design.md)
 - [Reading the fixes for looks, persist, reads and spill](reading-looking-fixes.md)
+- [A reading of the fixes to looks, persisting, stale files and damaged spill](reading-looks-design.md)
+- [Reading the fixes to the memory of moves](reading-moves-design.md)
 - [Reading the fixes for options set at import](reading-preamble-fixes.md)
 - [A reading of the fixes that the first readings made](reading-second-fixes.md)
 - [A second reading of the security fixes](reading-security-fixes.md)
+- [Trying to break the shipping of state](reading-shipping-design.md)
 - [Reading the fixes for users' functions](reading-shipping-fixes.md)
 - [A reading of the last small fixes](reading-small-fixes.md)
+- [A reading of the joining of stores, and attacks from second accounts](reading-store-design.md)
 - [A reading of the store's fixes](reading-store-fixes.md)
 - [Reading the fixes to values](reading-values-fixes.md)
+- [A second reading of the driver's waiting, its recovery, and the fixes to values](reading-waiting-design.md)
 - [Reading the fixes to waiting, signals, cancelling and recovery](reading-waiting-fixes.md)
 - [A second reading of the protocol for writing Zarr and NetCDF](reading-writer-fixes.md)
 - [Carrying the state of packages, and not the lines that set it](state-not-lines.md)
@@ -161,6 +167,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
+- [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
@@ -170,6 +177,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
+- [A colleague could have a write or a look delete your closed folder](bug-swapped-folder-is-deleted.md)
 - [Opening a folder another way hid every save in it](bug-two-kinds-in-one-folder.md)
 - [`verify` passed a store that one more lost machine would destroy](bug-verify-passes-a-store-at-risk.md)
 - [A colleague could have my Zarr or NetCDF write replace, delete or publish my closed files](bug-write-led-to-closed-files.md)
@@ -179,8 +187,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
-- [Every worker repeats what a module does as it is imported](bug-lines-before-an-option-run-again.md). **Partly fixed.**
+- [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
+- [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
@@ -192,7 +201,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
-- [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
 - [A view's flags can be wrong just after its base has been deleted](bug-flags-of-a-lone-view.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
 - [A function gets other chunks than those asked for](bug-function-gets-other-chunks.md)
@@ -200,6 +208,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A folder appended to the import path hides an installed package](bug-import-path-order.md)
 - [Fits and factorisations are less accurate than NumPy's](bug-inaccurate-fits.md)
 - [A rank that swaps two like collectives gets a wrong answer](bug-like-collectives-swapped.md)
+- [Every worker repeats what a module does as it is imported](bug-lines-before-an-option-run-again.md)
 - [`<store>/<name>` led to an older version](bug-link-to-an-old-version.md)
 - [`map_blocks` drops what its function does to coordinates](bug-map-blocks-coordinates.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
@@ -207,6 +216,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write to a region goes on into a store that has replaced its own](bug-region-write-into-a-replaced-store.md)
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
+- [A variable that had just been replaced was missing from its dataset](bug-replaced-member-left-its-groups-list.md)
 - [One persisted array has a different value on each worker](bug-replicas-of-a-function.md)
 - [The first and last rows were swapped on a long mesh axis](bug-rows-swapped-on-a-long-axis.md)
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
@@ -224,6 +234,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Security
 
+- [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Open.**
+- [A store's folder that someone else made first counts as shared](bug-store-folder-made-by-another.md). **Open.**
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bug-endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bug-imports-from-current-folder.md)
 - [Idle connections locked the live page](bug-live-page-locked.md)
@@ -252,6 +264,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`svd` or `pinv` of a matrix with an infinity never ends](bug-svd-of-an-infinity.md)
 - [A large mesh took 41 to 52 s to hear that its store was silent](bug-waits-for-disks-add-up.md)
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bug-write-to-a-silent-store.md)
+- [A write that waits for another writer does not tell of a dead worker](bug-write-waits-past-a-dead-worker.md)
 
 ### Crashes
 
@@ -277,12 +290,16 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A signal's handler ends the mesh, or Ctrl-C is lost](bug-signal-taken-for-a-fault.md)
 - [A slow link is taken for a mesh that is stuck](bug-slow-link-was-a-false-alarm.md)
 - [A stand-in disk's server vanished, and the save failed](bug-stand-in-server-vanished.md)
+- [A script that is suspended in a request to S3 is told that the store has stopped answering](bug-suspended-driver-blames-the-bucket.md)
 - [A difference of a long series took sixteen shards](bug-tiles-of-one-element.md)
 - [A job whose output goes to a pager loses a worker](bug-unread-output-ends-the-mesh.md)
 
 ### Other broken promises
 
+- [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Open.**
+- [A mesh that recovers while its spill disk is full never spills again](bug-spill-room-is-measured-once.md). **Open.**
+- [More room can store an array that crowds out the next](bug-stored-array-crowds-out-the-next.md). **Partly fixed.**
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
@@ -321,6 +338,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [What a function printed never reached the log](bug-prints-never-reach-the-log.md)
 - [A program that a function started outlives the mesh](bug-programs-outlived-the-mesh.md)
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
+- [After a group-by that imports flox, work is refused where it should spill](bug-refused-beside-a-library.md)
 - [Repair began minutes late in a large store](bug-repair-begins-late.md)
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md)
@@ -330,9 +348,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A redistribution just after other work held two shards](bug-spare-pages-in-a-redistribution.md)
 - [A large mesh's load ran a stand-in disk out of open files](bug-stand-in-disk-out-of-files.md)
 - [The store did not follow the cluster to its new head](bug-store-stays-with-the-old-head.md)
-- [More room can store an array that crowds out the next](bug-stored-array-crowds-out-the-next.md)
 - [A submission that timed out left a job behind](bug-submission-that-timed-out.md)
+- [A tall matrix is refused on a mesh of one worker](bug-tall-matrix-on-one-worker.md)
 - [A partial could have two values, and a maximum the wrong zero](bug-terms-combined-between-workers.md)
+- [Among hundreds of workers, a move sent twice the bytes that it must](bug-two-hops-send-more.md)
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
 - [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)
