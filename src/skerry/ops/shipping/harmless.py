@@ -22,7 +22,7 @@ from types import CodeType, FrameType
 from typing import Any, NoReturn
 
 from skerry.ops.shipping import rehearsals
-from skerry.ops.shipping.owners import is_users, package_of
+from skerry.ops.shipping.owners import attributes_of, is_users, package_of
 from skerry.ops.shipping.refusals import refuse
 from skerry.ops.shipping.rehearsals import Act, Call, Verdict
 
@@ -39,6 +39,9 @@ _OPENING_IN_C = {"Dataset", "File", "HDFStore", "open_file"}  # with the mode "w
 _running: list[str] = []  # the user's modules whose set-up is under way, the innermost last
 _A_PROGRAM, _FAILED = "a program", "a failure"
 _CALLING = "use the network"
+_BY_A_READER, _READ_AT = "a reader's failure", "a reader's port "
+_LOOKING_UP = {rehearsals.DATAGRAMS, "53", "0"}  # The C library sorts addresses by trying port 0.
+_SAFE_METHODS = None, "GET", "HEAD", "OPTIONS"  # of HTTP. There is none while a tunnel is made.
 _repeats: list[str] = []  # those of `_running` that the driver has run
 _PATIENCE = 10  # seconds
 _logs: weakref.WeakSet[Any] = weakref.WeakSet()  # the files that imports have opened to append to
@@ -69,8 +72,25 @@ def run_import(module: str, run: Callable[[], object], is_repeat: bool) -> None:
 
 
 def _rehearse(run: Callable[[], object], is_repeat: bool) -> None:
-    """One that fails for want of the network has not shown what the import goes on to do."""
-    harms, acts, notes = [], set[Act](), [set[str]()]
+    """A rehearsal that was kept from a server has not shown what the import does if that answers.
+    So it is held again with that port open, if the import only reads there, or will call it all the
+    same because it can do without. One that fails for want of any other server is refused."""
+    opened = set[str]()
+    while True:
+        denied, notes = _rehearse_once(run, is_repeat, opened)
+        has_failed, ports = _FAILED in notes, denied - {"", *_LOOKING_UP}
+        if not is_repeat or not (denied or (has_failed and opened)):
+            return
+        if has_failed and (denied <= {""} or (ports and _BY_A_READER not in notes)):
+            _refuse(_CALLING)
+        opened |= _LOOKING_UP | (ports if has_failed else denied)
+
+
+def _rehearse_once(
+    run: Callable[[], object], is_repeat: bool, opened: set[str]
+) -> tuple[set[str], set[str]]:
+    """The places on the network that it was kept from, and its notes."""
+    harms, denied = [], set[str]()
 
     def run_and_tell() -> None:
         try:
@@ -79,21 +99,24 @@ def _rehearse(run: Callable[[], object], is_repeat: bool) -> None:
             *_, (last, _) = traceback.walk_tb(error.__traceback__)
             if _is_users_doing(last):
                 rehearsals.note(_FAILED)
+            if package_of(last.f_code.co_name) == "netCDF4":  # OPeNDAP cannot write.
+                rehearsals.note(_BY_A_READER)
 
     def judge(call: Call, allowed: set[str]) -> Verdict:
-        acts.add(call.act)
-        notes[0] = allowed
+        if call.act is Act.CONNECT:
+            if call.path in opened or _READ_AT + call.path in allowed:
+                return Verdict.CONNECT
+            denied.add(call.path)
         if not is_repeat and _makes_a_file(call):  # The real import would find it there.
             return Verdict.STOP
         if harm := _harm_of(call, allowed):
             harms.append(harm)
         return Verdict.STOP if harm else Verdict.ALLOW
 
-    rehearsals.rehearse(run_and_tell, judge, _PATIENCE)
+    notes = rehearsals.rehearse(run_and_tell, judge, _PATIENCE)
     for harm in harms:
         _refuse(harm)
-    if is_repeat and Act.CONNECT in acts and _FAILED in notes[0]:
-        _refuse(_CALLING)
+    return denied, notes
 
 
 def _makes_a_file(call: Call) -> bool:
@@ -176,10 +199,9 @@ def _audit(event: str, arguments: Sequence[Any]) -> None:
     elif event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
         is_harmless = arguments[2] & os.O_APPEND or os.path.isdir(paths[0])  # as `tempfile` says
         harm = _harm_to(paths, "" if is_harmless else "overwrite")
-    elif event == "socket.connect":
-        is_call = arguments[0].type == socket.SOCK_STREAM and _running[-1] in _repeats
-        if is_call and _is_users_doing(sys._getframe(1)):
-            _refuse(_CALLING)
+    elif event in ("socket.connect", "http.client.send"):
+        if _running[-1] in _repeats and _is_users_doing(sys._getframe(1)):
+            _require_reading(event, arguments, sys._getframe(1))
         return
     elif event == "os.mkdir":
         harm = _harm_to(paths, "")
@@ -193,6 +215,20 @@ def _audit(event: str, arguments: Sequence[Any]) -> None:
     elif not (is_users_doing and event == "open" and builtins.open.__module__ == __name__):
         for path in (x for x in paths if not isinstance(x, int)):
             rehearsals.note(os.path.realpath(os.fsdecode(path)))
+
+
+def _require_reading(event: str, arguments: Sequence[Any], frame: FrameType) -> None:
+    """Only HTTP says whether a request changes anything, and that is known once it is sent."""
+    if event == "http.client.send":
+        if getattr(arguments[0], "_method", "") not in _SAFE_METHODS:
+            _refuse(_CALLING)
+    elif arguments[0].type == socket.SOCK_STREAM:
+        client = attributes_of("http.client").get("HTTPConnection", ())
+        callers = (x for x, _ in traceback.walk_stack(frame) if x.f_code.co_name == "connect")
+        is_http = any(isinstance(x.f_locals.get("self"), client) for x in callers)
+        if not (is_http and isinstance(arguments[1], tuple)):
+            _refuse(_CALLING)
+        rehearsals.note(f"{_READ_AT}{arguments[1][1]}")
 
 
 def _only_asks(event: str, arguments: Sequence[Any]) -> bool:

@@ -3,8 +3,8 @@
 It is run in a copy of this process. The kernel holds each of the copy's calls on a file until this
 process has judged it (see `seccomp_unotify`). That takes Linux 5.5, and elsewhere nothing is seen.
 
-The copy has no network, sends no signals, and cannot write to memory that it shares. Code that
-needs one of those fails there, and what it would have done next is not seen.
+The copy sends no signals, cannot write to memory that it shares, and has no network unless the
+judge gives it that. Code that needs one of those fails there, and what it would do next is unseen.
 """
 
 import contextlib
@@ -44,7 +44,7 @@ class Act(enum.Enum):
 
 class Call(NamedTuple):
     act: Act
-    path: str  # or such a name as "pipe:[7]"
+    path: str  # or such a name as "pipe:[7]", or a port's number, or `DATAGRAMS`
     is_own: bool  # If not, it is made by a program that the code has started.
 
 
@@ -52,6 +52,10 @@ class Verdict(enum.Enum):
     ALLOW = enum.auto()
     PREVENT = enum.auto()  # A write seems to succeed, and anything else fails.
     STOP = enum.auto()
+    CONNECT = enum.auto()  # Only this lets it reach the network.
+
+
+DATAGRAMS = "datagrams"  # A socket for them is enough to send one.
 
 
 class _Syscall(NamedTuple):
@@ -90,7 +94,7 @@ _SYSCALLS = {
     "mkdirat": _Syscall((258, 34), Act.CREATE, _PATH_AT),
     "mmap": _Syscall((9, 222), Act.WRITE, ((4, None),)),  # only if it is shared and writable
     "execve": _Syscall((59, 221), Act.RUN, _PATH),
-    # These fail, whatever the verdict. A socket for TCP can be made, as it is idle until connected.
+    # A socket for TCP can always be made, as it is idle until connected.
     "socket": _Syscall((41, 198), Act.CONNECT, ((None, None),)),
     "connect": _Syscall((42, 203), Act.CONNECT, ((None, None),)),
 }
@@ -126,6 +130,7 @@ _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _ADD_DESCRIPTOR, _ADDITION = 0x40182103, struct.Struct("QIIII")
 _NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
+_INTERNET = socket.AF_INET, socket.AF_INET6
 # A program that lets every call on a listener, its standard input, be made.
 LET_ALL_PASS = f"""
 import fcntl, os, select, struct
@@ -159,12 +164,13 @@ def rehearse(
     patience: float,
     with_reads: bool = False,
     longest: float = math.inf,
-) -> None:
-    """`judge` is also given the copy's notes. The copy has none of our other threads, and may wait
-    for one of them, so it is given up once it has done nothing for `patience` seconds.
-    It is given `longest` seconds in all."""
+) -> set[str]:
+    """Returns the copy's notes, which `judge` is also given. The copy has none of our other
+    threads, and may wait for one of them, so it is given up once it has done nothing for `patience`
+    seconds. It is given `longest` seconds in all."""
+    noted = set[str]()
     if _PROCESSOR is None or is_rehearsal():
-        return
+        return noted
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
         ours, theirs = map(stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET))
         with warnings.catch_warnings(action="ignore"):  # about forking with threads
@@ -182,7 +188,9 @@ def rehearse(
         if is_readable(ours, max(patience, 10)):
             for listener in socket.recv_fds(ours, 1, 1)[1]:
                 stack.callback(os.close, listener)
-                _watch(child, listener, ours, judge, patience, time.monotonic() + longest)
+                _watch(child, listener, ours, noted, judge, patience, time.monotonic() + longest)
+                _take_notes(ours, noted)  # It may have ended just after its last.
+    return noted
 
 
 def _end(child: int) -> None:
@@ -313,20 +321,19 @@ def _watch(
     child: int,
     listener: int,
     notes: socket.socket,
+    noted: set[str],
     judge: Callable[[Call, set[str]], Verdict],
     patience: float,
     end: float,
 ) -> None:
-    poller, noted = select.poll(), set[str]()
+    poller = select.poll()
     poller.register(listener, select.POLLIN)
     poller.register(notes, select.POLLIN)
     used, deadline = 0, time.monotonic() + patience
     while time.monotonic() < min(deadline, end):
         events = dict(poller.poll(100))
-        while is_readable(notes, 0):
-            if not (text := notes.recv(2 * _LONGEST_PATH)):
-                return
-            noted.add(os.fsdecode(text))
+        if not _take_notes(notes, noted):
+            return
         if events.get(listener, 0) & select.POLLIN:
             if not _answer(child, listener, lambda call: judge(call, noted)):
                 return
@@ -337,6 +344,15 @@ def _watch(
         deadline = time.monotonic() + patience
 
 
+def _take_notes(notes: socket.socket, noted: set[str]) -> bool:
+    """Whether more may come."""
+    while is_readable(notes, 0):
+        if not (text := notes.recv(2 * _LONGEST_PATH)):
+            return False
+        noted.add(os.fsdecode(text))
+    return True
+
+
 def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool:
     """Whether the copy is to go on."""
     # The caller may be interrupted at any time, which takes its call back.
@@ -344,13 +360,15 @@ def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool
         fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
         number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
         syscall, is_own = _BY_NUMBER[code], os.path.exists(f"/proc/{child}/task/{thread}")
-        is_idle = syscall is _SYSCALLS["socket"] and _is_for_tcp(*arguments[:2])
-        paths = (_path_of(thread, arguments, *x) for x in syscall.files if not is_idle)
+        if syscall.act is Act.CONNECT:
+            paths = _places_of(thread, syscall, arguments)
+        else:
+            paths = [_path_of(thread, arguments, *x) for x in syscall.files]
         verdicts = [judge(Call(_act_of(syscall, arguments), path, is_own)) for path in paths]
         if Verdict.STOP in verdicts:
             return False
         answer = 0, 0, _CONTINUE
-        if syscall.act is Act.CONNECT and not is_idle:
+        if syscall.act is Act.CONNECT and {*verdicts} - {Verdict.CONNECT}:
             answer = 0, -errno.ENOSYS, 0
         elif Verdict.PREVENT in verdicts:
             answer = (arguments[syscall.size], 0, 0) if syscall.size else (0, -errno.EROFS, 0)
@@ -358,9 +376,16 @@ def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool
     return True
 
 
-def _is_for_tcp(family: int, kind: int) -> bool:
-    kind &= ~(socket.SOCK_CLOEXEC | socket.SOCK_NONBLOCK)
-    return family in (socket.AF_INET, socket.AF_INET6) and kind == socket.SOCK_STREAM
+def _places_of(thread: int, syscall: _Syscall, arguments: list[int]) -> list[str]:
+    """What a call would reach. Whatever is not on the Internet has an empty name."""
+    if syscall is _SYSCALLS["socket"]:
+        kind = arguments[1] & ~(socket.SOCK_CLOEXEC | socket.SOCK_NONBLOCK)
+        kind = kind if arguments[0] in _INTERNET else 0
+        return [] if kind == socket.SOCK_STREAM else [DATAGRAMS * (kind == socket.SOCK_DGRAM)]
+    with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
+        address = os.pread(memory.fileno(), 4, arguments[1])
+    is_internet = int.from_bytes(address[:2], sys.byteorder) in _INTERNET
+    return [str(int.from_bytes(address[2:], "big")) if is_internet else ""]
 
 
 def _act_of(syscall: _Syscall, arguments: list[int]) -> Act:
