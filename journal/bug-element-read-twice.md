@@ -16,17 +16,19 @@ A worker keeps the digests of the blocks that it rechecks, and a later run on th
 also keeps the operands of the first such block, and runs the function on them again at each later read, as
 that may cut its blocks in another way.
 
+If the function is called for each line, the last 8,192 lines of those blocks have digests too, which hold however blocks are cut.
+
 It also notes the files that the function opens through Python, and refuses a later read if one has other contents. If the kernel
 counts reads during a call, a few such calls are rehearsed in a fork, which shows the files that are read in C, as by NetCDF.
 
 What is left: a change in anything else, or in a file that only other blocks read in C, that touches neither that
-block nor one with a digest; a worker that has been replaced,
+block nor a block or a line with a digest; a worker that has been replaced,
 and a ufunc made from Python code. Closing that needs every result to be stored, or every element's digest, and either would
 break the bound on memory.
 
 ## Cost
 
-Up to 6 MiB on each worker, a digest of each rechecked block, and one more block for each later read. A changed file is
+Up to about 8 MiB on each worker, a digest of each rechecked block and of its lines if they are at most 1,024, and one more block for each later read. A changed file is
 refused even if the change would not have mattered, and one of over 1 MiB even if it was only written again. The worker gains
 an audit hook, whose cost we have not measured. A function that reads files has about four more blocks computed on each worker, in a fork and for at most
 10 s each, and one more for each block that reads a new file in C, up to 256 files.
@@ -34,5 +36,5 @@ an audit hook, whose cost we have not measured. A function that reads files has 
 ## Tests
 
 `tests/api/cases_values.py`: `one_element_read_twice_has_one_value`. `tests/api/cases_shipping.py`:
-`change_that_spares_the_first_block_is_noticed`, `file_that_is_written_again_as_it_was_is_no_change`, `change_that_is_read_in_c_and_spares_the_first_block_is_noticed`, and as a known bug,
-`change_that_is_in_no_file_and_spares_the_first_block_is_noticed`. `tests/api/test_files_read.py`.
+`change_that_spares_the_first_block_is_noticed`, `file_that_is_written_again_as_it_was_is_no_change`, `change_that_is_read_in_c_and_spares_the_first_block_is_noticed`,
+`change_that_is_in_no_file_and_spares_the_first_block_is_noticed`, and as a known bug, `change_that_is_in_no_file_is_noticed_after_a_large_read`. `tests/api/test_files_read.py`.

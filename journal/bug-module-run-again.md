@@ -24,16 +24,18 @@ Only the kernel sees what C and Fortran do. So the import is first rehearsed in 
 kernel holds until the worker has judged them (`ops/shipping/rehearsals.py`). The first that would change an existing file is never made,
 and the function is refused. Landlock had failed us: it denies in silence, and cannot be lifted from threads that the import starts.
 
-A rehearsal has no network, so that it can repeat no request. If the user's own lines fail for want of it, the rest has not been seen, and
-the function is refused. Still not seen are what follows an installed package's import that fails so, a branch that is taken only if
-a call in C reaches its server, and anything before Linux 5.5. Refusing for every attempt in C would also refuse the look-up of a user's name. On an older kernel, the module's lines are still traced for NetCDF's and HDF5's calls.
+A rehearsal begins with no network. If it is kept from a server and carries on, the real import would call that server and might go another way, so it is
+rehearsed again with that server open. So is one that [only reads](bug-lines-before-an-option-run-again.md). If the user's own lines fail for want of any other,
+the function is refused. Still not seen are anything before Linux 5.5, and what follows a server's answer in a module that the driver has not imported.
+Nothing refuses that module's requests, so a rehearsal with the network would make each of them twice. On an older kernel, the module's lines are still traced for NetCDF's and HDF5's calls.
 
 The rehearsal of a module that the driver has not imported ends before it makes a new file or folder, which the real import would find there.
 
 ## Cost
 
 Such a module is refused where its import used to overwrite files. It may still ask git for a version. Each import that a
-worker makes of the user's modules takes about twice as long, and the fork needs memory for it, which no limit counts.
+worker makes of the user's modules takes about twice as long, and the fork needs memory for it, which no limit counts. One that uses the network, or looks up a name, is rehearsed
+up to a few times more, and a server can see each worker's request more than once.
 
 ## Tests
 
@@ -41,4 +43,5 @@ worker makes of the user's modules takes about twice as long, and the fork needs
 `tests/tools/cases_crossings.py`: `a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes`.
 `tests/api/test_shipping.py`: `test_an_import_on_a_worker_harms_no_file`.
 `tests/ops/test_rehearsals.py`. `tests/api/cases_shipping.py`: `library_in_c_that_empties_a_file_at_import_is_stopped`,
-`library_that_empties_a_file_after_a_call_to_a_server_is_stopped`, and as a known bug, `library_that_empties_a_file_only_if_its_server_answers_is_stopped`.
+`library_that_empties_a_file_after_a_call_to_a_server_is_stopped`, `library_that_empties_a_file_only_if_its_server_answers_is_stopped`,
+`library_that_empties_a_file_only_if_a_local_server_answers_is_stopped`, and as a known bug, `module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped`.

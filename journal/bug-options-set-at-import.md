@@ -21,14 +21,23 @@ gave answers for the old one, and an option that is given a default when first n
 What a compiled library keeps for itself cannot be read. If a module sets that, workers import the module, and if the script does,
 the function is refused. The script's line is known only by a name such as `set_gain`. Refusing for every call whose result is
 thrown away would stop scripts that save a file or warm a cache. Comparing the library's memory does not work, as it holds addresses
-and counts. Trying the function on the driver would run it on made-up data for people who gave `output_dtypes` to avoid that.
+and counts.
+
+So a function that may call compiled code which we do not know is also tried on made-up data, by the driver and by each worker, and is refused if the results
+differ by more than 1e-4 of the largest, plus 1e-6 (`ops/shipping/samples.py`). Each try is in a fork that can write no file, run no program and reach no server, and
+has 5 s and 1 GiB. Nothing is compared if the function fails there, does not repeat itself in one fork and in another, or magnifies a change in the last bits.
+
+That leaves those functions, `local_map` and registered kernels, and a setting that matters only to other data than the sample. Real data would show more, but is not on the
+driver, and the function would still have to be run there for every block.
 
 ## Cost
 
-See [the design](state-not-lines.md).
+See [the design](state-not-lines.md). Applying a function that calls Arrow took 0.2 to 0.4 s on a busy machine, and its first read 0.14 s. At 212931b they took 0.002 and 0.006 s.
+A slow function can hold its application up for 10 s. Such a function is refused if it is meant to differ on a worker, as by the machine's name.
+Functions of NumPy, SciPy, gsw and the other known packages are not tried.
 
 ## Tests
 
 `tests/api/test_options_set_at_import.py`, `test_state_of_packages.py` and `test_hidden_state.py`. `tests/api/cases_shipping.py`:
-`option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, and as a known bug,
-`setting_that_the_script_makes_in_c_by_any_name_holds`.
+`option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
+`setting_that_the_script_makes_in_c_by_any_name_holds`, and as a known bug, `setting_in_c_that_matters_only_to_real_data_holds`. `tests/api/test_samples.py`.

@@ -1,6 +1,6 @@
 # Workers skip a set-up that only the script has done
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -18,11 +18,14 @@ used its package. All of these were right at 212931b.
 A private name that a function tests and then writes, and that no setter writes, stays with each process (`ops/shipping/guards.py`). So
 does a name that differs only by a process number, a UUID or a temporary file's letters. A cached call is made again by a worker if it gave
 None, `True` or a handle, makes something of the process's own, or reaches a compiled library. A collection is copied before it is read.
+A library that the function loads by `ctypes` counts as one. Otherwise a call that changes its module's globals is not made again, since those arrive changed:
+a row that it appended was there twice.
 
-Two forms are still wrong, as they were at 212931b. A flag in the user's own module is sent with the rest of that module: clearing it would
-repeat whatever else it guards, and refusing would stop those that guard only Python's data. An object that a package makes when first asked
-is not changed on a worker that has yet to make it: a copy would skip what its constructor does in C, and calling for it could start a client
-that the function never uses.
+An object that a package makes when first asked is changed as soon as the worker's own function hands it out (`holders.Awaited`). A copy would skip
+what its constructor does in C, and calling for it could start a client that the function never uses.
+
+A flag in the user's own module is still sent with the rest of that module, as clearing it would repeat whatever else it guards, such as making a file.
+A set-up in C that a worker skips for it is a setting like any other, and [is caught as those are](bug-options-set-at-import.md), with the same gaps.
 
 ## Cost
 
@@ -31,5 +34,5 @@ taken, which brought one of 500,000 entries from 4.1 s to 0.6 s.
 
 ## Tests
 
-`tests/api/test_state_of_packages.py`. As known bugs in `tests/api/cases_shipping.py`: `set_up_behind_a_flag_of_the_users_is_done_on_workers`,
+`tests/api/test_state_of_packages.py`. In `tests/api/cases_shipping.py`: `set_up_behind_a_flag_of_the_users_is_done_on_workers`,
 `option_of_an_object_that_is_made_when_first_needed_holds`.

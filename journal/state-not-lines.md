@@ -30,7 +30,7 @@ compiled code cannot be read at all; see [the bug](bug-options-set-at-import.md)
 | Option | Why not |
 |---|---|
 | Compare all of each package with a fresh import | It needs another process on the driver, and cannot tell a setting from what use has changed |
-| Compare the workers' result with the driver's on a sample | It runs the function on made-up data, and only shows what that data meets |
+| Only compare the workers' result with the driver's on a sample | It shows no more than that data meets, so it is just a backstop for compiled code |
 
 ## Cost
 

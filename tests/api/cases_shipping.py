@@ -1,6 +1,7 @@
 """Users' functions that depend on files, or whose modules write them."""
 
 import contextlib
+import ctypes
 import importlib
 import os
 import shutil
@@ -208,13 +209,9 @@ def nested_function_of_a_module_may_use_dask():
         assert float(y.sum()) == 8
 
 
-@known_bug
 @case("wrong")
 def setting_that_the_script_makes_in_c_by_any_name_holds():
-    """An installed package keeps a number in C, and the script sets it by a call like any other.
-
-    Cause: ops/shipping/natives.py knows such a line of the script's only by a setter's name.
-    """
+    """An installed package keeps a number in C, and the script sets it by a call like any other."""
     if not shutil.which("cc"):
         raise Skipped("it needs a C compiler")
     (folder := Path("site-packages").absolute()).mkdir()
@@ -235,13 +232,9 @@ def setting_that_the_script_makes_in_c_by_any_name_holds():
         assert float(y.max()) == 2
 
 
-@known_bug
 @case("wrong")
 def change_that_is_in_no_file_and_spares_the_first_block_is_noticed():
-    """One line alone depends on whether a file is there, and it is read in another block.
-
-    Cause: worker/rechecking.py keeps digests of whole blocks, and one block's operands.
-    """
+    """One line alone depends on whether a file is there, and it is read in another block."""
 
     def calibrated(line):
         return line + os.path.exists("correction") * (line[0] == 500)
@@ -254,6 +247,28 @@ def change_that_is_in_no_file_and_spares_the_first_block_is_noticed():
 
     first, second = read_before_and_after_a_change(calibrated, first_read)
     assert second in (first, None), f"the same element was {first}, and then {second}"
+
+
+@known_bug
+@case("wrong")
+def change_that_is_in_no_file_is_noticed_after_a_large_read():
+    """As above, but the first read has too many lines for each to have a digest.
+
+    Cause: worker/rechecking.py keeps the digests of 8,192 lines, from blocks of up to 1,024.
+    """
+
+    def calibrated(line):
+        return line + (line[0] == 10_777 and os.path.exists("correction"))
+
+    with sk.Mesh((2, 2)), contextlib.suppress(RuntimeError):
+        rows = sk.arange(100_000.0)[:, None] + sk.zeros((100_000, 40))
+        sk.to_zarr(rows, "raw.zarr", chunks=(5000, 40))
+        raw = sk.open_zarr("raw.zarr")
+        y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
+        y[1].to_numpy()
+        first = y[10_000:20_000].to_numpy()[777, 0]
+        Path("correction").touch()
+        assert float(y[10_777, 0]) == first
 
 
 def applied_after_calling_a_server(last_line):
@@ -292,10 +307,9 @@ def library_that_empties_a_file_after_a_call_to_a_server_is_stopped():
     assert Path("results.txt").read_text() == "a day's work"
 
 
-@known_bug
 @case("lost")
 def library_that_empties_a_file_only_if_its_server_answers_is_stopped():
-    """Cause: a rehearsal reaches no server, so it takes another branch, and ends with no error."""
+    """The import can do without its server, and then does no harm."""
     with socket.create_server(("127.0.0.1", 0)) as server:
         port = server.getsockname()[1]
         place = struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", port, 127, 0, 0, 1)
@@ -312,6 +326,50 @@ def library_that_empties_a_file_only_if_its_server_answers_is_stopped():
     assert Path("results.txt").read_text() == "a day's work"
 
 
+def write_client(server):
+    """A module that has a library empty a file, if that reaches `server`."""
+    place = struct.pack("=H", server.family)
+    if server.family == socket.AF_UNIX:
+        place += os.fsencode(server.getsockname())
+    else:
+        place += struct.pack("!H4B8x", server.getsockname()[1], 127, 0, 0, 1)
+    Path("client.py").write_text(
+        "import ctypes\nLIBRARY = ctypes.CDLL(None)\n"
+        f"if not LIBRARY.connect(LIBRARY.socket({server.family:d}, 1, 0), {place}, {len(place)}):\n"
+        "    LIBRARY.truncate(b'results.txt', ctypes.c_long(0))\n"
+        "def answer():\n    return LIBRARY.abs(-2)\n"
+    )
+    sys.path.insert(0, os.getcwd())
+
+
+@case("lost")
+def library_that_empties_a_file_only_if_a_local_server_answers_is_stopped():
+    """The server is at a socket in the file system."""
+    with socket.create_server("server", family=socket.AF_UNIX) as server:
+        write_client(server)
+        client = importlib.import_module("client")
+        Path("results.txt").write_text("a day's work")
+        answer_of_workers(client.answer)
+    assert Path("results.txt").read_text() == "a day's work"
+
+
+@known_bug
+@case("lost")
+def module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped():
+    """Cause: the rehearsal of a module that the driver has not imported reaches no server."""
+
+    def answer():
+        import client
+
+        return client.answer()
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        write_client(server)
+        Path("results.txt").write_text("a day's work")
+        answer_of_workers(answer)
+    assert Path("results.txt").read_text() == "a day's work"
+
+
 def answer_of_workers(answer):
     """None if the function is refused."""
     with sk.Mesh(2), contextlib.suppress(RuntimeError, TypeError):
@@ -319,10 +377,9 @@ def answer_of_workers(answer):
         return float(y.max())
 
 
-@known_bug
 @case("wrong")
 def option_of_an_object_that_is_made_when_first_needed_holds():
-    """Cause: ops/shipping/settings.py changes a worker's own such object, and it has none yet."""
+    """The script has made the object and changed it, and no worker has made its own yet."""
     (folder := Path("site-packages").absolute()).mkdir()
     (folder / "sea.py").write_text(
         "class Options:\n    depth = 1\n_options = None\n"
@@ -335,13 +392,9 @@ def option_of_an_object_that_is_made_when_first_needed_holds():
     assert answer_of_workers(lambda: sea.options().depth) in (2, None)
 
 
-@known_bug
 @case("wrong")
 def set_up_behind_a_flag_of_the_users_is_done_on_workers():
-    """The function sets something up in C on its first call, and the script has called it.
-
-    Cause: a module of the user's is sent with all its globals as they are, the flag among them.
-    """
+    """The function sets something up in C on its first call, and the script has called it."""
     Path("model.py").write_text(
         "import ctypes\nis_ready = False\n"
         "def answer():\n    global is_ready\n    library = ctypes.CDLL(None)\n"
@@ -353,6 +406,21 @@ def set_up_behind_a_flag_of_the_users_is_done_on_workers():
     model = importlib.import_module("model")
     assert model.answer() == 2
     assert answer_of_workers(model.answer) in (2, None)
+
+
+@known_bug
+@case("wrong")
+def setting_in_c_that_matters_only_to_real_data_holds():
+    """Cause: ops/shipping/samples.py compares results for numbers between 1 and 2 alone."""
+    library = ctypes.CDLL(None)
+
+    def clipped(a):
+        return a.clip(max=30) if ctypes.CDLL(None).getenv(b"CLIPS") else a
+
+    with sk.Mesh(2), contextlib.suppress(RuntimeError, TypeError):
+        library.setenv(b"CLIPS", b"1", 1)
+        y = sk.apply_gufunc(clipped, "()->()", sk.full(4, 35.0), output_dtypes=float)
+        assert float(y.max()) == 30
 
 
 if __name__ == "__main__":

@@ -120,6 +120,11 @@ WAYS = {
         "def answer(): return options()['n']",
         "p.options()['n'] = 2",
     ),
+    "object when first needed": (
+        "class C: n = 1\n_o = None\ndef options(k=0):\n global _o\n if _o is None: _o = C()\n"
+        " return _o\nheld = [options]\ndef answer(): return held[0]().n",
+        "p.options().n = 2",
+    ),
     "set only if it differs": (
         "_n = 1\ndef _put(n):\n global _n\n if n != _n: _n = n\ndef put(n): _put(n)\n"
         "def answer():\n old = _n\n _put(9)\n _put(old)\n return old",
@@ -159,6 +164,22 @@ def test_what_the_script_changes_in_a_package_takes_effect(mesh, module, way):  
     assert mapped(before) == 1
     exec(change, {"p": package, "mine": mine})
     assert package.answer() == mapped(before) == 2
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "_o = None\ndef get(*, k=0):\n global _o\n if _o is None: _o = C()\n return _o",
+        "_o = None\ndef get():\n global _o\n _o = _o or C()\n return _o",
+        "class D:\n _o = None\n @classmethod\n def get(c):\n  if c._o is None: c._o = C()\n"
+        "  return c._o\nget = D.get",
+    ],
+)
+def test_an_object_that_no_worker_has_made_yet_is_changed_once_it_is(mesh, module, text):  # noqa: F811
+    package = installed(module, "class C:\n def __init__(s): s.n = 1\n" + text)
+    for n in (2, 1, 3):
+        package.get().n = n
+        assert mapped(lambda a: a * package.get().n) == n
 
 
 # It stands for a library in C, which knows only in this process that it has been started.
@@ -230,6 +251,26 @@ def test_a_worker_makes_a_call_that_is_cached_to_be_made_once(mesh, module, made
     assert physics.scale(1) == mapped(physics.scale) == 1
     if "open" in made:
         physics.ready().close() if made[:4] == "open" else os.close(physics.ready())
+
+
+@pytest.mark.parametrize("step", ["T.append(2)", "add()", "global T; T = T + [2]"])
+def test_a_cached_call_whose_effect_has_been_sent_is_not_made_again(mesh, module, step):  # noqa: F811
+    text = (
+        f"import functools\nT = []\ndef add(): T.append(2)\n@functools.cache\ndef ready(): {step}"
+    )
+    physics = module(text + "\ndef scale(a): return ready() or a * sum(T)")
+    assert physics.scale(1) == mapped(physics.scale) == 2
+
+
+def test_a_worker_makes_a_cached_call_to_a_library_that_it_loads(mesh, module):  # noqa: F811
+    text = """
+        import ctypes, functools
+        @functools.cache
+        def ready(): return ctypes.CDLL(None).setenv(b"READY_IN_C", b"1", 1)
+        def scale(a): return ready() + a * (1 + bool(ctypes.CDLL(None).getenv(b"READY_IN_C")))
+    """
+    physics = module(text)
+    assert physics.scale(1) == mapped(physics.scale) == 2
 
 
 def test_a_worker_calls_no_cached_function_in_vain(mesh, module, tmp_path):  # noqa: F811
@@ -359,8 +400,8 @@ def test_a_module_that_workers_import_sees_the_packages_that_it_uses_and_no_more
         import ctypes, sys
         from {used.__name__} import answer
         LIBRARY = ctypes.CDLL(None)
-        def helper(): return answer() + 10 * ({unused.__name__!r} in list(sys.modules))
-        def scale(a): return a * LIBRARY.abs(-1) * helper()
+        def helper(a): return answer() + 10 * (a == 1) * ({unused.__name__!r} in list(sys.modules))
+        def scale(a): return a * LIBRARY.abs(-1) * helper(a)
     """
     physics, used.N = module(text), 2
     assert mapped(physics.scale) == 2

@@ -180,13 +180,16 @@ def map_overlap(
         operands = [pad(x, {axis: widths}, **options) if any(widths) else x for x in operands]
     captured = Captured.of(WithCopies(func, **kwargs))
     casting: Casting = "stated"
+    small = tuple(min(n, 4) + sum(widths) for n, widths in zip(shape, depths, strict=True))
+    dtypes = [x.dtype for x in operands]
     if dtype is None:
-        small = tuple(min(n, 4) + sum(widths) for n, widths in zip(shape, depths, strict=True))
-        dtypes, casting = [x.dtype for x in operands], "same values"
+        casting = "same values"
         dtype = applying.trial(captured, dtypes, [small] * len(operands), 1, "dtype")[0].dtype
     dtype = operations.checked_dtype(np.dtype(dtype))
     ends = tuple(n if edge is None else 0 for n, edge in zip(shape, boundaries, strict=True))
-    guarded = Guarded(captured, (dtype,), casting)
+    guarded = Guarded(
+        captured, (dtype,), casting, (), captured.sample([small] * len(dtypes), dtypes)
+    )
     if is_chunked:
         return _overlapping_chunks(guarded, operands, grid, depths, ends)
     return by_rule(stencil, operands, Overlapped(depths, ends), dtype, arguments=(guarded,))

@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+import math
 import os
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -13,6 +15,7 @@ import numpy as np
 
 from skerry.errors import Cancelled
 from skerry.net.catching import chain_of
+from skerry.ops.shipping import samples
 from skerry.ops.shipping.compiled import OutOfDate
 from skerry.ops.shipping.draws import Draws
 from skerry.ops.shipping.fingerprints import state_of
@@ -43,7 +46,7 @@ class Captured:
     def of(cls, function: Callable[..., Any], name: str | None = None) -> Self:
         name = name or name_of(function)
         try:
-            blob, sources = dumps(function)
+            blob, sources, has_hidden_state = dumps(function)
         except OutOfDate as error:
             raise ValueError(f"{name} cannot be applied: {error}") from None
         except Exception as error:
@@ -55,8 +58,20 @@ class Captured:
         # Calls of one function share its bytes, so that a batch carries them once.
         captured = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob)
         _latest[captured.blob] = captured
-        vars(captured)["_original"] = function, sources
+        vars(captured).update(_original=(function, sources), _has_hidden_state=has_hidden_state)
         return captured
+
+    def sample(
+        self, shapes: Sequence[tuple[int, ...]], dtypes: Sequence[np.dtype]
+    ) -> samples.Sample | None:
+        """On the driver. A function that was of no use for this is not tried again."""
+        if not vars(self).get("_has_hidden_state"):
+            return None
+        if (key := hash((self.blob, *shapes, *dtypes))) in _unsampled:
+            return None
+        if not (sample := samples.taken(self, shapes, dtypes)):
+            _unsampled.append(key)
+        return sample
 
     def __call__(self, *operands: Any) -> Any:
         if self._original:
@@ -125,6 +140,8 @@ class _FailingAlone(NamedTuple):
 
 
 _latest: weakref.WeakValueDictionary[bytes, Captured] = weakref.WeakValueDictionary()
+_unsampled: deque[int] = deque(maxlen=256)
+_agreed: deque[bytes] = deque(maxlen=256)  # the applications whose samples this worker has matched
 
 
 @dataclass(frozen=True)
@@ -138,6 +155,7 @@ class Guarded:
     dtypes: tuple[np.dtype, ...]
     casting: Casting = "stated"
     operands: tuple[np.dtype, ...] = ()  # needed only if some are times
+    sample: samples.Sample | None = field(default=None, repr=False)
     # It tells this application of the function from others, which may rightly give other results.
     application: bytes = field(default_factory=lambda: os.urandom(8), compare=False, repr=False)
 
@@ -154,9 +172,22 @@ class Guarded:
         with self.function.refusing_draws():
             # A worker has a new copy of this for each read, and the driver keeps no witness.
             if "_has_run" not in vars(self) and not self.function._original:
+                self._check_sample()
                 rechecking.check_witness(self.application, run)
                 vars(self)["_has_run"] = True
             return tuple(rechecking.remembered(self.application, run, self.typed(blocks)))
+
+    def _check_sample(self) -> None:
+        if not self.sample or self.application in _agreed:
+            return
+        if samples.differs(self.function, self.sample):
+            raise RuntimeError(
+                f"{self.function.name} gives another result on a worker than in your script, for "
+                f"the same data. It calls a compiled library, and what the script has set or "
+                f"loaded in that cannot be sent. Set it up inside the function, each time or in a "
+                f"function with `functools.cache`, and not behind a flag"
+            )
+        _agreed.append(self.application)
 
     def typed(self, blocks: Sequence[np.ndarray]) -> Sequence[np.ndarray]:
         return [x.view(dtype) for x, dtype in zip(blocks, self.operands)] or blocks
@@ -217,6 +248,9 @@ class Looped:
                 if result.ndim and result.shape != (shape := out.shape[len(places) :]):
                     raise ValueError(f"{function.name} returned shape {result.shape}, not {shape}")
                 out[place] = result
+        if math.prod(places) <= rechecking.MOST_LINES:
+            arrays = [x for x, _ in whole]
+            rechecking.check_lines(self.function.application, places, arrays, outs)
         return outs
 
 

@@ -20,11 +20,13 @@ from skerry.worker import agreement, files_read
 
 Blocks = Sequence[np.ndarray]
 
+MOST_LINES = 2**10  # of a block whose lines have digests of their own
 _MOST_DIGESTS = 2**13
 _MOST_WITNESSED = 4 * MiB
 _is_recording = False
 # By an application of a function and the digest of some operands: the digest of their results.
 _digests: OrderedDict[tuple[bytes, bytes], bytes] = OrderedDict()
+_lines: OrderedDict[tuple[bytes, bytes], bytes] = OrderedDict()  # the same, for single lines
 # By an application: the first operands that it was given. A later read may cut its blocks in
 # another way, and so meet none of those digests, but it can try these again.
 _witnesses: OrderedDict[bytes, tuple[Blocks, bytes]] = OrderedDict()
@@ -76,6 +78,16 @@ def _recorded(application: bytes, function: Callable[[Blocks], Blocks], blocks: 
         while sum(_nbytes(kept) for kept, _ in _witnesses.values()) > _MOST_WITNESSED:
             _witnesses.popitem(last=False)
     return results
+
+
+def check_lines(application: bytes, places: tuple[int, ...], lines: Blocks, outs: Blocks) -> None:
+    """For a function that is called for each line. A line is the same however blocks are cut."""
+    for place in np.ndindex(places) if _is_recording else ():
+        key = application, _digest([x[place] for x in lines])
+        digest = _digest([x[place] for x in outs])
+        check_same(_lines.setdefault(key, digest), digest)
+        if len(_lines) > _MOST_DIGESTS:
+            _lines.popitem(last=False)
 
 
 def _nbytes(blocks: Blocks) -> int:

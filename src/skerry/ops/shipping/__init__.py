@@ -17,6 +17,7 @@ Installed packages are always imported, and are then given the driver's state.
   in whatever `holders`. Their own objects go by name (`residents`).
 - `options` are those of well-known packages, which go with every function.
 - `natives` notices what has been set in compiled code, which cannot be sent.
+- `samples` show up what it has missed, by what the function returns.
 - `surroundings` are the driver's folder, import path and environment.
 
 `snapshots` put all of that in place for each call, and take it away afterwards.

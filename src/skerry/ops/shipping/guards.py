@@ -19,7 +19,7 @@ import numpy as np
 
 from skerry.ops.shipping.fingerprints import SCALARS
 from skerry.ops.shipping.holders import CACHED
-from skerry.ops.shipping.owners import attributes_of
+from skerry.ops.shipping.owners import attributes_of, mentions_of
 
 _CHANGING = {
     *("add", "append", "extend", "insert", "update", "setdefault"),
@@ -95,6 +95,23 @@ def is_cache(module: str, name: str) -> bool:
     writes = [_writes_of(x.__code__) for x in functions_in(module) if name in x.__code__.co_names]
     is_filled = any(x.is_guarded and name in x.names - x.emptied for x in writes)
     return is_filled and any(name in x.emptied for x in writes)
+
+
+def changes_globals(function: FunctionType) -> bool:
+    mentions = mentions_of(function.__code__)
+    return not _writes_of(function.__code__).names.isdisjoint(mentions.globals | mentions.assigned)
+
+
+def makers_of(holder: Any, name: str) -> list[FunctionType]:
+    """The functions of a module or a class that fill one of its attributes, and hand that out."""
+    is_module = not isinstance(holder, type)
+    own = functions_in(holder.__name__) if is_module else functions_among([*vars(holder).values()])
+    return [
+        x
+        for x in dict.fromkeys(own)
+        if name in x.__code__.co_names and not x.__closure__
+        if name in (writes := _writes_of(x.__code__)).names & writes.returned
+    ]
 
 
 def emptied_with(module: str, changed: Collection[str]) -> set[str]:

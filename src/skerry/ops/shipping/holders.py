@@ -6,6 +6,7 @@ import contextvars
 import functools
 import threading
 from collections import OrderedDict
+from collections.abc import Callable, Iterable
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
@@ -119,3 +120,56 @@ class Change:
     def _keep(self) -> None:
         """It may be a cache, which the function's next block should not have to fill again."""
         self._value = _get(self._holder, self._key)
+
+
+class Awaited(Change):
+    """The changes to an object that a worker has yet to make. A copy would skip what its
+    constructor does, and asking for it could start a client that the function never uses. So they
+    are made as soon as one of its `makers` has returned."""
+
+    def __init__(
+        self,
+        holder: Any,
+        key: str,
+        makers: list[FunctionType],
+        changes_to: Callable[[Any], Iterable[Change]],
+    ) -> None:
+        super().__init__(holder, key, None)
+        self._makers, self._changes_to = makers, changes_to
+        self._changes: list[Change] = []
+
+    def make(self, undo: contextlib.ExitStack) -> None:
+        def changed() -> bool:
+            if (made := _get(self._holder, self._key)) is None or made is MISSING:
+                return False
+            if made is not self._value:
+                self._value, self._changes = made, list(self._changes_to(made))
+            for change in self._changes:
+                change.make(undo)
+            return True
+
+        def call(maker: FunctionType, /, *arguments: Any, **keywords: Any) -> Any:
+            result = maker(*arguments, **keywords)
+            if changed():
+                diverted.close()
+            return result
+
+        diverted = undo.enter_context(contextlib.ExitStack())
+        for maker in () if changed() else self._makers:
+            _divert(maker, call, diverted)
+
+
+def _divert(function: FunctionType, call: Callable[..., Any], undo: contextlib.ExitStack) -> None:
+    """`call` is given a copy of the function, and its arguments. It is the code that is replaced,
+    since other modules may hold the function."""
+    copy = FunctionType(function.__code__, function.__globals__, None, function.__defaults__)
+    copy.__kwdefaults__ = function.__kwdefaults__
+    code = _forwarding.__code__
+    constants = (functools.partial(call, copy) if x is ... else x for x in code.co_consts)
+    undo.callback(setattr, function, "__code__", function.__code__)
+    function.__code__ = code.replace(co_consts=tuple(constants))
+
+
+def _forwarding(*arguments: Any, **keywords: Any) -> Any:
+    target: Any = ...
+    return target(*arguments, **keywords)

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from skerry.ops.shipping import natives
+from skerry.ops.shipping import guards, natives
 from skerry.ops.shipping.owners import mentions_of
 
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]  # arguments, keywords and the result
@@ -19,16 +19,29 @@ _MAKING_ITS_OWN = {
 
 def entries_of(cached: Any) -> Iterator[Entry]:
     """A function is also cached so that each process calls it once, to set a library up or to make
-    a folder or a handle of its own. A worker must make such a call for itself."""
+    a folder or a handle of its own. A worker must make such a call for itself, but not one that
+    changes the user's own globals, as those are sent with the change made."""
     function = cached.__wrapped__
     names = mentions_of(function.__code__).names if type(function) is FunctionType else frozenset()
     if not cached.cache_info().currsize or names & _MAKING_ITS_OWN or natives.may_set(function):
         return
+    is_carried = any(map(guards.changes_globals, _called_by(function)))
     for arguments, keywords, result in _all_entries_of(cached):
         is_handle = isinstance(result, ModuleType | io.IOBase)
         is_descriptor = type(result) is int and names >= {"os", "open"}
-        if not (result is None or result is True or is_handle or is_descriptor):
+        is_set_up = (result is None or result is True) and not is_carried
+        if not (is_set_up or is_handle or is_descriptor):
             yield arguments, keywords, result
+
+
+def _called_by(function: Any) -> list[FunctionType]:
+    """Itself, and the functions of its module that it names, and so on."""
+    found = [function] if type(function) is FunctionType else []
+    for x in found:
+        named = map(x.__globals__.get, sorted(mentions_of(x.__code__).globals))
+        own = {y for y in named if type(y) is FunctionType and y.__globals__ is x.__globals__}
+        found += own.difference(found)
+    return found
 
 
 def _all_entries_of(cached: Any) -> Iterator[Entry]:

@@ -59,7 +59,11 @@ def lines_for(packages: Collection[str], module: str) -> Iterator[Line]:
 def may_set(function: Any) -> bool:
     """Whether a function of the user's calls compiled code that may keep what it is told."""
     reach = Reach((), [function], (), _MOST_WRAPPERS, through_users=True)
-    return not reach.natives <= _WITHOUT_SETTINGS
+    return reach.has_library or may_keep_settings(reach.natives)
+
+
+def may_keep_settings(packages: set[str]) -> bool:
+    return not packages <= _WITHOUT_SETTINGS
 
 
 def _sources_of(names: dict[str, Any]) -> list[str]:

@@ -78,8 +78,9 @@ _HOSTS = {
 }
 
 
-def dumps(function: Any) -> tuple[bytes, list[Any]]:
-    """The snapshot, and the random generators and iterators that the function holds."""
+def dumps(function: Any) -> tuple[bytes, list[Any], bool]:
+    """The snapshot, the random generators and iterators that the function holds, and whether it
+    may call compiled code that keeps settings."""
     try:
         blob = (pickler := _Pickler(by_value=True)).pickled(function)
     except compiled.OutOfDate:
@@ -88,7 +89,7 @@ def dumps(function: Any) -> tuple[bytes, list[Any]]:
         blob = (pickler := _Pickler(by_value=False)).pickled(function)
     if pickler.has_locks:  # This raises for a lock of the script's own, which a copy is not.
         _Pickler(by_value=False).dump(function)
-    return blob, pickler.sources
+    return blob, pickler.sources, pickler.has_hidden_state
 
 
 class _Call:
@@ -119,7 +120,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._file, self._by_value = io.BytesIO(), by_value
         super().__init__(self._file)
         self.sources: list[Any] = []
-        self.has_locks = False
+        self.has_locks = self.has_hidden_state = False
         self._users = users_modules()
         self._names, self._words = {"__version__", "__getattr__"}, set[str]()  # that code mentions
         self._compared: set[str] = set()  # see `Mentions`
@@ -200,6 +201,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             modules, held = {*self._by_name, "builtins"}, [*self._functions, *self._hosts]
             reach = Reach(modules, held, names, through_users=not self._by_value)
             self._natives |= reach.natives
+            has_library = reach.has_library or "ctypes" in self._by_name
+            self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
             self._reached = reach.names | set(
                 map(package_of, (*self._by_name, *reach.places, *homes))

@@ -98,6 +98,7 @@ class Reach:
         self.places: dict[str, set[str]] = {}  # the globals of each module that may be used
         self.functions: list[FunctionType] = []
         self.natives: set[str] = set()  # the packages whose compiled code may be called
+        self.has_library = False  # that `ctypes` has loaded, or that the user's code may load
         self.classes: list[type] = []
         self._seen: dict[int, Any] = {}
         for module in sorted({*modules, *map(package_of, modules)}):
@@ -157,6 +158,8 @@ class Reach:
             else:
                 self.places.setdefault(home, set()).add(name)
                 self._visit(value)
+        is_users_own = is_users(home) or home == "__main__"
+        self.has_library |= is_users_own and "ctypes" in {*modules, *mentions.imports}
         for module in modules if is_users(home) else filter(is_followed, modules):
             self._module(module, names, set())
 
@@ -167,6 +170,7 @@ class Reach:
         self._seen[id(x)] = x
         if kind is BuiltinFunctionType and is_native(x):
             self.natives.add(package_of(x.__module__))
+        self.has_library |= issubclass(kind, ctypes.CDLL | ctypes._CFuncPtr)  # type: ignore[attr-defined]
         inner: Iterable[Any] = ()
         if kind is FunctionType:
             if self._follows(x.__globals__.get("__name__", "sys")):

@@ -26,7 +26,15 @@ import numpy as np
 
 from skerry.ops.shipping import guards, refusals
 from skerry.ops.shipping.fingerprints import SCALARS, Digester, is_drawn_from
-from skerry.ops.shipping.holders import CACHED, CONTENTS, MISSING, Change, is_dispatcher, parts_of
+from skerry.ops.shipping.holders import (
+    CACHED,
+    CONTENTS,
+    MISSING,
+    Awaited,
+    Change,
+    is_dispatcher,
+    parts_of,
+)
 from skerry.ops.shipping.options import REGISTRIES, is_secret
 from skerry.ops.shipping.owners import SHARED, attributes_of, is_installed, is_users, package_of
 from skerry.ops.shipping.reach import Reach, is_followed, stores_of
@@ -503,7 +511,12 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
                 f"an array in {path} has been changed on the driver, and is too large to be sent. "
                 f"Change it inside the function, or pass it as an argument"
             )
-    elif _is_another(ours, state) and (other := _other(ours, state)) is not MISSING:
+    else:
+        yield from _of_holder(holder, key, ours, state, path)
+
+
+def _of_holder(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iterator[Change]:
+    if _is_another(ours, state) and (other := _other(ours, state)) is not MISSING:
         yield Change(holder, key, other)
     elif ours is not MISSING and _kind_of(ours) == state.kind:
         inner = list(_within(holder, key, ours, state, path))
@@ -517,6 +530,13 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
             f"{path} has been set to a {state.kind} on the driver, which cannot be sent to the "
             f"workers. Set it inside the function"
         )
+    elif ours is None and state.parts and isinstance(holder, ModuleType | type):
+        later = functools.partial(_once_made, holder, key, state, path)
+        yield Awaited(holder, key, guards.makers_of(holder, key), later)
+
+
+def _once_made(holder: Any, key: Any, state: _Holder, path: str, ours: Any) -> Iterable[Change]:
+    return _within(holder, key, ours, state, path) if _kind_of(ours) == state.kind else ()
 
 
 def _is_another(ours: Any, state: _Holder) -> bool:
