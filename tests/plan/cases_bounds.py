@@ -19,7 +19,7 @@ import zarr
 
 import skerry as sk
 from skerry.plan.steps import Task
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 MiB = 2**20
 MARGIN = 64 * MiB
