@@ -205,6 +205,18 @@ def test_linear_algebra_keeps_the_chunks_of_its_batch(mesh):
     assert {result.chunks[0] for result in (*results, *more)} == {(4, 4, 2)}
 
 
+def test_a_running_sum_by_group_keeps_its_chunks(mesh):
+    pytest.importorskip("flox")
+    plain = sample().assign_coords(kind=("time", np.arange(12) % 3))
+    result = (
+        plain.copy(data=sk.asarray(plain.values).rechunk({0: 5, 1: 4})).groupby("kind").cumsum()
+    )
+    assert result.chunksizes["time"] == (5, 5, 2) and result.chunksizes["y"] == (4, 2)
+    np.testing.assert_allclose(
+        result.transpose(*plain.dims).values[::3], plain.values[::3].cumsum(0)
+    )
+
+
 @pytest.mark.parametrize("method", ["linear", "nearest", "cubic", "pchip"])
 @pytest.mark.parametrize("places", ["f4", "f8"])
 def test_interp_has_xarrays_dtype_and_values(mesh, method, places):

@@ -10,7 +10,7 @@ import functools
 import json
 import os
 import posixpath
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -33,6 +33,10 @@ class Audience:
     def is_kept_out_of(self, folder: str) -> bool:
         with closing(os.open(folder, _PLACE)) as opened:
             return not self._can_reach(opened)
+
+    def could_read_all(self, files: Iterable[str]) -> bool:
+        """By their own rights, wherever they are moved."""
+        return all(person.may_use(file, os.R_OK) for file in files for person in self.people)
 
     def read(self, path: str, is_ours: bool) -> bytes | None:
         """None unless they could all read it, or it `is_ours` to tell and no link leads to it. It
