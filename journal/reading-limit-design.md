@@ -31,3 +31,8 @@ long tapers, joins of files and the driver's room.
 | `tests/chaos`: checker, jobs and their test | Stricter: one excuse is narrower, and one has gone |
 | `tests/support`: stages and verifier | As strict. Each donated input must be written over or released, and not both |
 | `test_roots.py` | Stricter: half the bound, and one more case |
+
+## A second reading of the excuse
+
+Someone who had not written `unless_indivisible`, or its clause for thin slices, compared it with 650ea22. A read or a write is excused only if a file has chunks of
+over 786,000 elements, and the programs then had none of over 300,000. So no read or write that used to be checked is excused. What is excused is an open bug with a case of its own.
