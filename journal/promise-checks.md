@@ -43,6 +43,16 @@ counts are what each printed at its end. One bug may give many violations.
 | 4604 | 8329548 | `slurm` | 6 | 127, 31 | One plain driver and both analysts, with work past the time limit | 1,408 | 41 | None |
 | 4605 | 8329548 | `servers` | 6 | 115, 30 | All | 2,821 | 155 | None |
 | 4606 | 8329548 | `standins` | 6 | 73, 13 | All | 2,256 | 140 | None |
+| 5001 | bcafee6 | `folder`, `cluster` | 7 | 39, 78 | All | 1,435 | 137 | None |
+| 5003 | bcafee6 | `folder` | 4 | 136, 143 | Both analysts, with dry writes and the four new episodes | 154 | 38 | None |
+| 5004 | 6f1f470 | `bucket` | 6 | 143, 225 | One plain driver and both analysts, with every episode of writing | 318 | 29 | P20: 26 |
+| 5005 | c1fa359 | `bucket` | 6 | 70, 263 | The same | 289 | 52 | P5: 1, P6: 1, P14: 1 |
+| 5006 | 212931b | `folder`, `bucket` | 4 | 78, 277 | One analyst, with dry writes, second writers and the four new episodes | 321 | 63 | P14: 3, P42: 8, P56: 2, P57: 7, P70: 1, P72: 2 |
+| 5007 | 2679af9 | `servers`, `slurm` | 5 | 146, 409 | Two plain drivers and both analysts | 1,304 | 129 | None |
+| 5008 | 2679af9 | `standins`, `pair` | 4 | 190, 456 | One plain driver and one analyst | 599 | 84 | None |
+| 5010 | c30a767 | `folder` | 6 | 362, 89 | Both analysts, with writes, moves, persisted arrays and signals | 413 | 91 | None |
+| 5011 | c30a767 | `cluster` | 5 | 101, 165 | One plain driver and both analysts; a paused writer, blank machines first, a replaced voter, full and damaged disks | 237 | 55 | None |
+| 5012 | 4615ba0 | `folder`, `bucket` | 5 | 69, 175 | One plain driver and both analysts | 770 | 131 | None |
 
 baaf3af had the new protocol for writes, but not yet the fix for a function that catches SIGTERM, and each of its violations followed that signal.
 b8a161a had none of the fixes for writes, functions or `persist`. 7f1c128 is the first with fixes in every subject.
@@ -53,6 +63,12 @@ At d14e408 `chain_of_short_operations_outlives_the_time_limit` was still open, a
 Seed 4505 says little about saving: 62 saves were refused and 8 acknowledged. Each refusal came while one of the two voters was gone and not yet
 forgotten. Saves went on after each of the four `repair --forget`.
 
+- **Seed 5004 is the harness's fault.** The first form of `bucket` gave xarray a URL, which needs s3fs, so the analysts ended with `ImportError`.
+- **Seed 5005 found two bugs of the library's.** Its P6 is [a write that waited past a dead worker](bug-write-waits-past-a-dead-worker.md).
+  Its P5 and P14 are one load by [a driver that was suspended](bug-suspended-driver-blames-the-bucket.md), which 4615ba0 has the fix for.
+  The first needs a rare moment, so the clean run of `bucket` at seed 5012 says nothing about it.
+- Seed 5008 again says little about saving in `pair`: 6 saves were acknowledged and 36 refused, while voters were replaced six times.
+
 ## The campaign
 
 `make chaos` was cut down to four cores: one lane each of `local`, `mpi`, `s3`, `cluster`, `files` and `spill`, and none of `slurm` or `cluster-mpi`.
@@ -61,10 +77,16 @@ forgotten. Saves went on after each of the four `repair --forget`.
 |---|---|---|---|---|---|---|
 | 4506 | 479f4a4 | 6 | 84, 109 | 2,813 | 50 | `failed_is_silent` (P22): 1, `unreached`: 1 |
 | 4603 | 8329548 | 6 | 2, 73 | 2,578 | 54 | None |
+| 5002 | bcafee6 | 8 | 39, 123 | 929 | 16 | `never_hangs`: 2, `unreached`: 1 |
+| 5009 | 2679af9 | 7 | 409, 76 | 1,705 | 41 | None |
 
 - **`failed_is_silent` is the library's fault:** [a mesh said that it had failed, and then carried on](bug-failed-mesh-carries-on-after-a-cancel.md). The values were right.
 - **`unreached` comes of so short a campaign.** A plain `write_file xarray new consolidated` was drawn only once, and Ctrl-C struck it.
   The same write was finished twice on disks with little room. The campaign was not run again.
+- **Seed 5002 had too few cores.** Its lanes were `local`, `s3`, `files` and `spill`, and two worlds of histories shared their four cores, so 22 drivers
+  started at once. In `files` and `spill` the meshes opened only 75 s into the 120 in which every driver must first load a saved array. Those lanes gave up before
+  their first fault. Their calls were ending all the while, and `within_limit` never succeeded.
+- Seed 5009 had the lanes `files`, `spill` and `cluster`, with fewer drivers beside them. Neither seed had MPI or Slurm.
 
 ## Runs by the authors of fixes
 
@@ -104,6 +126,9 @@ These are as their authors reported them, and do not count as checks from outsid
 | A long plan | P6 | 4409 | `long_plan_hides_a_dead_worker` |
 | A hung file | P87 | 4402 | `hung_file_hides_a_dead_worker` |
 | A Slurm job that runs out of time | P34 | 4405 | `chain_of_short_operations_outlives_the_time_limit`, `recovery_late_in_a_job_does_not_make_the_next_job_futile` |
+| A dry run with `compute=False`; `skerry explain`; a script that clears its target | P42 | 5006 | Those of [writes in a look](bug-looking-writes.md) |
+| `persist`, a removed file, and then Ctrl-C in a move or a lost worker | P14, P57 | 5006 | Those of [persisted arrays](bug-persist-is-a-cache.md) |
+| A dry run of a write to S3, and two appends there | P42, P56 | 5006 | As on a file system |
 
 The P50 of seed 4413 has the signs of `verify_does_not_call_lost_a_version_that_nobody_reads`. The matches were made by reading the errors and the files, and not by trial fixes.
 
@@ -114,8 +139,9 @@ The P50 of seed 4413 has the signs of `verify_does_not_call_lost_a_version_that_
 - Damaged chunks, and a replaced voter among three or four, broke no promise at 212931b.
 - The first forms of two faults missed their bugs. The paused writer was paused before it had written (seed 4404), and the long plan
   was never reached on so busy a computer (seeds 4402, 4407 and 4408). Both were sharpened, and then caught them.
-- **There are no requests for** `skerry explain` as a command, `compute=False`, `save_mfdataset`, object stores, edited modules, a handler that closes
-  the mesh, damaged or full spill, or the loss of a Slurm node.
+- Large moves of an array with no file that are cut short, an edited module, and a handler that cancels or closes the mesh broke no promise at 212931b (seed 5006).
+- **There are no requests for** a real write with `compute=False`, or for two stores that are joined on purpose. Damaged or full spill, faults of S3 itself
+  and the loss of a Slurm node are left to the campaign.
 
 ## Changes to the rules
 
@@ -124,6 +150,8 @@ news of that fault. With that, the record of seed 4402 also breaks P6 once, in i
 
 An analyst's call may name beforehand the errors that would be honest answers, such as a refusal of a second writer. The seconds in which an
 analyst asks nothing of its mesh do not count towards the 30 in which it must be told.
+
+A persisted array that is read after a fault must not need its file, whatever the fault was. That rule came with seed 5003.
 
 ## A rule of the campaign that had been loosened
 
@@ -139,3 +167,16 @@ moved up before its metadata. That state is [a bug](bug-cut-off-swap-leaves-a-dr
 judged as it stands, which refuses that state and no other. Neither form of the rule asks for the metadata of a draft's *group*.
 
 A second reader checked the last change to `_holds_in_draft`: it only takes an excuse away.
+
+## Changes to the checks between 650ea22 and 4615ba0
+
+These were read by someone who had not written them. None had to be put back.
+
+| Change | Verdict |
+|---|---|
+| `_holds_in_draft` is gone | Stricter. A draft counts only if it opens and is right as it stands, as at 212931b |
+| A source that changed excuses no recovery | Stricter. An excuse is gone, and its test now asks for the violation |
+| A refusal is excused if the refused *step* is a transform, and no longer if the program has one | Stricter. The bound on its size is the same |
+| `signal_on_a_busy_machine_leaves_no_netcdf_lock_held` strikes from any thread, and asserts that it struck | As strict. At 212931b it still hangs on xarray's lock |
+| Three cases lost the mark of a known bug | Their bodies are unchanged |
+| P62 gained a note of an exception | [A broken promise](bug-two-hops-send-more.md), since fixed. The note is gone, and no row's sentence has changed |
