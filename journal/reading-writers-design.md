@@ -29,6 +29,6 @@ By reading only: a deletion in S3 that got no answer in 20 s is taken for dead 2
 - The four signal tests strike at the same moments as before, and are as strict. The case passes in its earlier form too, but only as that no longer strikes.
 - The sweep's `KeyError` is a refusal that has changed nothing, and the sweep still checks that. `tests/chaos/files.py` is stricter.
 - The sweep now pauses a worker. It had asked for `.zmetadata` from a writer that lost its lease just before that last file. xarray reads such a store rightly, so that
-  one view may now be absent.
+  one view may now be absent. And its script had a lease of 3 s under every harm, which lapsed on a loaded machine while the test read the store. Only one that is to be overtaken has now.
 
 The new tests of swaps and freezes that were tried fail at 650ea22, but for `test_an_exchange_that_fails_is_undone`, which the old swap also passes.

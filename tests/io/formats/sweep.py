@@ -165,13 +165,15 @@ class Steps:
 def main():
     warnings.simplefilter("ignore")
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    leases.PATIENCE, steps = LEASE, Steps()
+    steps = Steps()
     with sk.Mesh(2, on_failure="recover") as mesh:
         for order in map(json.loads, sys.stdin):
             mesh.wait()
             print(mesh.workers[1].pid, flush=True)
             if not order:
                 continue
+            # Unless it is to be overtaken, it must not lose its lease while the test looks.
+            leases.PATIENCE = LEASE if order["harm"] == "pause" else 600
             store = store_at(order["store"], order["path"], order["s3"])
             steps.moment, steps.count = order["moment"], itertools.count()
             steps.can_exchange, outcome = order["store"] != "nfs", "returned"
@@ -181,7 +183,7 @@ def main():
                 except Exception as error:
                     outcome = f"raised {error!r}"
                 steps.moment = -1
-                if order["awaits_ctrl_c"] and next(steps.count) > order["moment"]:
+                if order["harm"] == "interrupt" and next(steps.count) > order["moment"]:
                     threading.Event().wait(60)
             except KeyboardInterrupt:
                 outcome = "interrupted"

@@ -150,7 +150,7 @@ class Trials:
         self.store = sweep.store_at(self.store_kind, path, self.s3)
         sweep.prepare(self.kind, self.store)
         order = {"kind": self.kind, "store": self.store_kind, "path": path, "s3": self.s3}
-        return self.script.begin(**order, moment=moment, awaits_ctrl_c=harm == "interrupt")
+        return self.script.begin(**order, moment=moment, harm=harm)
 
     def run(self, moment, harm):
         if not self.begin(moment, harm):
