@@ -53,6 +53,7 @@ counts are what each printed at its end. One bug may give many violations.
 | 5010 | c30a767 | `folder` | 6 | 362, 89 | Both analysts, with writes, moves, persisted arrays and signals | 413 | 91 | None |
 | 5011 | c30a767 | `cluster` | 5 | 101, 165 | One plain driver and both analysts; a paused writer, blank machines first, a replaced voter, full and damaged disks | 237 | 55 | None |
 | 5012 | 4615ba0 | `folder`, `bucket` | 5 | 69, 175 | One plain driver and both analysts | 770 | 131 | None |
+| 5013 | 7bdaba7 | `servers` | 3 | 115, 40 | All | 1,558 | 103 | None |
 
 baaf3af had the new protocol for writes, but not yet the fix for a function that catches SIGTERM, and each of its violations followed that signal.
 b8a161a had none of the fixes for writes, functions or `persist`. 7f1c128 is the first with fixes in every subject.
@@ -84,7 +85,7 @@ forgotten. Saves went on after each of the four `repair --forget`.
 - **`unreached` comes of so short a campaign.** A plain `write_file xarray new consolidated` was drawn only once, and Ctrl-C struck it.
   The same write was finished twice on disks with little room. The campaign was not run again.
 - **Seed 5002 had too few cores.** Its lanes were `local`, `s3`, `files` and `spill`, and two worlds of histories shared their four cores, so 22 drivers
-  started at once. In `files` and `spill` the meshes opened only 75 s into the 120 in which every driver must first load a saved array. Those lanes gave up before
+  started at once. In `files` and `spill` the meshes opened only about 65 s into the 120 in which every driver must first load a saved array. Those lanes gave up before
   their first fault. Their calls were ending all the while, and `within_limit` never succeeded.
 - Seed 5009 had the lanes `files`, `spill` and `cluster`, with fewer drivers beside them. Neither seed had MPI or Slurm.
 
