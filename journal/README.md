@@ -144,6 +144,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A second reading of the driver's waiting, its recovery, and the fixes to values](reading-waiting-design.md)
 - [Reading the fixes to waiting, signals, cancelling and recovery](reading-waiting-fixes.md)
 - [A second reading of the protocol for writing Zarr and NetCDF](reading-writer-fixes.md)
+- [A reading of the write protocol's design](reading-writers-design.md)
 - [Carrying the state of packages, and not the lines that set it](state-not-lines.md)
 - [Suspects and ledger rows on the memory limit](suspects-limit.md)
 - [Suspects and loosened promises: looks, persist, reads and spill](suspects-looks-and-reads.md)
