@@ -26,6 +26,7 @@ and counts.
 So a function that may call compiled code which we do not know is also tried on made-up data, by the driver and by each worker, and is refused if the results
 differ by more than 1e-4 of the largest, plus 1e-6 (`ops/shipping/samples.py`). Each try is in a fork that can write no file, run no program and reach no server, and
 has 5 s and 1 GiB. Nothing is compared if the function fails there, does not repeat itself in one fork and in another, or magnifies a change in the last bits.
+Nor is it in a dry run, or while another of the script's threads may be computing, since a fork hangs if one is inside OpenBLAS.
 
 That leaves those functions, `local_map` and registered kernels, and a setting that matters only to other data than the sample. Real data would show more, but is not on the
 driver, and the function would still have to be run there for every block.

@@ -2,6 +2,9 @@
 
 import ctypes
 import os
+import subprocess
+import sys
+import textwrap
 import time
 
 import numpy as np
@@ -26,20 +29,65 @@ def set_in_c(mesh):
     ctypes.CDLL(None).unsetenv(b"SET_IN_C")
 
 
-WAYS = {
-    "blocks": lambda x: sk.apply_gufunc(scaled, "(n)->(n)", x, output_dtypes=float),
-    "lines": lambda x: sk.apply_gufunc(scaled, "(n)->(n)", x, vectorize=True),
-    "along an axis": lambda x: sk.apply_along_axis(scaled, 0, x),
-    "map_blocks": lambda x: sk.map_blocks(scaled, x, dtype=float),
-    "map_overlap": lambda x: sk.map_overlap(scaled, x, depth=1, dtype=float),
-}
+SCRIPT = """
+import ctypes, os, signal, threading, time
+import numpy as np, skerry as sk
+def scaled(a): return a * (1 + bool(ctypes.CDLL(None).getenv(b"SET_IN_C")))
+def applied(f): return sk.apply_gufunc(f, "(n)->(n)", x, output_dtypes=float)
+with sk.Mesh(2):
+    x = sk.ones((6, 4))
+"""
 
 
-@pytest.mark.parametrize("way", WAYS)
-def test_a_function_that_gives_another_result_there_is_refused(set_in_c, way):
-    y = WAYS[way](sk.ones((6, 4)))
-    with pytest.raises(RuntimeError, match="another result on a worker than in your script"):
-        y.to_numpy()
+def printed_by(lines, **variables):
+    """It has a process of its own, where no other test has left a thread."""
+    script = SCRIPT + textwrap.indent(textwrap.dedent(lines), "    ")
+    command, variables = [sys.executable, "-c", script], os.environ | variables
+    done = subprocess.run(command, capture_output=True, text=True, env=variables, timeout=100)
+    assert not done.returncode, done.stderr
+    return done.stdout
+
+
+def test_a_function_that_gives_another_result_there_is_refused():
+    lines = """
+        ctypes.CDLL(None).setenv(b"SET_IN_C", b"1", 1)
+        for y in (
+            applied(scaled),
+            sk.apply_gufunc(scaled, "(n)->(n)", x, vectorize=True),
+            sk.apply_along_axis(scaled, 0, x),
+            sk.map_blocks(scaled, x, dtype=float),
+            sk.map_overlap(scaled, x, depth=1, dtype=float),
+        ):
+            try: y.to_numpy()
+            except RuntimeError as error: print(error)
+    """
+    assert printed_by(lines).count("another result on a worker than in your script") == 5
+
+
+def test_the_driver_does_not_fork_while_another_thread_multiplies_matrices():
+    lines = """
+        forks, stop, a = [], threading.Event(), np.ones((300, 300))
+        def work():
+            while not stop.is_set(): a @ a
+        (thread := threading.Thread(target=work)).start()
+        os.register_at_fork(before=lambda: forks.append(1))
+        print(*{float(applied(scaled).max()) for _ in range(5)}, len(forks))
+        stop.set()
+        thread.join()
+    """
+    assert printed_by(lines, OPENBLAS_NUM_THREADS="2").split() == ["1.0", "0"]
+
+
+def test_ctrl_c_during_a_sample_leaves_the_mesh_working():
+    lines = """
+        def endless(a):
+            while scaled(1): pass
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        os.register_at_fork(after_in_parent=lambda: signal.setitimer(signal.ITIMER_REAL, 0.5))
+        try: applied(endless)
+        except KeyboardInterrupt: print(float(x.sum()))
+    """
+    assert printed_by(lines).split() == ["24.0"]
 
 
 def test_rounding_is_no_difference_even_if_it_is_magnified(set_in_c):

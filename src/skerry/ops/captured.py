@@ -65,7 +65,7 @@ class Captured:
         self, shapes: Sequence[tuple[int, ...]], dtypes: Sequence[np.dtype]
     ) -> samples.Sample | None:
         """On the driver. A function that was of no use for this is not tried again."""
-        if not vars(self).get("_has_hidden_state"):
+        if not vars(self).get("_has_hidden_state") or samples.may_be_computing():
             return None
         if (key := hash((self.blob, *shapes, *dtypes))) in _unsampled:
             return None

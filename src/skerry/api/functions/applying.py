@@ -85,8 +85,8 @@ def apply_gufunc(
     run = functools.partial(run, workspace=workspace) if workspace else run  # type: ignore[call-arg]
     batch = () if vectorize else (1,)
     small = [batch * (x.ndim - n) + x.shape[x.ndim - n :] for x, n in zip(arrays, counts)]
-    guarded = Guarded(captured, dtypes, casting, operands, captured.sample(small, operands))
-    ticks = run(guarded, arrays, counts, wanted)
+    sample = None if any(x.mesh.dry_run for x in arrays) else captured.sample(small, operands)
+    ticks = run(Guarded(captured, dtypes, casting, operands, sample), arrays, counts, wanted)
     results = map(functools.partial(_from_end, keepdims=keepdims), ticks, places[len(args) :])
     return one_or_all(map(with_dtype, results, dtypes))
 
@@ -110,7 +110,8 @@ def apply_along_axis(
         with one.refusing_draws():
             (first,) = as_results(one(line), 1)
     wanted = ShapeDtype(first.shape, operations.checked_dtype(first.dtype))
-    guarded = Guarded(one, (wanted.dtype,), sample=one.sample([lines.shape[-1:]], [x.dtype]))
+    sample = None if x.mesh.dry_run else one.sample([lines.shape[-1:]], [x.dtype])
+    guarded = Guarded(one, (wanted.dtype,), sample=sample)
     (applied,) = batched(guarded, [lines], (1,), (wanted,), looped=True)
     return moveaxis(applied, _last(first.ndim), range(axis, axis + first.ndim))
 

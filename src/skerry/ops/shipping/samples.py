@@ -8,6 +8,9 @@ server, may crash, and leaves nothing set. Whatever cannot be compared safely is
 import functools
 import math
 import resource
+import sys
+import threading
+import traceback
 import warnings
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -16,12 +19,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.ops.shipping import rehearsals
+from skerry.ops.shipping.owners import is_users, package_of
 from skerry.ops.shipping.rehearsals import Act, Call, Verdict
 from skerry.units import GiB
 
 _LARGEST = 2**22  # elements of an operand
 _MOST_MEMORY = GiB
 _MOST_COMPARED = 500  # numbers, which fit in one note
+_ONLY_WAITING = {"skerry", "ipykernel", "IPython", "zmq", "ray"}  # in their own threads
 _RESULT = "the result: "
 _PATIENCE, _LONGEST = 1, 5  # seconds
 # Another processor may round in another way. A function that magnifies that is not compared.
@@ -54,6 +59,22 @@ def taken(
     if (numbers := _rehearsed(if_steady)) and numbers == _tried(function, sample):
         return sample._replace(numbers=numbers)
     return None
+
+
+def may_be_computing() -> bool:
+    """Whether another thread may be inside OpenBLAS, or about to be. A fork would then hang."""
+    for thread, frame in sys._current_frames().items():
+        if thread == threading.get_ident():
+            continue
+        homes = [x.f_globals.get("__name__") for x, _ in traceback.walk_stack(frame)]
+        package = package_of(homes[0])
+        # A pool's `run` is innermost if it has been given a compiled function.
+        is_waiting = package in sys.stdlib_module_names and frame.f_code.co_name != "run"
+        if not (is_waiting or package in _ONLY_WAITING):
+            return True
+        if "__main__" in homes or any(map(is_users, homes)):
+            return True
+    return False
 
 
 def differs(function: Callable[..., Any], sample: Sample) -> bool:
