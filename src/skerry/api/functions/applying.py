@@ -27,6 +27,7 @@ from skerry.errors import MeshError
 from skerry.ops import blockwise
 from skerry.ops.blockwise import Results
 from skerry.ops.captured import Captured, Casting, Guarded, Looped, as_results, name_of
+from skerry.ops.shipping.samples import Sample
 from skerry.plan.kernel import Shape, ShapeDtype
 
 _CORES = r"\((?:\w+(?:,\w+)*,?)?\)"
@@ -83,9 +84,7 @@ def apply_gufunc(
     wanted = tuple(map(ShapeDtype, shapes, map(held_as, dtypes)))
     run = runner or functools.partial(batched, looped=vectorize)
     run = functools.partial(run, workspace=workspace) if workspace else run  # type: ignore[call-arg]
-    batch = () if vectorize else (1,)
-    small = [batch * (x.ndim - n) + x.shape[x.ndim - n :] for x, n in zip(arrays, counts)]
-    sample = None if any(x.mesh.dry_run for x in arrays) else captured.sample(small, operands)
+    sample = _sample_of(captured, arrays, counts, operands, vectorize)
     ticks = run(Guarded(captured, dtypes, casting, operands, sample), arrays, counts, wanted)
     results = map(functools.partial(_from_end, keepdims=keepdims), ticks, places[len(args) :])
     return one_or_all(map(with_dtype, results, dtypes))
@@ -187,6 +186,18 @@ class _Cores:
 
 def _last(count: int) -> tuple[int, ...]:
     return tuple(range(-count, 0))
+
+
+def _sample_of(
+    function: Captured,
+    arrays: Sequence[Array],
+    counts: Sequence[int],
+    dtypes: Sequence[np.dtype],
+    is_looped: bool,
+) -> Sample | None:
+    batch = () if is_looped else (1,)
+    shapes = [batch * (x.ndim - n) + x.shape[x.ndim - n :] for x, n in zip(arrays, counts)]
+    return None if any(x.mesh.dry_run for x in arrays) else function.sample(shapes, dtypes)
 
 
 def trial(
