@@ -54,7 +54,7 @@ after the command had ended; it now refuses.
 A fourth reading found that pretending had made one thing worse. A job that moved or copied a file to a backup, and then had `cdo`
 write over it, lost its only copy, since the backup was pretended or removed. So programs are now started from a thread with a seccomp
 filter (`driver/look_programs.py`), and the look's record answers each call that would change a file: a write gets the private copy,
-and a removal is only noted. If a program outlives the look, a small process lets its calls pass until it ends. Landlock was set aside
+and a removal is only noted. If a program outlives the look, a small process answers its calls until it ends. Landlock was set aside
 for this, since it has rules only for what exists: a program could either write over old files in a folder, or make no new one there.
 
 Whatever lay in a folder that the look had made was taken for its own, so its `rmtree` removed what a real job had put there. Now only
@@ -63,12 +63,22 @@ before anything was pretended, and then read. `Dataset`, `File` and `os.system` 
 imported them by name. zarr and fsspec wrote to S3, and are now refused (`driver/look_remote.py`; tried with obstore on an imitation
 of S3, and with a stand-in for s3fs).
 
+A fifth reading found more ways through that filter:
+
+- A program that outlasted the look was let do anything, even to a file whose backup had been pretended. It is now refused any change to files
+  that are not its own, unless it has left our session, as a daemon does.
+- A write through a new hard link, as after `cp -al`, changed the old file. The link first gets a copy of its own.
+- `os.posix_spawn`, `os.spawn*` and `multiprocessing.Process` started programs unwatched, and a script's `atexit` functions ran after `skerry explain`'s look had ended.
+- `mv file folder` lost the look's file, since a rename that must not replace anything was pretended to succeed.
+- A program that had asked to die with its parent, as Ray's do, died with the look's thread. That thread now waits for its children, and Ray's are not watched.
+
 Still open:
 
 - A job that is handed to a running server, as by `ssh`, inherits nothing from the look.
 - Other C libraries in this process raise no audit events. A filter cannot be lifted from the caller's thread, and a library that
   holds the interpreter's lock would wait for ever for our answer. Other clients of remote storage are not seen either.
-- Programs are unwatched before Linux 5.9, or if `os.posix_spawn`, `os.exec*` or a C library starts them. Their changes of modes and times are real.
+- Programs are unwatched before Linux 5.9, or if `os.exec*`, Ray, a C library or a spawned child that has not imported Skerry starts them. Their changes of modes and times are real.
+- A program that outlasts the look in a session of its own, as by `setsid`, may then change anything.
 - New files of a block, of a child process, of a C library, of an import and of `tempfile` stay.
 
 ## Cost
@@ -89,6 +99,7 @@ A report that a block writes over the last one is left out too, with a line in t
 The stand-ins for `Dataset` and `File` are not classes, so `type(x) is Dataset` is false during a look, and xarray then refuses an open
 `Dataset` that comes with `group=`. What a C library or a pool has put in the look's folder is removed only in pretence.
 
+A helper that a look starts, and that a real job goes on using, gets `EROFS` for old files unless it has a session of its own.
 A program that a look starts cannot gain privileges, as `sudo` does, and waits for the driver at each change of a file. A look refuses
 even a new remote place to zarr and fsspec, unless xarray is writing it.
 
@@ -98,4 +109,5 @@ even a new remote place to zarr and fsspec, unless xarray is writing it.
 `explaining_a_script_leaves_its_last_output_alone` and `a_dry_run_appends_nothing` in
 `tests/io/formats/cases_files.py`.
 Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look` and
-`a_job_that_a_look_hands_to_a_running_server_writes_nothing`; and in `cases_files.py`, `another_client_of_s3_deletes_nothing_in_a_look`.
+`a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing`,
+`a_report_that_a_block_writes_replaces_the_last_one` and `an_open_netcdf_file_has_its_own_class_in_a_look`; and in `cases_files.py`, `another_client_of_s3_deletes_nothing_in_a_look`.

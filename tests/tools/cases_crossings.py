@@ -300,6 +300,38 @@ def a_job_that_a_look_hands_to_a_running_server_writes_nothing():
     assert not os.path.exists("out.zarr"), "sk.explain has really written"
 
 
+@known_bug
+@case("lost", seconds=60)
+def a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing():
+    """Cause: it is taken for a daemon, which may go on to serve real jobs. Fix: none is known."""
+    Path("old.txt").write_text("old")
+    with sk.Mesh(1, dry_run=True):
+        job = subprocess.Popen("sh", stdin=subprocess.PIPE, start_new_session=True)
+    job.communicate(b"rm old.txt")
+    assert os.path.exists("old.txt"), "the last output has gone"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_report_that_a_block_writes_replaces_the_last_one():
+    """Cause: nothing tells it from the job's output. Fix: a way for the user to say which it is."""
+    Path("report.txt").write_text("old")
+    with sk.Mesh(1, dry_run=True), open("report.txt", "w") as report:
+        report.write("new")
+    assert Path("report.txt").read_text() == "new", "the report is the last one"
+
+
+@known_bug
+@case("promise", seconds=60)
+def an_open_netcdf_file_has_its_own_class_in_a_look():
+    """Cause: `Dataset` is compiled, so its name must be given to a stand-in, and xarray asks
+    whether `type(x) is Dataset`. Fix: have the kernel watch this process too."""
+    xr.Dataset({"sst": ("x", np.ones(4))}).to_netcdf("a.nc", group="ocean")
+    with sk.Mesh(1, dry_run=True), Dataset("a.nc") as file:
+        assert type(file) is Dataset, "its type is another"
+        xr.open_dataset(xr.backends.NetCDF4DataStore(file, group="ocean"))
+
+
 @case("lost", seconds=60)
 def a_program_whose_launcher_drops_the_environment_writes_nothing_in_a_look():
     """Here that launcher is `env -i`."""

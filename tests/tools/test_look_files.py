@@ -1,8 +1,10 @@
 """A look spares what was there from Python's own writers, and the job runs on as if it had not."""
 
 import bz2
+import ctypes
 import functools
 import logging
+import multiprocessing
 import os
 import pickle
 import shutil
@@ -440,7 +442,7 @@ def test_a_program_may_make_and_change_files_of_its_own(mesh, folder):
 
 
 def test_a_daemon_may_write_once_the_command_that_started_it_has_ended(folder):
-    Path("job.py").write_text("import subprocess; subprocess.Popen('sh')")
+    Path("job.py").write_text("import subprocess as s; s.Popen('sh', start_new_session=True)")
     command = [sys.executable, "-m", "skerry", "explain", "--mesh", "2", "job.py"]
     with subprocess.Popen(command, stdin=PIPE, stderr=PIPE, text=True) as explaining:
         explaining.wait()
@@ -536,3 +538,72 @@ def test_a_job_may_rename_what_came_unseen_to_its_own_folder(mesh, folder):
     with subprocess.Popen("sh", stdin=PIPE, text=True) as unseen:
         explained(job)
     assert Path("new/whole").read_text() == "whole"
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_program_that_outlasts_the_look_changes_only_its_own_files(mesh, folder, look):
+    script = """mv old.txt old.bak; echo 1 > own; echo; read _
+        echo new > old.txt; rm -r out; mv own old.npy; echo 2 > own; mv own done 2> /dev/null"""
+    before, started = contents(), []
+
+    def job():
+        started.append(subprocess.Popen(script, shell=True, stdin=PIPE, stdout=PIPE))
+        started[0].stdout.readline()
+
+    look(job)
+    started[0].communicate(b"\n")
+    assert Path("done").read_text() == "2\n"
+    os.remove("done")
+    assert contents() == before
+
+
+def test_a_program_does_not_write_over_a_file_by_a_new_name(mesh, folder):
+    script = "set -e; ln old.txt a; cp -al out b; echo new | tee a b/deeper/a.txt; rm -r a b"
+    before = contents()
+    explained(lambda: subprocess.run(script, shell=True, check=True))
+    assert contents() == before
+
+
+def test_a_program_may_move_its_file_into_an_old_folder(mesh, folder):
+    script = "set -e; echo 1 > next; mv next out; cat out/next"
+    explained(lambda: subprocess.run(script, shell=True, check=True))
+
+
+def removed_by_a_child(method):
+    context = multiprocessing.get_context(method)
+    script = "import os, skerry; os.system('rm old.txt')"
+    (child := context.Process(target=exec, args=(script, {}))).start()
+    child.join()
+    assert child.exitcode == 0
+
+
+STARTS = {
+    "spawn": lambda: os.spawnlp(os.P_WAIT, "rm", "rm", "old.txt"),
+    "posix_spawn": lambda: os.waitpid(os.posix_spawnp("rm", ["rm", "old.txt"], os.environ), 0),
+    "a forked child": lambda: removed_by_a_child("fork"),
+    "a spawned child": lambda: removed_by_a_child("spawn"),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@pytest.mark.parametrize("start", STARTS)
+def test_a_program_is_watched_however_it_is_started(unchanged, start):
+    in_a_block(STARTS[start])
+
+
+def test_what_an_explained_script_does_at_its_exit_is_pretended_too(folder):
+    Path("job.py").write_text(
+        "import atexit, os, shutil\n"
+        "atexit.register(shutil.rmtree, 'out'); atexit.register(os.system, 'rm old.txt')"
+    )
+    before = contents()
+    command = [sys.executable, "-m", "skerry", "explain", "--mesh", "2", "job.py"]
+    assert "Traceback" not in subprocess.run(command, stderr=PIPE, text=True, check=True).stderr
+    assert contents() == before
+
+
+def test_a_program_that_ends_with_its_parent_does_not_end_with_the_look():
+    end_with_parent = functools.partial(ctypes.CDLL(None).prctl, 1, 9)
+    with sk.Mesh(2, dry_run=True):
+        server = subprocess.Popen("cat", stdin=PIPE, stdout=PIPE, preexec_fn=end_with_parent)
+    assert server.communicate(b"alive")[0] == b"alive"

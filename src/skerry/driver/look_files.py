@@ -34,6 +34,7 @@ _MOST_COPIED = 256 * MiB
 _MOST_WARNINGS = 10  # for one look
 _IN_A_BLOCK = "is a dry run's block. To really change it, do so after the block"
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_NO_REPLACE, _EXCHANGE = 1, 2  # flags of `renameat2`
 _DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
 _CACHES = "/__pycache__/", "/.cache/", "/.config/", "/.ipython/"
 _ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
@@ -72,6 +73,7 @@ class Files:
         self.inputs: set[str] = set()  # those of them that it has read since
         self._temporary: set[str] = set()  # folders that nobody else knows of
         self._emptied: set[str] = set()  # files that were there already, but had nothing to lose
+        self._linked: set[object] = set()  # old files, by inode, that a program has given new names
         self._copies: dict[str, str] = {}
         self._folder: str | None = None  # that has those
         self._numbers = itertools.count()
@@ -136,6 +138,12 @@ class Files:
         self._emptied.clear()
         self._temporary.clear()
 
+    def for_later(self) -> dict[str, Any]:
+        """The attributes of a record for the programs that outlast the look."""
+        made = {path: None for path, stamp in list(self.made.items()) if stamp is None}
+        own = {name: vars(self)[name].copy() for name in ("_temporary", "_emptied", "_linked")}
+        return {"explains": self.explains, "pretends": False, "made": made, **own}
+
     def end(self, keeps_all: bool) -> None:
         """A file that is about to go is closed, so that a later write to it raises."""
         if os.getpid() != self._pid:
@@ -174,6 +182,10 @@ class Files:
     def for_program(self, act: str, names: list[str], flags: int) -> str | bool:
         """Whether another program may really do this. If not, it is done in pretence, and for
         `open` this gives the private copy. It raises if the call is to fail. New files stay."""
+        if act == "link" and names:
+            if (source := _resolved(names[0])) and self.is_spared(source):
+                self._linked.add(_inode(source))
+            act, names = "create", names[1:]
         paths = [_resolved(name, follow=act == "open") for name in names]
         if not (known := [path for path in paths if path]):
             return True
@@ -182,27 +194,36 @@ class Files:
             writes = flags & (os.O_ACCMODE | os.O_TRUNC)
             adds = flags & os.O_APPEND and not (flags & os.O_TRUNC or self.explains)
             if not ((exists and (adds or not writes)) or self._may_write(path)):
+                self._check_pretends(path)
                 mode = "w" if flags & os.O_TRUNC else "a" if flags & os.O_CREAT else "r"
                 return self._copy_for(path, path, "x" if flags & os.O_EXCL else mode)
         elif act == "create":
             if self.is_spared(path) and not self._exists(path):
+                self._check_pretends(path)
                 return False
+        elif act == "rename" and flags & _NO_REPLACE and paths[1] and self._exists(path):
+            raise _error(errno.EEXIST, path)  # That is how `mv` learns of a folder.
         elif any(map(self._is_kept, known)):
-            return self._spare_from_program(act, known)
+            return self._spare_from_program(act, known, flags)
         if len(known) == 2:
             self.made.update(dict.fromkeys(self._moved(*known)))
         elif act != "remove" and not exists:
             self.made[path] = None
         return True
 
-    def _spare_from_program(self, act: str, paths: list[str]) -> bool:
+    def _check_pretends(self, path: str) -> None:
+        if not self.pretends:
+            raise refusal(path)
+
+    def _spare_from_program(self, act: str, paths: list[str], flags: int) -> bool:
+        self._check_pretends(paths[0])
         if act == "remove" and self._exists(paths[0]):
             self._check_is_empty(paths[0], paths[0])
             self.warn(paths[0])
             self._note_removed(paths[0])
-        elif len(paths) == 2:
+        elif len(paths) == 2 and not flags & _EXCHANGE:
             self._rename_in_pretence(paths[0], paths[1], True, *paths)
-        elif act == "rename":  # to or from a cache
+        elif act == "rename":  # or else it is to or from a cache
             raise refusal(paths[0])
         return False
 
@@ -225,6 +246,8 @@ class Files:
 
     def _may_write(self, path: str) -> bool:
         if not self.is_spared(path):
+            if self._linked and os.path.isfile(path) and _inode(path) in self._linked:
+                _separate(path)
             return True
         if path in self._copies or self.is_removed(path) or not os.path.exists(path):
             return False
@@ -285,8 +308,7 @@ class Files:
             if path:
                 (self._note_read if is_read else self.begin_change)(path)
             return original(*args, **kwargs)
-        if not self.pretends:
-            raise refusal(path)
+        self._check_pretends(path)
         with _unguarded():
             copy = self._copy_for(path, file, "w" if mode[:1] in "wx" else "a")
             kwargs |= dict.fromkeys(names, copy)
@@ -597,6 +619,20 @@ def _is_special(path: str) -> bool:
 
 def _is_folder(path: str) -> bool:
     return os.path.isdir(path) and not os.path.islink(path)
+
+
+def _separate(path: str) -> None:
+    """Give a hard link a copy of its file, so that a write to it reaches no other name."""
+    if os.path.getsize(path) > _MOST_COPIED:
+        raise refusal(path)
+    with _unguarded(), tempfile.TemporaryDirectory(dir=os.path.dirname(path)) as folder:
+        os.replace(shutil.copy2(path, folder), path)
+
+
+def _inode(path: str) -> object:
+    with contextlib.suppress(OSError):
+        return (status := os.stat(path)).st_dev, status.st_ino
+    return None
 
 
 def _stamp(path: str) -> object:

@@ -6,6 +6,7 @@ asks `check_write` first. So a write within a look is only planned, or else refu
 returns outside a look has really happened. Other packages' writers are left to `look_files`.
 """
 
+import atexit
 import contextlib
 import functools
 import io
@@ -109,7 +110,7 @@ def _from_parent() -> Look | None:
         return None
     look = Look(kind)
     look.end()
-    look.is_inherited = True
+    look.is_inherited, look.launcher = True, Launcher(look.files, is_inherited=True)
     return look
 
 
@@ -173,6 +174,15 @@ def explaining(kind: Kind, keeps_files: bool = False) -> Iterator[Look]:
             yield look
     finally:
         _finish(look, keeps_files)
+
+
+def guard_exit() -> None:
+    """What an explained script has left to `atexit` is run in a look too."""
+
+    @atexit.register  # The last is run first.
+    def begin() -> None:
+        _begin(look := Look("script"))
+        _entered.set((look,))
 
 
 def check_write(program: "Program") -> None:
@@ -276,7 +286,9 @@ def _guard_files_and_programs() -> None:
         unaudited.append(os.system)
     _wrap_imported(unaudited)
     for name in ("posix_spawn", "posix_spawnp"):
-        _wrap(os, name, _marking)
+        _wrap(os, name, _spawning)
+    for name in ("spawnv", "spawnve", "spawnvp", "spawnvpe"):
+        _wrap(os, name, _watching)
 
 
 def _checking(check: Any, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -391,16 +403,20 @@ def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) 
     if (look := here()) and look.is_open and len(args) < 12:  # or `env` is among `args`
         given = kwargs.get("env")
         kwargs["env"] = {**(os.environ if given is None else given), _VARIABLE: look.kind}
-    if sys._getframe(2).f_globals.get("__name__", "").startswith("skerry."):
+    if (starter := sys._getframe(2).f_globals.get("__name__", "")).startswith("skerry."):
         return original(*args, **kwargs)
-    return _watching(original, *args, **kwargs)
+    # Ray's own processes will go on to run real meshes.
+    return (_marking if starter.startswith("ray.") else _watching)(original, *args, **kwargs)
+
+
+def _spawning(original: Callable[..., int], /, *args: Any, **kwargs: Any) -> Any:
+    is_settled = sys._getframe(2).f_globals.get("__name__") == "subprocess"
+    return (_marking if is_settled else _watching)(original, *args, **kwargs)
 
 
 def _watching(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     call = functools.partial(copy_context().run, _marking, start, *args, **kwargs)
-    if not (look := here()) or look.is_inherited or not look.is_open:
-        return call()
-    return look.launcher.run(call)
+    return look.launcher.run(call) if (look := here()) and _files_here() else call()
 
 
 def _marking(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:

@@ -99,10 +99,12 @@ _CHANGES = {
     "open": [_SYSCALLS[name] for name in ("open", "openat", "creat", "truncate")],
     "remove": [_SYSCALLS[name] for name in ("unlink", "unlinkat", "rmdir")],
     "rename": [_SYSCALLS[name] for name in ("rename", "renameat", "renameat2")],
+    "link": [
+        _Syscall((86, None), Act.CREATE, ((None, 0), (None, 1))),
+        _Syscall((265, 37), Act.CREATE, ((0, 1), (2, 3))),  # linkat
+    ],
     "create": [
         *(_SYSCALLS[name] for name in ("mkdir", "mkdirat")),
-        _Syscall((86, None), Act.CREATE, ((None, 1),)),  # link
-        _Syscall((265, 37), Act.CREATE, ((2, 3),)),  # linkat
         _Syscall((88, None), Act.CREATE, ((None, 1),)),  # symlink
         _Syscall((266, 36), Act.CREATE, ((1, 2),)),  # symlinkat
     ],
@@ -126,19 +128,6 @@ _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _ADD_DESCRIPTOR, _ADDITION = 0x40182103, struct.Struct("QIIII")
 _NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
-# A program that lets every call on a listener, its standard input, be made.
-LET_ALL_PASS = f"""
-import fcntl, os, select, struct
-if not os.fork():
-    os.setsid()
-    (poller := select.poll()).register(0, select.POLLIN)
-    while poller.poll()[0][1] & select.POLLIN:
-        try:
-            fcntl.ioctl(0, {_RECEIVE}, notice := bytearray({_NOTICE.size}))
-            fcntl.ioctl(0, {_SEND}, bytes(notice[:8]) + struct.pack("qiI", 0, 0, {_CONTINUE}))
-        except (FileNotFoundError, InterruptedError):
-            pass
-"""
 _libc = ctypes.CDLL(None, use_errno=True)
 _notes: socket.socket | None = None  # in the copy
 
@@ -235,20 +224,23 @@ def hold_changes(writing: int) -> int:
     return _install([*steps, allow])
 
 
-def answer_change(listener: int, judge: Callable[[str, list[str], int], str | bool]) -> None:
-    """`judge` gets what the call does, its files and `open`'s flags. It says whether the call is to
-    be made or only to seem so, or gives another file to be opened, or raises the call's error."""
+def answer_change(listener: int, judge: Callable[[int, str, list[str], int], str | bool]) -> None:
+    """`judge` gets the calling thread, what the call does, its files, and the flags of an `open` or
+    a `rename`. It says whether the call is to be made or only to seem so, or gives another file to
+    be opened, or raises the call's error."""
     with contextlib.suppress(FileNotFoundError, InterruptedError):  # The call was taken back.
         fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
         number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
         act, syscall = _CHANGE_BY_NUMBER[code]
         flags = arguments[syscall.flags] if syscall.flags else os.O_WRONLY | os.O_TRUNC
+        if act == "rename":
+            flags = arguments[4] if syscall is _SYSCALLS["renameat2"] else 0
         try:
             paths = [_path_of(thread, arguments, *places) for places in syscall.files]
         except (OSError, OverflowError):  # Some programs, such as ssh-agent, hide their memory.
             paths = []
         try:
-            verdict, result = judge(act, paths, flags), 0
+            verdict, result = judge(thread, act, paths, flags), 0
             if isinstance(verdict, str) and syscall is not _SYSCALLS["truncate"]:
                 result = _open_for(listener, number, verdict, flags)
             answer = result, 0, _CONTINUE * (verdict is True)

@@ -50,6 +50,8 @@ def main(script: str, arguments: list[str], top: int | None, why: int | None, **
         except Exception as error:
             _scripts.report(error)
             return 1
+        finally:
+            looks.guard_exit()
     print(explanation.why(why) if why else explanation.text(top))
     if explanation.stopped and not explanation.refused:
         print("--past-reads gives the script zeros there, and goes on.", file=sys.stderr)
