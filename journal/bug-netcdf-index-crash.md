@@ -22,6 +22,10 @@ Still open: chunks of over about 120 MiB are read in the worker, as the sandbox 
 coordinates in the driver, as it would without us, before it has called any of our code. A wrapper could not be in
 place for a script's first file unless `import skerry` loaded and patched xarray. `sk.open_netcdf` is safe.
 
+An entry point among xarray's backends is loaded in time, and was tried. It wrapped the making of indexes, to try that in a child first.
+Damaged numbers then raised, but damaged dates still crashed, since the backend reads them as it decodes. A whole fix must open each file twice,
+in every program that has Skerry installed, and lists an engine that is none. It was not kept.
+
 ## Cost
 
 One worker on a busy machine read 200 MB in 1.1 s where it took 0.45 s, uncompressed, and in 2.2 s

@@ -36,6 +36,7 @@ even if nothing of the object is on the mesh.
 Still open: beyond 16 GiB, or a quarter of the driver's free disk, no copy is kept. That is logged, and a
 recovery then needs the file. To raise would end jobs that persist only for speed. A second copy on another
 machine's spill disk would not do, since a recovery ends every worker, and spill ends with its worker.
+Nor would hard links to the source's files: they change the times in our own stamps, and do not outlast a write in place.
 
 ## Cost
 

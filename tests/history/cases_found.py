@@ -21,7 +21,7 @@ import zarr
 import skerry as sk
 from tests.history import world
 from tests.io.formats.cases_files import s3_server
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """

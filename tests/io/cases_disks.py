@@ -25,6 +25,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.api.functions.reducing import reduce_by_group
 from skerry.io.formats import errands
 from tests.support.cases import Skipped, case, known_bug, main
 
@@ -412,9 +413,9 @@ def spill_that_is_damaged_while_it_is_written_over_is_noticed():
             assert least == 1, f"the least of numbers from 1 up is {least}"
 
 
-def _with_a_new_file_damaged(operation, least=0):
+def _with_a_new_file_damaged(operation, least=0, most=2**63):
     """`operation` of the numbers from 1 up, unless it raises. The start of the first spill file
-    of `least` bytes that it makes is zeroed once its middle has been written."""
+    of `least` to `most` bytes that it makes is zeroed once its middle has been written."""
     count = 2**23
     with sk.Mesh(2, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:
         x = (sk.arange(count) * 7919 % count + 1.0).persist()
@@ -426,7 +427,11 @@ def _with_a_new_file_damaged(operation, least=0):
                     with contextlib.suppress(OSError), open(path, "r+b", buffering=0) as file:
                         status = os.fstat(descriptor := file.fileno())
                         is_begun = any(os.pread(descriptor, 8, status.st_size // 4))
-                        if status.st_ino not in old and is_begun and status.st_size >= least:
+                        if (
+                            status.st_ino not in old
+                            and is_begun
+                            and least <= status.st_size <= most
+                        ):
                             return os.pwrite(descriptor, bytes(4096), 0)
             return None
 
@@ -484,9 +489,39 @@ def spill_that_is_damaged_while_it_is_assigned_to_is_noticed():
 
 @known_bug
 @case("wrong", seconds=90)
+def spill_that_is_damaged_while_groups_are_added_up_is_noticed():
+    """Cause: a stage's result that is added to many times is sealed only as the stage ends.
+    Fix: have all that writes it go through `conservation.replace`, as in a histogram."""
+
+    def totals(x):
+        codes = ((x - 1) // 4).astype(int).persist()
+        return reduce_by_group("sum", sk.ones_like(codes), codes, 2**21)
+
+    for _ in range(12):
+        result = _with_a_new_file_damaged(totals, least=2**24, most=2**24)
+        assert result is None or result.min() == 4, "a term has been lost"
+
+
+@case("wrong", seconds=90)
+def spill_that_is_damaged_while_matrices_are_multiplied_is_noticed():
+    """A product raises, or is right, whether or not it is one for BLAS, and so does `cov`."""
+
+    def rows(x, terms, dtype=float):
+        return (x[: 2800 * terms] * 0 + 1).astype(dtype).reshape(2800, terms).persist()
+
+    operations = (
+        lambda x: (a := rows(x, 256)) @ a.T,
+        lambda x: (a := rows(x, 20, int)) @ a.T,
+        lambda x: sk.cov((rows(x, 256) * sk.arange(256)).persist()),
+    )
+    for operation in operations:
+        result = _with_a_new_file_damaged(operation, least=2**24)
+        assert result is None or np.allclose(result, result.max()), "a sum has lost terms"
+
+
+@case("wrong", seconds=90)
 def spill_that_is_damaged_while_a_histogram_is_added_up_is_noticed():
-    """Cause: a kernel that adds to its result many times, as do histograms, totals of groups and
-    products of matrices, is sealed only as it ends. Fix: keep a balance, as `ufunc.at` does."""
+    """A huge histogram raises, or is right."""
     for _ in range(12):  # Only some damage falls where it goes unnoticed.
         result = _with_a_new_file_damaged(lambda x: sk.histogram(x, 2**21, (1, 2**23 + 1))[0])
         assert result is None or result.min() == 4, "a number has not been counted"

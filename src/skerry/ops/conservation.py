@@ -1,7 +1,7 @@
 """Noticing damage to spill during steps that cannot take its checksums as they go.
 
 A sort or a selection only moves elements. So the sum of their bits must not change. An
-assignment in any order changes that sum only by what it puts in and takes out.
+assignment or a sum in any order changes that sum only by what it puts in and takes out.
 """
 
 import contextlib
@@ -15,13 +15,16 @@ import numpy as np
 
 from skerry.layout.tiles import tiles
 from skerry.ops.group import Group
+from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.spill import pages_of, spill
 
 Call = Callable[[Any, Worker, list[Any]], list[np.ndarray]]
 
+MOST_COPIED = 8 * MiB
 _balance: ContextVar[list[int] | None] = ContextVar("balance", default=None)
-_changes: ContextVar[list[int] | None] = ContextVar("changes", default=None)
+# The file that is being changed, and what that has added to its sum.
+_changes: ContextVar[tuple[object, list[int]]] = ContextVar("changes", default=(False, []))
 
 
 def conserving(sort: Call) -> Call:
@@ -73,34 +76,48 @@ def writing_once(route: Call) -> Call:
             return route(task, worker, shards)
         with _keeping_balance() as balance:
             (out,) = route(task, worker, shards)
-        _check(Group(worker, ()), out, balance[0])
+        _check(None, out, balance[0])
         return [out]
 
     return checked
 
 
 @contextlib.contextmanager
-def changing(worker: Worker, out: np.ndarray) -> Iterator[None]:
-    """For a task that changes an old array in any order, and only while `replacing` elements."""
+def changing(out: np.ndarray, is_new: bool = False) -> Iterator[None]:
+    """For a step that changes its result in any order, and only through `replace`."""
     if pages_of(out) is None:
         yield
         return
-    before = _bits_in(out)
-    token = _changes.set(changes := [0])
+    before = 0 if is_new else _bits_in(out)  # A new file reads as zeros.
+    token = _changes.set((pages_of(out), changes := [0]))
     try:
         yield
     finally:
         _changes.reset(token)
-    _check(Group(worker, ()), out, before + changes[0])
+    _check(None, out, before + changes[0])
 
 
-def replacing(change: Callable[[], None], elements: Callable[[], np.ndarray]) -> None:
-    """Make a change. `elements` must give each that it may touch, and only once."""
-    if changes := _changes.get():
-        changes[0] -= _bits_in(elements())
-    change()
-    if changes:
-        changes[0] += _bits_in(elements())
+def is_changing(array: np.ndarray) -> bool:
+    return bool(spill.mapped) and pages_of(array) is _changes.get()[0]
+
+
+def replace(array: np.ndarray, key: Any, change: Callable[[np.ndarray], object]) -> None:
+    """Change `array[key]`, which must have no element twice, and be a view unless `is_changing`.
+
+    That is done to a copy where there is room, as damage to the elements in hand would otherwise
+    pass for a part of the change.
+    """
+    elements, (_, changes) = array[key], _changes.get()
+    if not is_changing(array):
+        change(elements)
+        return
+    if pages_of(elements) and elements.nbytes <= MOST_COPIED:
+        elements = elements.copy(order="K")
+    changes[0] -= _bits_in(elements)
+    change(elements)
+    changes[0] += _bits_in(elements)
+    if not pages_of(elements):
+        array[key] = elements
 
 
 @contextlib.contextmanager
@@ -122,10 +139,10 @@ def _any(group: Group, is_spilled: bool) -> bool:
     return bool(group.all_reduce(np.array([int(is_spilled)]), np.add)[0])
 
 
-def _check(group: Group, out: np.ndarray, expected: int) -> None:
+def _check(group: Group | None, out: np.ndarray, expected: int) -> None:
     spill.finish(out)  # first, so that no damage falls between this check and the checksums
     own = np.array([(_bits_in(out) - expected) % 2**64, bool(spill.error)], np.uint64)
-    change, errors = group.all_reduce(own, np.add)
+    change, errors = group.all_reduce(own, np.add) if group else own
     # A rank whose disk was full has sent zeros. Its own error spoils the result, and says why.
     if change and not errors:
         spill.error = spill.damaged("its elements are not those that were written")

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Literal
 
 import numpy as np
@@ -10,7 +11,7 @@ import numpy as np
 from skerry.layout import Dim, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.ops.blockwise import batched
-from skerry.ops.conservation import account, writing_once
+from skerry.ops.conservation import account, changing, is_changing, replace, writing_once
 from skerry.ops.group import Group
 from skerry.ops.routing import Batch, batch_size, budget, room, rounds
 from skerry.ops.sorting import sorted_copy
@@ -169,7 +170,8 @@ class Interpolated(Lookup):
 
 @dataclass(frozen=True)
 class Tally(Kernel):
-    """`function(totals, tables, tiles)` adds a tile of each of the samples to the totals."""
+    """`function(totals, tables, tiles)` adds a tile of each of the samples to the totals, through
+    `conservation.replace`."""
 
     function: Callable[..., None]
     tables: int
@@ -180,15 +182,17 @@ class Tally(Kernel):
         tables, rest = [stored(x) for x in shards[: self.tables]], shards[self.tables :]
         samples, earlier = rest[: self.samples], rest[self.samples :]
         out = writable(earlier[0]) if earlier else memory.zeros(*wanted[0])
-        for box in tiles(samples[0].shape, 2 * TILE):
-            self.function(out, tables, [read_contiguous(x, box).reshape(-1) for x in samples])
+        with changing(out, is_new=not earlier):
+            for box in tiles(samples[0].shape, 2 * TILE):
+                self.function(out, tables, [read_contiguous(x, box).reshape(-1) for x in samples])
         return [out]
 
 
 def occurrences(out: np.ndarray, tables: list[np.ndarray], samples: list[np.ndarray]) -> None:
     """How often each entry of a short table occurs."""
     values = sorted_copy(samples[0])
-    out += values.searchsorted(tables[0], "right") - values.searchsorted(tables[0], "left")
+    counts = values.searchsorted(tables[0], "right") - values.searchsorted(tables[0], "left")
+    replace(out, ..., lambda totals: np.add(totals, counts, totals))
 
 
 def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray]) -> None:
@@ -197,7 +201,7 @@ def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray
         values = sorted_copy(samples[0])
         ends = values.searchsorted(edges[0])
         ends[-1] = values.searchsorted(edges[0][-1], "right")
-        out += np.diff(ends)
+        replace(out, ..., lambda totals: np.add(totals, np.diff(ends), totals))
         return
     inside = np.logical_and.reduce([(e[0] <= x) & (x <= e[-1]) for e, x in zip(edges, samples)])
     samples = samples if inside.all() else [x[inside] for x in samples]
@@ -219,7 +223,12 @@ def combine_at(ufunc: np.ufunc, out: np.ndarray, places: np.ndarray, values: np.
     """`ufunc.at`. Its quick loop needs one dimension and NumPy's own dtype, not a pickled copy."""
     out, values = out.view(out.dtype.char), values.view(values.dtype.char)
     for part in spill.scattered(out, [places]):
-        ufunc.at(out, places[part], values[part] if values.ndim else values)
+        terms = values[part] if values.ndim else values
+        if is_changing(out):
+            own, among = np.unique(places[part], return_inverse=True)
+            replace(out, own, partial(combine_at, ufunc, places=among, values=terms))
+        else:
+            ufunc.at(out, places[part], terms)
 
 
 def _is_even(table: np.ndarray) -> bool:

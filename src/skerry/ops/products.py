@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -11,6 +12,7 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import TILE, Box, box_of, extent, tiles
 from skerry.ops import blas, thin_products
+from skerry.ops.conservation import MOST_COPIED, changing, is_changing, replace
 from skerry.ops.filling import Filling
 from skerry.plan import Labels, Operands, Operation, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
@@ -19,6 +21,7 @@ from skerry.worker.lazy import Local, read, stored, writable
 from skerry.worker.loops import trees
 
 _THICK = 128  # BLAS repacks blocks this large, so their strides cannot change its bits
+_LANES = 96  # a multiple of the rows that any loop of BLAS's takes at once
 _PANEL = 640  # terms that are centred at once. Fewer take more passes over the result
 
 
@@ -92,6 +95,12 @@ class Product(Kernel):
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         a, b, *earlier = shards
         out = writable(earlier[0]) if earlier else memory.empty(*wanted[0])
+        with changing(out, is_new=not earlier):
+            self.multiply(a, b, out, bool(earlier))
+        return [out]
+
+    def multiply(self, a: Local, b: Local, out: np.ndarray, earlier: bool) -> None:
+        """Into `out`, which may hold an `earlier` result that is to be added to."""
         sizes = dict(zip(self.left + self.right, a.shape + b.shape, strict=True))
         groups = thin_products.groups(self.left, self.right, self.result)
         batch, rows, columns, inner = groups
@@ -112,16 +121,29 @@ class Product(Kernel):
             into = read(out, box_of(sides, self.result, out))
             into = into.transpose([self.result.index(x) for x in batch + rows + columns])
             if thick:
-                add = bool(earlier) or any(side.start for side in boxes[3])
-                blas.gemm(x[0], y[0], into[(0,) * len(batch)], add=add)
+                add = earlier or any(side.start for side in boxes[3])
+                for strip in _strips(into := into[(0,) * len(batch)]):
+                    replace(into, strip, partial(blas.gemm, x[0][strip], y[0], add=add))
                 continue
             if np.may_share_memory(x, y):
                 y = y.copy(order="K")  # or NumPy may pick a symmetric routine with other bits
             tree.push(np.matmul(x, y).reshape(into.shape))
             del x, y  # so that the next blocks are packed into the same warm memory
             if [side.stop for side in boxes[3]] == shapes[3]:
-                into[...] = into + tree.total() if earlier else tree.total()
-        return [out]
+                replace(into, ..., partial(_store, tree.total(), earlier))
+
+
+def _strips(block: np.ndarray) -> list[slice]:
+    """Rows of a block, few enough for `replace` to copy. Their bits are as in one call of BLAS."""
+    if not is_changing(block) or block.nbytes <= MOST_COPIED:
+        return [slice(None)]
+    step = _LANES * max(1, MOST_COPIED // (2 * _LANES * block[0].nbytes))
+    starts = range(0, len(block) - step + 1, step)
+    return [*itertools.starmap(slice, itertools.pairwise([0, *starts[1:], len(block)]))]
+
+
+def _store(total: np.ndarray, add: bool, into: np.ndarray) -> None:
+    into[...] = into + total if add else total
 
 
 @dataclass(frozen=True)
@@ -133,22 +155,25 @@ class CentredProduct(Kernel):
     accumulates = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        a, b, of_rows, of_columns, *out = shards
-        weights, dtype = out.pop(0) if self.weighted else None, wanted[0].dtype
+        a, b, of_rows, of_columns, *rest = shards
+        weights, dtype = rest.pop(0) if self.weighted else None, wanted[0].dtype
         of_rows, of_columns = stored(of_rows), stored(of_columns)
         mirrored = _is_same(a, b) and of_rows.tobytes() == of_columns.tobytes()
         (rows, terms), columns = a.shape, b.shape[0]
         count = max(1, -(-terms // max(_PANEL, 2 * TILE // max(1, rows, columns))))
         lengths = rows, 0 if mirrored else columns
         rooms = [memory.empty((n * -(-terms // count),), dtype) for n in lengths]
-        for k in range(count):
-            panel = slice(k * terms // count, (k + 1) * terms // count)
-            x = _less(a, (slice(0, rows), panel), of_rows, rooms[0])
-            y = x if mirrored else _less(b, (slice(0, columns), panel), of_columns, rooms[1])
-            if weights is not None:
-                x = x * read(weights, (panel,)).astype(dtype)
-            out = [*Product(("i", "k"), ("k", "j"), ("i", "j"))([x, y.T.conj(), *out], wanted)]
-        return out
+        out = writable(rest[0]) if rest else memory.empty(*wanted[0])
+        product = Product(("i", "k"), ("k", "j"), ("i", "j"))
+        with changing(out, is_new=not rest):
+            for k in range(count):
+                panel = slice(k * terms // count, (k + 1) * terms // count)
+                x = _less(a, (slice(0, rows), panel), of_rows, rooms[0])
+                y = x if mirrored else _less(b, (slice(0, columns), panel), of_columns, rooms[1])
+                if weights is not None:
+                    x = x * read(weights, (panel,)).astype(dtype)
+                product.multiply(x, y.T.conj(), out, bool(k or rest))
+        return [out]
 
 
 def _less(shard: Local, box: Box, means: np.ndarray, room: np.ndarray) -> np.ndarray:

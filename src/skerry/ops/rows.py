@@ -14,8 +14,8 @@ from typing import Any, Protocol
 import numpy as np
 
 from skerry.layout import Dim, Factor, Layout, Spec
-from skerry.layout.tiles import TILE, Box, extent, inside, tiles
-from skerry.ops.conservation import account, changing, replacing, writing_once
+from skerry.layout.tiles import TILE, Box, extent, inside, tiles, whole
+from skerry.ops.conservation import account, changing, is_changing, replace, writing_once
 from skerry.ops.group import Group
 from skerry.ops.lookups import combine_at
 from skerry.ops.routing import BUFFERS, ITEM, Batch, Wave, batch_size, budget, numbers, rounds
@@ -193,7 +193,7 @@ class Pull:
             out = allocate(route.here.layout.local_shape(worker.rank), source.dtype)
         else:
             out = writable(shards[0])
-        with contextlib.nullcontext() if self.fresh else changing(worker, out):
+        with contextlib.nullcontext() if self.fresh else changing(out):
             for slab, into in route.slabs(source, out):
                 is_paged = spill.is_crowding(slab) or spill.is_crowding(into)
                 if not (frees or is_paged) and self._is_one_call(slab, operands):
@@ -262,7 +262,7 @@ class Push:
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         side, out = self.route.here, writable(shards[1])
         here = Rows(np.broadcast_to(shards[0], side.layout.local_shape(worker.rank)), side.dims)
-        with changing(worker, out):
+        with changing(out):
             for _ in self.send(worker, here.get, shards[2:], out):
                 pass
         return [out]
@@ -342,17 +342,20 @@ class Rows:
 
     def set(self, rows: np.ndarray | slice, box: Box, values: np.ndarray) -> None:
         for part, key in self._parts(rows, box):
-            change = partial(self._array.__setitem__, key, values[part])
-            replacing(change, partial(self._distinct, rows, part, box))
+            if is_changing(self._array):
+                own, places = np.unique(numbers(rows)[part], return_inverse=True)
+                replace(self._array, self._key(own, box), partial(_put, places, values[part]))
+            else:
+                self._array[key] = values[part]
 
     def combine(self, ufunc: np.ufunc, rows: np.ndarray, box: Box, values: np.ndarray) -> None:
         for part, key in self._parts(rows, box):
-            change = partial(self._combine, ufunc, rows[part], key, box, values[part])
-            replacing(change, partial(self._distinct, rows, part, box))
-
-    def _distinct(self, rows: np.ndarray | slice, part: Any, box: Box) -> np.ndarray:
-        own = np.sort(numbers(rows)[part])  # which is quicker than `unique`
-        return self._array[self._key(own[np.diff(own, prepend=-1) > 0], box)]
+            if is_changing(self._array):
+                own, places = np.unique(rows[part], return_inverse=True)
+                change = partial(_put, places, values[part], ufunc=ufunc)
+                replace(self._array, self._key(own, box), change)
+            else:
+                self._combine(ufunc, rows[part], key, box, values[part])
 
     def _parts(self, rows: np.ndarray | slice, box: Box) -> Iterator[tuple[Any, tuple[Any, ...]]]:
         """Some of the rows at a time if the shard is on disk, each time with their key."""
@@ -381,6 +384,16 @@ class Rows:
         if len(self._lead) == 1:
             return (rows, *box)
         return (*unravel(numbers(rows), self._lead), *box)
+
+
+def _put(
+    rows: np.ndarray, values: np.ndarray, into: np.ndarray, ufunc: np.ufunc | None = None
+) -> None:
+    if ufunc:
+        box = whole(into.shape[1:])
+        Rows(into, [0])._combine(ufunc, rows, (rows, *box), box, values)
+    else:
+        into[rows] = values
 
 
 def unravel(flat: np.ndarray, shape: Sequence[int]) -> list[np.ndarray]:

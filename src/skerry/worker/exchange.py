@@ -42,10 +42,9 @@ class Exchanger:
         self._folded_into = {parent for parent, _ in self._foldings}
         embedded = step.sources[0].embedded(layout)
         self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
-        # Then each element of the result is written once, and never changed.
-        self._is_tiled = not (
-            step.onto or self._is_identity or any(piece.term for piece in self._incoming)
-        ) and sum(math.prod(x.target.shape) for x in self._incoming) == math.prod(self._shape)
+        # Then each element of the result is written in one round, and never changed.
+        written = sum(math.prod(x.target.shape) for x in self._incoming if not x.term)
+        self._is_tiled = not (step.onto or self._is_identity) and written == math.prod(self._shape)
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
@@ -249,10 +248,13 @@ class Exchanger:
         for into, part in copies:
             if part is not into:
                 assign(into, part)
-            self._finish(into)
+            if not self._foldings:
+                self._finish(into)
         for parent, child in self._foldings:
             for into, term in zip(terms[parent], terms[child], strict=True):
                 _fold(str(self._step.sources[0].layout.monoid), into, term)
+        for into, _ in copies if self._foldings else ():
+            self._finish(into)
         return sum(into.nbytes for into, _ in copies)
 
     def _sends(self, index: int, shards: list[Any]) -> list[tuple[int, np.ndarray]]:

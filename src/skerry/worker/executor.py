@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError, misuse
+from skerry.layout.tiles import inside, tiles
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Reading, Step
@@ -28,6 +29,7 @@ from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
 _NO_RESERVE = 0x4000  # Linux's MAP_NORESERVE, which Python names only from 3.13
+_UNSEALED = 2**19  # bytes that are copied to disk before they get their checksums
 _LEEWAY = 24 * MiB  # by which arrays that the disk has refused may take a worker past its limit
 _NEGLIGIBLE = 1024  # the driver never spills a value that is this many times under the limit
 _NO_ORIGINS = frozenset[bytes]()
@@ -406,9 +408,10 @@ def _sealed(result: np.ndarray) -> np.ndarray:
     """A finished result, on disk. A step that made it by other means has it copied there."""
     if result.size and not pages_of(result):
         out = memory.empty(result.shape, result.dtype)
-        for part in () if failure_of(out) else spill.parts(out):
-            assign(out[part], result[part])
-            spill.finish(out[part])
+        for box in () if failure_of(out) else tiles(out.shape, _UNSEALED // out.itemsize):
+            spill.trim()
+            assign(part := inside(out, box), inside(result, box))
+            spill.finish(part)
         result = _kept(out)
     spill.seal(result)
     spill.nbytes += 0 if failure_of(result) else result.nbytes

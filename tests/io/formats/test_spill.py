@@ -466,3 +466,23 @@ def test_nor_do_stencils_and_totals_in_place(tmp_path, shape, dtype):
             data[1:-1] = data[2:] - data[:-2]
             x.persist()
         assert np.array_equal(x.to_numpy(), data) and mesh.stats().bytes_spilled
+
+
+@pytest.mark.parametrize("dtype", ["f8", "f4", "c16", "i8"])
+def test_products_and_histograms_on_disk_have_the_bits_of_those_in_memory(tmp_path, dtype):
+    rng = np.random.default_rng(0)
+    a = (100 * rng.standard_normal((2501, 20 if dtype == "i8" else 301))).astype(dtype)
+    samples = rng.random(10**6) ** 9  # Many fall in the same bin.
+
+    def results():
+        x, y = sk.asarray(a), sk.asarray(samples)
+        yield (x @ x[:2203].T).to_numpy()
+        yield sk.cov(x).to_numpy()
+        yield sk.histogram(y, 2**21, (0, 1), weights=y * (dtype != "c16" or 1j))[0].to_numpy()
+
+    with sk.Mesh(1):
+        wanted = list(results())
+    with sk.Mesh(1, memory_limit="16 MiB", spill=tmp_path) as mesh:
+        for found, want in zip(results(), wanted, strict=True):
+            assert np.array_equal(found, want)
+        assert mesh.stats().bytes_spilled
