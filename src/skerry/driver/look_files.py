@@ -191,12 +191,8 @@ class Files:
             return True
         path, exists = known[-1], os.path.lexists(known[-1])
         if act == "open":
-            writes = flags & (os.O_ACCMODE | os.O_TRUNC)
-            adds = flags & os.O_APPEND and not (flags & os.O_TRUNC or self.explains)
-            if not ((exists and (adds or not writes)) or self._may_write(path)):
-                self._check_pretends(path)
-                mode = "w" if flags & os.O_TRUNC else "a" if flags & os.O_CREAT else "r"
-                return self._copy_for(path, path, "x" if flags & os.O_EXCL else mode)
+            if copy := self._copy_for_program(path, flags):
+                return copy
         elif act == "create":
             if self.is_spared(path) and not self._exists(path):
                 self._check_pretends(path)
@@ -210,6 +206,16 @@ class Files:
         elif act != "remove" and not exists:
             self.made[path] = None
         return True
+
+    def _copy_for_program(self, path: str, flags: int) -> str | None:
+        """None if it may open the file itself."""
+        writes = flags & (os.O_ACCMODE | os.O_TRUNC)
+        adds = flags & os.O_APPEND and not (flags & os.O_TRUNC or self.explains)
+        if (os.path.lexists(path) and (adds or not writes)) or self._may_write(path):
+            return None
+        self._check_pretends(path)
+        mode = "w" if flags & os.O_TRUNC else "a" if flags & os.O_CREAT else "r"
+        return self._copy_for(path, path, "x" if flags & os.O_EXCL else mode)
 
     def _check_pretends(self, path: str) -> None:
         if not self.pretends:

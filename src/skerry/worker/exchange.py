@@ -245,6 +245,11 @@ class Exchanger:
             terms.append(data if piece.term else intos)
             copies += () if piece.term else zip(intos, data, strict=True)
         self._worker.transfer(sends, receives)
+        self._settle(copies, terms)
+        return sum(into.nbytes for into, _ in copies)
+
+    def _settle(self, copies: list[tuple[np.ndarray, np.ndarray]], terms: list[Any]) -> None:
+        """Put what has arrived in its place, and add the other terms to it."""
         for into, part in copies:
             if part is not into:
                 assign(into, part)
@@ -255,7 +260,6 @@ class Exchanger:
                 _fold(str(self._step.sources[0].layout.monoid), into, term)
         for into, _ in copies if self._foldings else ():
             self._finish(into)
-        return sum(into.nbytes for into, _ in copies)
 
     def _sends(self, index: int, shards: list[Any]) -> list[tuple[int, np.ndarray]]:
         """The chunks that are due in this round, but for those that were sent ahead."""
