@@ -69,6 +69,7 @@ A fifth reading found more ways through that filter:
   that are not its own, unless it has left our session, as a daemon does.
 - A write through a new hard link, as after `cp -al`, changed the old file. The link first gets a copy of its own.
 - `os.posix_spawn`, `os.spawn*` and `multiprocessing.Process` started programs unwatched, and a script's `atexit` functions ran after `skerry explain`'s look had ended.
+- `pool.map(os.system, commands)` failed, as the wrapper did not pickle.
 - `mv file folder` lost the look's file, since a rename that must not replace anything was pretended to succeed.
 - A program that had asked to die with its parent, as Ray's do, died with the look's thread. That thread now waits for its children, and Ray's are not watched.
 

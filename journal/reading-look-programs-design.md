@@ -15,7 +15,7 @@ Read: `driver/look_programs.py`, `look_remote.py`, `look_files.py`, `looks.py`, 
 The causes are in [the entry on looks](bug-looking-writes.md) and [that on spill](bug-spill-damaged-meanwhile.md).
 
 - Real files were lost to a program that outlasted the look, a hard link, `os.spawn*`, `os.posix_spawn`, a child of `multiprocessing`, and `atexit`. Fixed.
-- `mv file folder` went wrong, and a program that dies with its parent died with the look. Fixed. `ray.init()` in a block had failed, and now runs.
+- `pool.map(os.system, ...)` and `mv file folder` went wrong, and a program that dies with its parent died with the look. Fixed. `ray.init()` in a block had failed, and now runs.
 - Damage to histograms and products is now noticed. That took three more fixes: to the elements in hand, to the sum of partials, and to moves to disk.
   Damage to totals of groups and to QR still is not.
 

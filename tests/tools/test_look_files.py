@@ -607,3 +607,11 @@ def test_a_program_that_ends_with_its_parent_does_not_end_with_the_look():
     with sk.Mesh(2, dry_run=True):
         server = subprocess.Popen("cat", stdin=PIPE, stdout=PIPE, preexec_fn=end_with_parent)
     assert server.communicate(b"alive")[0] == b"alive"
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_pool_may_be_given_os_system_itself(unchanged, method):
+    with multiprocessing.get_context(method).Pool(1) as pool, sk.Mesh(2, dry_run=True):
+        assert pool.map(os.system, ["rm old.txt"]) == [0]
+        assert pool.apply(functools.partial(os.system, "rm old.npy")) == 0

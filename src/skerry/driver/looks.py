@@ -372,6 +372,8 @@ def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
         def wrapped(*args: Any, **kwargs: Any) -> Any:
             return wrapper(original, *args, **kwargs)
 
+        if isinstance(owner, ModuleType):  # or `os.system` would not pickle
+            wrapped.__module__ = owner.__name__
         setattr(owner, name, wrapped)
 
 
@@ -480,7 +482,14 @@ def _run(
     """A pool's task. In another process, it has a look of its own, whose new files are kept."""
     _guard(parents)
     with _within(look) if isinstance(look, Look) else explaining(look, keeps_files=True):
-        return task(*args, **kwargs)
+        return _guarded(task)(*args, **kwargs)
+
+
+def _guarded(task: Callable[..., Any]) -> Callable[..., Any]:
+    """A task was unpickled before its look began, and so may be the bare `os.system`."""
+    if type(task) is functools.partial:
+        return functools.partial(_guarded(task.func), *task.args, **task.keywords)
+    return os.system if task is _originals.get((os, "system")) else task
 
 
 def _after_fork() -> None:
