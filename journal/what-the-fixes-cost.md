@@ -19,3 +19,15 @@ medians with their ranges. Each bug's entry has the costs of its own fix.
 
 The analyses that write a large Zarr store are those that slowed, presumably because each chunk is now synced before it is published.
 That was not profiled. An idle worker holds 2.7 MB more. Neither benchmark checked its results in these runs.
+
+## At a1c15cc
+
+The main job again, in the same way, with seed 5611.
+
+| | 212931b | a1c15cc | Ratio |
+|---|---|---|---|
+| The main job's run | 3.38 (3.14 to 3.58) | 3.18 (3.18 to 3.43) | within the range |
+| Starting its mesh | 0.75 (0.67 to 0.79) | 1.06 (0.90 to 1.26) | 1.4 |
+| From start to save | 5.82 (5.26 to 5.89) | 5.99 (5.53 to 6.03) | 1.03 |
+
+An idle worker holds 4.2 MB more than at 212931b.

@@ -10,7 +10,6 @@ import sys
 import threading
 from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 
@@ -19,7 +18,8 @@ from skerry.net.mpi import joining
 from skerry.units import MiB
 from skerry.worker.loops import compiler
 from skerry.worker.loops.nest import Tiles
-from skerry.worker.spmd.collective_check import Call, CollectiveCheck
+from skerry.worker.spmd import collective_check
+from skerry.worker.spmd.collective_check import Call
 from tests.fuzzing.harm import damaged
 
 
@@ -55,13 +55,11 @@ def test_a_collective_check(trials):
     @trials(300, 100_000)
     def check(rng):
         tape, at = Tape(), rng.randrange(2)
-        checker = CollectiveCheck(
-            SimpleNamespace(mesh=(2,), rank=0, transfer=partial(tape.transfer, None))
-        )
-        checker._send([1], calls)
+        transfer = partial(tape.transfer, None)
+        collective_check._send(transfer, [1], calls)
         tape.messages[at] = damaged(tape.messages[at], rng)
         with contextlib.suppress(sk.MeshError):
-            assert checker._receive([1]) == [calls]
+            assert collective_check._receive(transfer, [1]) == [calls]
 
 
 def test_the_compiler_outlives_any_request(trials, caplog):
