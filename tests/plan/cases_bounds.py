@@ -505,5 +505,40 @@ def adding_a_transpose_of_short_rows_passes_two_shards():
     assert shards < 2, f"{shards:.2f} shards"
 
 
+def check_calls_on_chunks(use, **options):
+    """The function counts its calls in a file, and gives up once they are far too many."""
+    data = np.arange(256 * 200 * 200.0).reshape(256, 200, 200)
+    source = zarr.create_array("cube", data=data, chunks=(30, 50, 40), overwrite=True)
+    most = 3 * source.nchunks
+
+    def doubled(block):
+        with open("calls", "ab") as calls:
+            calls.write(b".")
+            assert calls.tell() <= most, "it was called again and again on each chunk"
+        return 2 * block
+
+    Path("calls").unlink(missing_ok=True)
+    with sk.Mesh(2, memory_limit=30 * MiB, **options):
+        result = sk.map_blocks(doubled, sk.open_zarr("cube").rechunk(source.chunks), dtype=float)
+        assert np.array_equal(use(result).to_numpy(), use(2 * data))
+
+
+@case("promise", seconds=120)
+def a_function_is_called_about_once_a_chunk_if_its_result_does_not_fit():
+    """docs/from-dask.md: `map_blocks` runs "once for each labelled chunk"."""
+    check_calls_on_chunks(lambda x: x)
+    check_calls_on_chunks(lambda x: x.sum(axis=0))
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_function_is_called_about_once_a_chunk_with_no_spill():
+    """The same, where its result can only be streamed.
+
+    Cause: tiles are cut smaller than a chunk, and each computes all of the chunks that it touches.
+    """
+    check_calls_on_chunks(lambda x: x.sum(axis=0), spill=False)
+
+
 if __name__ == "__main__":
     main()

@@ -72,7 +72,7 @@ class Schedule(NamedTuple):
     written: int  # the bytes of those, on all workers
     disk: int  # the most that they add to one worker's disk
     passes: float  # about how often its files are decoded
-    traffic: float  # what decoding them and spilling cost one worker, in bytes
+    traffic: float  # what decoding them, spilling and repeated calls cost one worker, in bytes
 
     @property
     def peak(self) -> int:
@@ -138,7 +138,7 @@ class Account:
         live = [k for k, call in enumerate(self._batch.calls) if call.live and k not in kept]
         owners = {calls[k]: k for k in self._kept}
         fullest = units[self.heights.index(max(self.heights))].members[-1].call if units else 0
-        decoded = self._decoded
+        decoded, repeated = self._decoded, self._repeated()
         files = {x.call: x.nbytes for x in computed if x.step.is_file}
         return Schedule(
             instructions=self._instructions,
@@ -162,8 +162,14 @@ class Account:
             written=self._written,
             disk=self._most_disk,
             passes=decoded / max(1, sum(files.values())),
-            traffic=decoded + _SPILL_PRICE * sum(x.nbytes for x in self._on_disk),
+            traffic=decoded + repeated + _SPILL_PRICE * sum(x.nbytes for x in self._on_disk),
         )
+
+    def _repeated(self) -> float:
+        """The bytes that users' functions make, where each block is computed for many tiles."""
+        tilings = [unit.tiling for unit in self._units if unit.is_stage]
+        tilings += (tiles for unit in self._units for _, tiles in unit.lazy.values())
+        return sum(x.nbytes * count for own in tilings for x, count in own.repeated.items())
 
     def _foreign(self, computed: set[Term], owners: dict[Term, int]) -> dict[Term, int]:
         """What a user's function made, or if that is not stored whole, what is kept of it."""

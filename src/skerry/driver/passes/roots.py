@@ -107,7 +107,8 @@ def _running_totals(terms: Sequence[Term], roots: set[Term]) -> set[Term]:
 
 def _to_store(root: Term, group: Group, batch: Batch) -> list[Term]:
     """The members that a group cannot compute for itself after all: a file that it would read out
-    of order, or the last value of which one tile would crowd the memory."""
+    of order, a user's function that it would call again and again on each block, or the last value
+    of which one tile would crowd the memory."""
     members = group.members[:-1]
     files = [x for x in members if x.step.is_file]
     if not (files or any(NARROW * x.nbytes > batch.limit for x in members)):
@@ -115,6 +116,9 @@ def _to_store(root: Term, group: Group, batch: Batch) -> list[Term]:
     tiles = tiling.choose(group.members, [root], [root], batch)
     if not tiles.in_order:
         return files
+    repeated = [x for x in members if x in tiles.repeated]
+    if repeated and batch.may_spill:  # Without a disk, slow work is better than a refusal.
+        return repeated[-1:]
     # A tile's buffers may pass a small limit, as they do in any schedule.
     room = batch.limit * 3 // 4 + _SMALL_BUFFERS
     if tiles.scratch > batch.limit + SLACK:  # together they would be refused

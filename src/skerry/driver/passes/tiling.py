@@ -25,6 +25,7 @@ _LARGEST = 8  # unless that would make it more than this many times the usual si
 _MARGIN_SHARE = 8  # a tile is this many times as long as its margins, even if it outgrows the cache
 _FEWEST_TILES = 16  # but not if that would leave fewer than this many in a shard
 _MOST_REPEATS = 8  # of a tile's work, in its margins, for the sake of a reader's small blocks
+_MOST_CALLS = 8  # of a user's function on one block, beyond which it counts as repeated
 _MOST_KNOWN = 256  # tilings that are remembered
 _MOST_BUFFERS = 8  # that are thought to be in use at once
 
@@ -41,6 +42,7 @@ class Tiling(NamedTuple):
     aliases: dict[Term, dict[Term, int]]
     decoded: int  # bytes of files, on one worker
     buffers: dict[Term, int]  # the scratch that members take: for a tile, or for a file's chunks
+    repeated: dict[Term, float]  # users' functions, with how often each block of theirs is computed
 
     def renamed(self, new: Callable[[Any], Any]) -> "Tiling":
         """With terms replaced by their places in a stage, or the reverse."""
@@ -49,7 +51,8 @@ class Tiling(NamedTuple):
             return {new(x): value for x, value in old.items()}
 
         aliases = {new(x): keyed(rings) for x, rings in self.aliases.items()}
-        return self._replace(loops=keyed(self.loops), aliases=aliases, buffers=keyed(self.buffers))
+        loops, buffers, repeated = keyed(self.loops), keyed(self.buffers), keyed(self.repeated)
+        return self._replace(loops=loops, aliases=aliases, buffers=buffers, repeated=repeated)
 
     def outermost(self, sink: Term) -> int:
         """The dimension along which the tiles go slowest."""
@@ -156,7 +159,9 @@ class _Nest:
         }
         extents = tuple(loop.extent for loop in self._loops)
         decoded = sum(self._chunks(x, None) * x.spec.dtype.itemsize for x in self._files)
-        traits = self._is_free, in_order, aliases, decoded, buffers
+        calls = ((x, _tiles_sharing(self._needs[x])) for x in self._members if x.step.foreign)
+        repeated = {x: count for x, count in calls if count > _MOST_CALLS}
+        traits = self._is_free, in_order, aliases, decoded, buffers, repeated
         return Tiling(extents, by_sink, cost, scratch, *traits)
 
     def _outermost_first(self) -> list[Loop]:
@@ -336,6 +341,12 @@ class _Nest:
         )
         ring = (waiting + 1 + bool(waiting)) * elements(cell) * sink.spec.dtype.itemsize
         return None if waiting and NARROW * ring > sink.nbytes else ring * shifts
+
+
+def _tiles_sharing(box: Box) -> float:
+    """How many tiles need the same block, where a reshape lets them be smaller than it is."""
+    loops = ((x.loop.root, abs(x.scale)) for side in box for x in side if x.loop and x.scale)
+    return math.prod(min(x.count, max(1, 1 / (x.extent * scale))) for x, scale in loops)
 
 
 def _is_compiled(term: Term) -> bool:

@@ -1,0 +1,31 @@
+# A function is called hundreds of times on each chunk, and the job seems to hang
+
+Kind: hang. State: partly fixed.
+
+## How it showed
+
+`apply_ufunc(lambda b: b * 2, ...)` on 10 MB of Zarr in chunks of (30, 50, 40) took 0.2 s with no limit, and a minute under a `memory_limit` of 11 MiB.
+The answer was right. 212931b stalls in the same way.
+
+## Cause
+
+A result that is larger than the limit is computed again by each of its readers, a tile at a time. The chunks that a function returns are put together by a reshape,
+and the tiling went on cutting in the hope of a smaller buffer, down to (1, 10, 10). Each tile called the function on its whole chunk.
+
+## Fix
+
+A tiling now says which users' functions it would call more than 8 times on each block. If the batch may spill, such a result is stored. The repeats also count
+in a schedule's traffic, so one that streams and repeats is no longer preferred to one that spills.
+
+Still open: with `spill=False`, or too little disk, the repeats remain, since to store the result would refuse work that now ends. The cure is a tiling
+that never cuts inside a block. That changes the scratch, and so the refusals, of every stage with a reshape, and was not attempted.
+Up to 8 calls on a block are still allowed; 3.6 were seen for chunks of time series.
+
+## Cost
+
+Such a result, and the reordered copy of it that a reader may need, takes room on the spill disk. A job on 78 MiB spilled one to four times that, and took 1 to 3 s.
+
+## Tests
+
+`tests/plan/cases_bounds.py`: `a_function_is_called_about_once_a_chunk_if_its_result_does_not_fit`, and
+`a_function_is_called_about_once_a_chunk_with_no_spill`, which is expected to fail.
