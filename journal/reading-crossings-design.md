@@ -10,6 +10,7 @@ It was made from outside, by running whole scripts, after the fixes that followe
   Its sources were persisted and then removed or overwritten, and its workers killed.
 - 73 writes of seven kinds that met Ctrl-C, `cancel()` or a killed worker at a random moment. Each file was wholly old or wholly new, and no draft was left.
 - 68 random programs of files, `persist`, `release`, kills, `explain` and writes over sources, under random limits. 116 of moves and writes in place, with cancellations and a full spill disk.
+- An array that was given up for room, and then written over its source. `mode="w"` is refused for Zarr. The other modes write the right file; after NetCDF's, reading the array raises.
 - Calls under a handler gave the same bits as without one, for random numbers, writes in place, linear algebra and files. An unseeded function agreed with its own reads, and ran once.
 - Functions that use `open`, `netCDF4.Dataset`, `h5py.File` or `os.system`, imported before, during or after a look, or sent while one was open. Recoveries within a look.
 - Delayed writes with Dask hidden, for each engine, mode and kind of object. 28 all-to-alls with `FEW_PEERS` at 1. Products of views that had been written to, whenever their base went.
@@ -23,4 +24,4 @@ It was made from outside, by running whole scripts, after the fixes that followe
   with an HDF error. docs/data.md now says so. A lock of our own could not cover other threads' reads, and a write that hung would keep it.
 - When a worker is killed as it reads chunked NetCDF, its second process prints a `BrokenPipeError`. That does no harm, and was left.
 
-No existing test was changed or judged. Giving up an array for room, followed by a write over its source, was left to the random programs, which may not have reached it.
+No existing test was changed or judged.
