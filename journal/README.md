@@ -128,7 +128,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [The runs of the check of promises](promise-checks.md)
 - [Reading the fixes of the readings of writers and of waiting](reading-claim-fixes.md)
+- [A reading of the places where the fixes cross](reading-crossings-design.md)
+- [Trying to break the guards on shipped state](reading-guards-design.md)
 - [A reading of the fixes to the memory limit](reading-limit-design.md)
+- [A reading of the filter on a look's programs, and of the sums that guard spill](reading-look-programs-design.md)
 - [Reading the fixes for looks, persist, reads and spill](reading-looking-fixes.md)
 - [A reading of the fixes to looks, persisting, stale files and damaged spill](reading-looks-design.md)
 - [Reading the fixes to the memory of moves](reading-moves-design.md)
@@ -190,7 +193,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
-- [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
@@ -222,6 +224,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The first and last rows were swapped on a long mesh axis](bug-rows-swapped-on-a-long-axis.md)
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
+- [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md)
 - [Small differences from NumPy and xarray](bug-small-differences.md)
 - [Sparse weights for each depth give NaN everywhere](bug-sparse-weights-made-dense.md)
 - [`x = sin(x)` on damaged spill gives NaN](bug-spill-damaged-beneath-a-buffer.md)
@@ -254,6 +257,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Hangs
 
 - [A dead worker goes unreported while the driver plans or opens a file](bug-driver-did-not-watch-while-busy.md). **Partly fixed.**
+- [A function is called hundreds of times on each chunk, and the job seems to hang](bug-function-called-for-every-tile.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bug-cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bug-closing-held-up-the-error.md)
 - [Disks that copied from one another hung the store](bug-disks-deadlock.md)
