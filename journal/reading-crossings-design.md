@@ -21,7 +21,7 @@ It was made from outside, by running whole scripts, after the fixes that followe
 
 - [A function was called hundreds of times on each chunk](bug-function-called-for-every-tile.md) once its result passed the limit.
 - `to_netcdf` from four threads at once crashed the script, inside the NetCDF library, in one run of about ten. It crashed at 650ea22 too, and xarray fails at it with NumPy's data too,
-  with an HDF error. docs/data.md now says so. A lock of our own could not cover other threads' reads, and a write that hung would keep it.
+  with an HDF error. Such writes [now take turns](bug-netcdf-writes-from-threads.md).
 - When a worker is killed as it reads chunked NetCDF, its second process prints a `BrokenPipeError`. That does no harm, and was left.
 
 No existing test was changed or judged.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import sys
+import threading
 import traceback
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar
@@ -74,7 +75,25 @@ def as_errand(path: Any, arrays: Sequence[Array], write: Callable[[], _T]) -> _T
 
     path = os.path.join(working_folder.current(), os.path.expanduser(path))
     with telling_of_failures(programs):
-        return errands.Errand(path).run(work, stop)
+        return _in_turn(partial(errands.Errand(path).run, work, stop))
+
+
+_turns: dict[int, None] = {}  # the threads that wait to write, after the one that is writing
+os.register_at_fork(after_in_child=_turns.clear)
+
+
+def _in_turn(write: Callable[[], _T]) -> _T:
+    """HDF5 allows one thread at a time, and xarray defines a file's contents without its lock. The
+    turn is the caller's and not the errand's, so that a write which hangs cannot keep it."""
+    if errands.is_under_way() or (thread := threading.get_ident()) in _turns:
+        return write()  # It is part of a write, or a signal's handler that has interrupted one.
+    try:
+        _turns[thread] = None
+        while [*_turns, thread][0] != thread:
+            errands.wait_for_claim(0.01)
+        return write()
+    finally:
+        _turns.pop(thread, None)
 
 
 def dask_stopping_with_errand() -> dict[str, Any]:
