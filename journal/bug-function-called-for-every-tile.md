@@ -17,6 +17,8 @@ and the tiling went on cutting in the hope of a smaller buffer, down to (1, 10, 
 A tiling now says which users' functions it would call more than 8 times on each block. If the batch may spill, such a result is stored. The repeats also count
 in a schedule's traffic, so one that streams and repeats is no longer preferred to one that spills.
 
+At first that refused a job whose disk had room for a reordered copy of the source, but not for the result too. Such a batch is now planned once more, with the repeats.
+
 Still open: with `spill=False`, or too little disk, the repeats remain, since to store the result would refuse work that now ends. The cure is a tiling
 that never cuts inside a block. That changes the scratch, and so the refusals, of every stage with a reshape, and was not attempted.
 Up to 8 calls on a block are still allowed; 3.6 were seen for chunks of time series.
@@ -27,5 +29,5 @@ Such a result, and the reordered copy of it that a reader may need, takes room o
 
 ## Tests
 
-`tests/plan/cases_bounds.py`: `a_function_is_called_about_once_a_chunk_if_its_result_does_not_fit`, and
+`tests/plan/cases_bounds.py`: `a_function_is_called_about_once_a_chunk_if_its_result_does_not_fit`, `a_function_whose_result_fits_on_no_disk_is_not_refused`, and
 `a_function_is_called_about_once_a_chunk_with_no_spill`, which is expected to fail.

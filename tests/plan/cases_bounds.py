@@ -15,6 +15,7 @@ import warnings
 from pathlib import Path
 
 import numpy as np
+import pytest
 import zarr
 
 import skerry as sk
@@ -528,6 +529,24 @@ def a_function_is_called_about_once_a_chunk_if_its_result_does_not_fit():
     """docs/from-dask.md: `map_blocks` runs "once for each labelled chunk"."""
     check_calls_on_chunks(lambda x: x)
     check_calls_on_chunks(lambda x: x.sum(axis=0))
+
+
+@case("promise", seconds=90)
+def a_function_whose_result_fits_on_no_disk_is_not_refused():
+    """It would be called many times on each chunk, so it ends the job once a worker runs it."""
+    source = zarr.create_array("cube", data=np.ones((128, 100, 200)), chunks=(30, 50, 40))
+    driver = os.getpid()
+
+    def stop(block):
+        if os.getpid() != driver:
+            raise ValueError("the work has begun")
+        return block
+
+    with sk.Mesh(2, memory_limit=14 * MiB) as mesh:
+        mesh._program.ledger.disk = MiB
+        x = sk.open_zarr("cube").rechunk(source.chunks)
+        with pytest.raises(Exception, match="the work has begun"):
+            sk.map_blocks(stop, x, dtype=float).sum(axis=0).to_numpy()
 
 
 @known_bug

@@ -77,6 +77,15 @@ def _watched(look: Look, plan: Callable[..., _T], batch: Batch, *arguments: Any)
         is_over = True
 
 
+def _wishes(batch: Batch) -> list[Batch]:
+    """The ways to spill, best first. A step on its own needs the least scratch that there is. So
+    that is the last resort, and what spills under one limit is not refused under a larger."""
+    least = only_required(batch)
+    has_functions = any(getattr(call.step, "foreign", False) for call in batch.calls)
+    wishes = batch, least, least._replace(repeats=has_functions), least._replace(fuse=False)
+    return list(dict.fromkeys(wishes))
+
+
 def _fitted(
     graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], look: Look
 ) -> tuple[Batch, Schedule, list[Node]] | None:
@@ -84,11 +93,8 @@ def _fitted(
     spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in inside]
     rereadable = {k for k, node in enumerate(nodes) if node.rereadable}
     room = batch.limit - graph.nbytes + sum(node.nbytes for node in spare)
-    # A step on its own needs the least scratch that there is, whatever the limit. So that is the
-    # last resort, and what spills under one limit is not refused under a larger.
-    wishes = [batch, least := only_required(batch), least._replace(fuse=False)]
     closest: tuple[Schedule, int] | None = None  # that spills, and what it leaves held beforehand
-    for wished in dict.fromkeys(wishes) if batch.may_spill else ():
+    for wished in _wishes(batch) if batch.may_spill else ():
         fitted, planned = _watched(look, fit, wished, room, rereadable)
         idle = _to_disk(graph, nodes, planned, planned.peak - room, batch.limit)
         moved = sum(node.nbytes for node in idle)

@@ -46,6 +46,7 @@ class Batch(NamedTuple):
     rematerialised: frozenset[int] = frozenset()  # values that each reader computes for itself
     lean: bool = False  # nothing is stored that could be computed from what stays in any case
     spills: bool = False  # values go to disk, to keep the batch's own within the limit
+    repeats: bool = False  # a user's function is called again and again on a block, to spare disk
 
 
 @dataclass(eq=False)

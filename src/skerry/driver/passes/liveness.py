@@ -167,6 +167,8 @@ class Account:
 
     def _repeated(self) -> float:
         """The bytes that users' functions make, where each block is computed for many tiles."""
+        if self._batch.repeats:  # They have been accepted, and must not tip a choice towards disk.
+            return 0
         tilings = [unit.tiling for unit in self._units if unit.is_stage]
         tilings += (tiles for unit in self._units for _, tiles in unit.lazy.values())
         return sum(x.nbytes * count for own in tilings for x, count in own.repeated.items())
