@@ -26,3 +26,10 @@ None.
 
 `tests/io/store/test_risks.py`: `test_a_stand_ins_server_that_dies_as_a_save_begins_is_started_again`. `tests/cluster/test_nodes.py`:
 `test_a_node_does_not_kill_whoever_has_the_number_of_a_process_that_it_had`.
+
+## Seen again
+
+In one run of the suite, beside seven other people's tests and under a load of about 300 on 32 cores, a raylet got a SIGKILL three seconds after it had started, in
+`empty_machines_that_start_first_do_not_found_a_second_store`. That was after this fix, and the sender was not found. The test's ports could then be taken by
+another test, so they are now reserved, but nothing shows that to have been the cause. In the same run a head in `second_store_is_joined_to_the_first`
+did not answer for 20 s and left its cluster. Both raised, and lost nothing.
