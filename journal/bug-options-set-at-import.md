@@ -31,6 +31,9 @@ Nor is it in a dry run, or while another of the script's threads may be computin
 That leaves those functions, `local_map` and registered kernels, and a setting that matters only to other data than the sample. Real data would show more, but is not on the
 driver, and the function would still have to be run there for every block.
 
+An object that a package makes when first needed is changed on a worker once the function that hands it out has returned. That function may have a helper make it.
+Still open: one with no arguments that makes the object for its own use, and does not return it, runs with the defaults. No call ends between the making and the use.
+
 ## Cost
 
 See [the design](state-not-lines.md). Applying a function that calls Arrow took 0.2 to 0.4 s on a busy machine, and its first read 0.14 s. At 212931b they took 0.002 and 0.006 s.
@@ -41,4 +44,5 @@ Functions of NumPy, SciPy, gsw and the other known packages are not tried.
 
 `tests/api/test_options_set_at_import.py`, `test_state_of_packages.py` and `test_hidden_state.py`. `tests/api/cases_shipping.py`:
 `option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
-`setting_that_the_script_makes_in_c_by_any_name_holds`, and as a known bug, `setting_in_c_that_matters_only_to_real_data_holds`. `tests/api/test_samples.py`.
+`setting_that_the_script_makes_in_c_by_any_name_holds`, and as known bugs, `setting_in_c_that_matters_only_to_real_data_holds` and
+`option_of_an_object_that_a_package_makes_for_its_own_use_holds`. `tests/api/test_samples.py`.

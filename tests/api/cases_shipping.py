@@ -423,5 +423,28 @@ def setting_in_c_that_matters_only_to_real_data_holds():
         assert float(y.max()) == 30
 
 
+@known_bug
+@case("wrong", seconds=60)
+def option_of_an_object_that_a_package_makes_for_its_own_use_holds():
+    """A refusal would do too.
+
+    Cause: a worker changes such an object only when a function that makes it has returned it.
+    """
+    lines = "global _made", "if _made is None: _made = Options()"
+    making = "".join(f"    {line}\n" for line in lines)
+    Path("site-packages").mkdir()
+    Path("site-packages/gauge.py").write_text(
+        "class Options:\n    def __init__(self): self.gain = 1\n_made = None\n"
+        f"def options():\n{making}    return _made\n"
+        f"def gain():\n{making}    return _made.gain\n"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    gauge = __import__("gauge")
+    gauge.options().gain = 2
+    with sk.Mesh(1), contextlib.suppress(ValueError, RuntimeError):
+        found = sk.map_blocks(lambda a: a * gauge.gain(), sk.ones(4), dtype=float).to_numpy()
+        assert (found == 2).all(), f"it gave {found}"
+
+
 if __name__ == "__main__":
     main()

@@ -171,6 +171,8 @@ def test_what_the_script_changes_in_a_package_takes_effect(mesh, module, way):  
     [
         "_o = None\ndef get(*, k=0):\n global _o\n if _o is None: _o = C()\n return _o",
         "_o = None\ndef get():\n global _o\n _o = _o or C()\n return _o",
+        "_o = None\ndef _make():\n global _o\n _o = C()\n"
+        "def get():\n if _o is None: _make()\n return _o",
         "class D:\n _o = None\n @classmethod\n def get(c):\n  if c._o is None: c._o = C()\n"
         "  return c._o\nget = D.get",
     ],

@@ -103,14 +103,17 @@ def changes_globals(function: FunctionType) -> bool:
 
 
 def makers_of(holder: Any, name: str) -> list[FunctionType]:
-    """The functions of a module or a class that fill one of its attributes, and hand that out."""
+    """The functions of a module or a class that hand out one of its attributes, and fill it or
+    call a function that does."""
     is_module = not isinstance(holder, type)
     own = functions_in(holder.__name__) if is_module else functions_among([*vars(holder).values()])
+    users = {x: _writes_of(x.__code__) for x in own if name in x.__code__.co_names}
+    fillers = {x.__name__ for x, writes in users.items() if name in writes.names}
     return [
         x
-        for x in dict.fromkeys(own)
-        if name in x.__code__.co_names and not x.__closure__
-        if name in (writes := _writes_of(x.__code__)).names & writes.returned
+        for x, writes in users.items()
+        if name in writes.returned and not x.__closure__
+        if name in writes.names or not fillers.isdisjoint(x.__code__.co_names)
     ]
 
 
