@@ -130,6 +130,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes of the readings of writers and of waiting](reading-claim-fixes.md)
 - [A reading of the places where the fixes cross](reading-crossings-design.md)
 - [Trying to break the guards on shipped state](reading-guards-design.md)
+- [A reading of the fixes that had had none](reading-last-design.md)
 - [A reading of the fixes to the memory limit](reading-limit-design.md)
 - [A reading of the filter on a look's programs, and of the sums that guard spill](reading-look-programs-design.md)
 - [Reading the fixes for looks, persist, reads and spill](reading-looking-fixes.md)
@@ -287,6 +288,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The last task of a job array could not open a mesh](bug-last-task-of-a-job-array.md)
 - [A long collective in `local_map` is taken for a stuck mesh](bug-long-collective-was-a-false-alarm.md)
 - [`to_netcdf` failed if the script's working folder had been deleted](bug-netcdf-from-a-deleted-folder.md)
+- [`to_netcdf` from several threads crashes the script](bug-netcdf-writes-from-threads.md)
 - [A NumPy string as a name or a key failed the commit](bug-numpy-strings-as-names.md)
 - [A very large save could fail on the limits that `disks://` sets for one person](bug-one-persons-limits-fail-a-large-save.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
