@@ -181,3 +181,39 @@ These were read by someone who had not written them. None had to be put back.
 | `signal_on_a_busy_machine_leaves_no_netcdf_lock_held` strikes from any thread, and asserts that it struck | As strict. At 212931b it still hangs on xarray's lock |
 | Three cases lost the mark of a known bug | Their bodies are unchanged |
 | P62 gained a note of an exception | [A broken promise](bug-two-hops-send-more.md), since fixed. The note is gone, and no row's sentence has changed |
+
+## The check at dec3227
+
+It was made by someone who wrote none of the library. At most 13 of its drivers at a time shared 16 cores, so most worlds had only one. None had burners.
+No run was repeated.
+
+| Seed | World | Minutes | Load | Drivers | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 5102 | `cluster` | 6 | 4, 47 | `recover` | 883 | 52 | None |
+| 5103 | `servers` | 6 | 4, 46 | `raise` | 950 | 50 | None |
+| 5104 | `pair` | 6 | 4, 47 | `raise` | 953 | 40 | None |
+| 5105 | `standins` | 6 | 4, 48 | `tight` | 1,166 | 67 | None |
+| 5106 | `folder` | 6 | 46, 82 | Both analysts | 842 | 154 | None |
+| 5107 | `bucket` | 6 | 47, 86 | The analyst that recovers | 434 | 77 | None |
+| 5108 | `slurm` | 6 | 48, 88 | The analyst that recovers | 11 | 4 | **P34: 1** |
+| 5109 | `cluster` | 3 | 57, 35 | All | 1,507 | 85 | None |
+| 5110 | `servers` | 3 | 57, 67 | `recover` and both analysts | 1,043 | 106 | None |
+| 5101 | The campaign: `files`, `spill`, `cluster-mpi` | 10 | 4, 58 | Three in each lane | 6,498 | 150 | None |
+
+**Seed 5108 broke P34**, in one of two plays of `lost_worker_near_the_time_limit`. A worker was killed about 20 s before the limit, as a step of 52 s began.
+49 s later the call raised "Slurm job 8 ran out of time, and none of its work could be checkpointed, so the next would get no further".
+These are the signs of [a late recovery that is taken for futile](bug-late-recovery-taken-for-futile.md), which is marked as fixed. It has no case of its own yet.
+
+The campaign had no Slurm lane. `folder` and `bucket` acknowledged only two saves each, and `slurm` none. `pair` acknowledged 36 and refused 150,
+while voters were replaced eleven times.
+
+### A second reading of changed tests
+
+| Change | Verdict |
+|---|---|
+| The sweep's short lease applies only to "pause" (704a3df) | As strict in what it asserts. It is 4 s, of which a writer uses 3. Under the other harms a lease no longer lapses, so a lapse together with Ctrl-C or a lost worker is not tried, as it was by chance |
+| The sweep excuses an absent `.zmetadata` (efc81da) | **Looser than it need be.** It excuses any list that yields no variable, so also an empty or damaged one, and one that goes after the second writer has *replaced* the store. A form that excuses only a missing key, and only after a second write of a region, passed all 40 steps of "w 2" under "pause" on both `fsspec` and `s3`. Only step 24 needed it. So nothing is hidden today, but that form should replace this one |
+| `test_a_daemon_may_write_once…` starts a new session (6259815) | **Narrower, on purpose.** The assertion is the same, but the old workload, a child in the same session, is now refused. `test_a_program_that_outlasts_the_look_changes_only_its_own_files` asserts that, and the bug's file records the cost |
+| `tests/plan/test_moves.py` (eb2dec6) | Stricter. Two hops are gone, and exactly 511/512 of the bytes must move in six cases, where one case allowed nearly twice the array. Phases and scratch are bounded too. `test_every_piece_arrives` checks the values, with `FEW_PEERS` at 1 |
+| `test_a_collective_check` (98bc3da) | As strict. The damage, the trials and the assertion are the same, and it calls the functions that the workers call |
+| `free_ports` (7ad32ac) | As strict. It asserts nothing, and changes no limit or timing |
