@@ -203,6 +203,8 @@ No run was repeated.
 **Seed 5108 broke P34**, in one of two plays of `lost_worker_near_the_time_limit`. A worker was killed about 20 s before the limit, as a step of 52 s began.
 49 s later the call raised "Slurm job 8 ran out of time, and none of its work could be checkpointed, so the next would get no further".
 These are the signs of [a late recovery that is taken for futile](bug-late-recovery-taken-for-futile.md), which is marked as fixed. It has no case of its own yet.
+The likely cause, from reading and not from a trial: Slurm ended the job about 29 s after its limit, and `look` in `driver/recovery/time_limit.py` counts that overtime
+as work at risk. So 49 s passed `_BUSY` (0.8) of a whole job, though the step would have fitted in the next. The existing case is open to the same chance.
 
 The campaign had no Slurm lane. `folder` and `bucket` acknowledged only two saves each, and `slurm` none. `pair` acknowledged 36 and refused 150,
 while voters were replaced eleven times.
