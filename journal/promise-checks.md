@@ -214,7 +214,7 @@ while voters were replaced eleven times.
 | Change | Verdict |
 |---|---|
 | The sweep's short lease applies only to "pause" (704a3df) | As strict in what it asserts. It is 4 s, of which a writer uses 3. Under the other harms a lease no longer lapses, so a lapse together with Ctrl-C or a lost worker is not tried, as it was by chance |
-| The sweep excuses an absent `.zmetadata` (efc81da) | **Looser than it need be.** It excuses any list that yields no variable, so also an empty or damaged one, and one that goes after the second writer has *replaced* the store. A form that excuses only a missing key, and only after a second write of a region, passed all 40 steps of "w 2" under "pause" on both `fsspec` and `s3`. Only step 24 needed it. So nothing is hidden today, but that form should replace this one |
+| The sweep excuses an absent `.zmetadata` (efc81da) | **Looser than it need be.** It excuses any list that yields no variable, so also an empty or damaged one, and one that goes after the second writer has *replaced* the store. A form that excuses only a missing key, and only after a second write of a region, passed all 40 steps of "w 2" under "pause" on both `fsspec` and `s3`. Only step 24 needed it. So nothing is hidden today, and that form has since replaced this one |
 | `test_a_daemon_may_write_once…` starts a new session (6259815) | **Narrower, on purpose.** The assertion is the same, but the old workload, a child in the same session, is now refused. `test_a_program_that_outlasts_the_look_changes_only_its_own_files` asserts that, and the bug's file records the cost |
 | `tests/plan/test_moves.py` (eb2dec6) | Stricter. Two hops are gone, and exactly 511/512 of the bytes must move in six cases, where one case allowed nearly twice the array. Phases and scratch are bounded too. `test_every_piece_arrives` checks the values, with `FEW_PEERS` at 1 |
 | `test_a_collective_check` (98bc3da) | As strict. The damage, the trials and the assertion are the same, and it calls the functions that the workers call |

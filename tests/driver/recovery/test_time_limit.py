@@ -40,6 +40,19 @@ def test_a_request_to_move_that_outlasts_its_job_does_not_give_up_the_next():
     assert len(released) == 1
 
 
+@pytest.mark.parametrize(("began_with", "is_futile"), [(20, False), (60, True)])
+def test_a_jobs_overtime_does_not_make_the_next_seem_futile(began_with, is_futile):
+    """Slurm ends a job of a minute 29 s late. Its last workers had all of it, or only its end."""
+    session = Stub(failure=None, finished=0, busy=True, worked=0.0, secured=0.0)
+    supervisor = Stub(failure=None, newest=session, current=None)
+    launcher = Stub(can_renew=True, ends=time.monotonic() + 60)
+    limit = TimeLimit(Stub(), supervisor, Stub(), launcher)
+    limit.look()
+    launcher.ends, session.worked = time.monotonic() - 29, began_with + 29
+    limit.look()
+    assert launcher.is_futile == is_futile
+
+
 @pytest.mark.parametrize("shards", [2.2, 5.5])
 def test_short_batches_do_not_get_a_job_that_fits_refused(shards):
     shape = reanalysis.SIZES["medium"]

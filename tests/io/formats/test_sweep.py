@@ -108,6 +108,11 @@ def views(kind, store):
     return [own, listed]
 
 
+def has_list(store):
+    root = zarr.open_group(store, mode="r", use_consolidated=False).store_path
+    return zarr.core.sync.sync((root / ".zmetadata").exists())
+
+
 def is_same(one, other):
     alike = (np.array_equal(one[name], other[name], equal_nan=True) for name in one)
     return one.keys() == other.keys() and all(alike)
@@ -158,7 +163,7 @@ class Trials:
             return
         self.check_as_it_stands()
         if harm == "pause":
-            self.overtake(sweep.second_write(self.kind, replaces=moment % 2))
+            self.overtake(replaces=moment % 2)
         elif harm == "kill":
             self.script.kill()
             self.write_again()
@@ -202,7 +207,8 @@ class Trials:
         elif self.store_kind == "folder":
             assert is_one_of([own], *states)
 
-    def overtake(self, second):
+    def overtake(self, replaces):
+        second = sweep.second_write(self.kind, replaces)
         is_disk = self.store_kind in ("folder", "nfs")
         self.patch.setattr(folders, "PATIENCE", 0.2 if is_disk else sweep.LEASE)
         # In an object store, a group that is being replaced is for a while on no list.
@@ -226,7 +232,8 @@ class Trials:
             if has_second:
                 written = {name for name in states[0] if all(name in x for x in states)}
                 # Zarr 2's list is a file of its own, which comes last. xarray reads without it.
-                opened = found[:1] if self.kind == "w 2" and not (is_disk or found[1]) else found
+                may_lack_list = self.kind == "w 2" and not (is_disk or replaces)
+                opened = found[:1] if may_lack_list and not has_list(self.store) else found
                 assert all(written <= view.keys() for view in opened), outcome
 
     def write_again(self):

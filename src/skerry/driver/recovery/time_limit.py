@@ -60,7 +60,8 @@ class TimeLimit:
         if not session.busy or session.finished != self._finished:
             self._finished, self._advanced = session.finished, now
         self._whole_job = max(self._whole_job, launcher.ends - now)
-        launcher.is_futile = session.worked - session.secured > _BUSY * self._whole_job
+        lasted = self._whole_job + max(0.0, now - launcher.ends)  # Slurm ends a job a little late.
+        launcher.is_futile = session.worked - session.secured > _BUSY * lasted
         if session is not self._supervisor.current:  # It is still replaying.
             self._ready, self._longest_batch = now, 0.0
         elif not self._has_tried and now > launcher.ends - self._margin():
