@@ -219,3 +219,8 @@ while voters were replaced eleven times.
 | `tests/plan/test_moves.py` (eb2dec6) | Stricter. Two hops are gone, and exactly 511/512 of the bytes must move in six cases, where one case allowed nearly twice the array. Phases and scratch are bounded too. `test_every_piece_arrives` checks the values, with `FEW_PEERS` at 1 |
 | `test_a_collective_check` (98bc3da) | As strict. The damage, the trials and the assertion are the same, and it calls the functions that the workers call |
 | `free_ports` (7ad32ac) | As strict. It asserts nothing, and changes no limit or timing |
+
+### Seed 5108 again, at ce2e7bc
+
+After [the fix](bug-late-recovery-taken-for-futile.md), its author ran the same command once: 11 calls, 4 faults, both plays of that episode, and no violation.
+How late Slurm ends a job is a matter of chance, so the test of the fix gives it 29 s. Nobody else has tried to break that fix.
