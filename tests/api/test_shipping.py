@@ -700,13 +700,13 @@ def test_a_set_is_never_taken_for_something_else(mesh, module):
 @pytest.mark.parametrize(
     "statement, text",
     [
-        ("from importlib import resources", "resources.files('seas').joinpath('k').read_text()"),
+        ("from importlib import resources", "resources.files('bays').joinpath('k').read_text()"),
         ("from importlib.resources import files", "(files(__package__) / 'k').read_text()"),
-        ("import pkgutil", "pkgutil.get_data('seas', 'k')"),
+        ("import pkgutil", "pkgutil.get_data('bays', 'k')"),
     ],
 )
 def test_a_function_finds_the_data_of_its_package(mesh, module, tmp_path, statement, text):
-    module("", "seas.__init__")
-    (tmp_path / "checkout/seas/k").write_text("3")
-    model = module(f"{statement}\ndef scale(a): return a * float({text})", "seas.model")
+    module("", "bays.__init__")
+    (tmp_path / "checkout/bays/k").write_text("3")
+    model = module(f"{statement}\ndef scale(a): return a * float({text})", "bays.model")
     assert mapped(model.scale) == 3
