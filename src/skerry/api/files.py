@@ -147,7 +147,7 @@ def to_zarr(
         sinks.confirm(value)
     check = replacing.check_is_one_array if overwrite else replacing.check_is_still_vacant
     attempt = metadata_last.MetadataLast(store)
-    with replacing.draft_for(place, parents) as new, attempt.abandoned_on_error():
+    with replacing.draft_for(place, parents, [x.mesh]) as new, attempt.abandoned_on_error():
         attempt.write_within(new.draft.path)
         staged = attempt.stage(zarrs.placed_at(model, new.draft), everything)
         sinks.write(sinks.Job(value, ZarrTarget(staged), everything))

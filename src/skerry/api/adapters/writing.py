@@ -5,7 +5,7 @@ import os
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextvars import ContextVar
 from functools import partial
 from types import FrameType
@@ -24,8 +24,16 @@ Box = tuple[slice, ...]
 _T = TypeVar("_T")
 
 
-def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **kwargs: Any) -> Any:
-    """Dask's `store`. With `compute=False`, the caller wants a delayed call that will write."""
+def store(
+    sources: Any,
+    targets: Any,
+    lock: Any = None,
+    regions: Any = None,
+    then: Callable[[], object] = lambda: None,
+    **kwargs: Any,
+) -> Any:
+    """Dask's `store`. With `compute=False`, the caller wants a delayed call that will write.
+    `then` writes what else there is, as a part of the same write."""
     if kwargs.get("return_stored"):
         raise NotImplementedError("on a mesh, there is no return_stored; open the target anew")
     if isinstance(sources, Array):
@@ -42,6 +50,7 @@ def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **k
                 left.setdefault(x.mesh, []).append((x, target, region))
         for jobs in left.values():
             write_into(*map(list, zip(*jobs)))
+        then()
 
     if kwargs.get("compute", True):
         return write_all()
@@ -51,13 +60,17 @@ def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **k
     return delayed(DelayedWrite(write), file and file.close)
 
 
-def as_errand(path: Any, arrays: Sequence[Array], write: Callable[[], _T]) -> _T:
+def as_errand(
+    path: Any, arrays: Sequence[Array], write: Callable[[], _T], needed: Iterable[Any] = ()
+) -> _T:
     """Write a NetCDF file from `arrays`. The libraries do that in the thread that calls them, so
-    all of it is an errand. A signal that ends our wait cancels the mesh's part."""
+    all of it is an errand. A signal that ends our wait cancels the mesh's part. It stays on
+    this thread if that holds a lock which it will need, such as one of `needed`."""
     programs = {x._program for x in arrays}
     for program in programs:
         program.refuse_handlers()
     locks: list[Any] = [program.lock for program in programs]
+    locks += (lock for lock in needed if hasattr(lock, "_is_owned"))
     if h5py := sys.modules.get("h5py._objects"):  # it holds its own while it visits a file
         locks.append(h5py.phil)
     if any(lock._is_owned() for lock in locks) or not file_drafts.is_local(path):
@@ -106,8 +119,25 @@ def dask_stopping_with_errand() -> dict[str, Any]:
     return {"callbacks": [*Callback.active, before_each_task]}
 
 
+def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
+    """A call that fills Dask's variables of a NetCDF template. None of its tasks outlasts it, as a
+    late one would open the file by its name, where the old one may be back."""
+    import dask.base
+    import dask.system
+    import dask.threaded
+
+    scheduler = dask.base.get_scheduler() or "threads"
+
+    def fill() -> None:
+        threads = dask.config.get("num_workers", None) or dask.system.CPU_COUNT
+        with dask.threaded.ContextAwareThreadPoolExecutor(threads) as pool:
+            store(compute=True, scheduler=scheduler, pool=pool, **dask_stopping_with_errand())
+
+    return fill
+
+
 def _filling(target: Any, write: Callable[[], None]) -> Callable[[], None]:
-    """If `target` is in a NetCDF template that has replaced a file, a failure brings that back."""
+    """If `target` is in a NetCDF template, a failure brings back any file that it replaced."""
     if (template := file_drafts.templates.pop(path_behind(target) or "", None)) is None:
         return write
     target.datastore.sync()  # as xarray is about to, which must not look like another's change

@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+from xarray.backends.locks import get_dask_scheduler
 from xarray.namedarray.daskmanager import DaskManager
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
@@ -166,13 +167,20 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         """Any of Dask's arrays among them are left to Dask."""
         if isinstance(sources, Array) or not any(map(is_dasks, sources)):
             return writing.store(sources, targets, **kwargs)
-        jobs, writes = list(zip(sources, targets, kwargs.pop("regions"), strict=True)), []
-        for manager in (self, DaskManager()):
+        jobs, dask = list(zip(sources, targets, kwargs.pop("regions"), strict=True)), DaskManager()
+
+        def store_by(manager: Any, **options: Any) -> Any:
             theirs = [job for job in jobs if manager.is_chunked_array(job[0])]
             arrays, files, regions = map(list, zip(*theirs))
-            own = {} if manager is self else writing.dask_stopping_with_errand()
-            writes.append(manager.store(arrays, files, regions=regions, **kwargs, **own))
-        return writes
+            return manager.store(arrays, files, regions=regions, **kwargs | options)
+
+        is_later = not kwargs.get("compute", True)
+        if is_later and xarray_files.path_behind(targets[0]) and get_dask_scheduler() == "threaded":
+            return store_by(self, then=writing.dasks_part(functools.partial(store_by, dask)))
+        return [
+            store_by(self),
+            store_by(dask, **{} if is_later else writing.dask_stopping_with_errand()),
+        ]
 
     def get_auto_chunk_size(self) -> int:
         return AUTO_BYTES

@@ -14,8 +14,9 @@ from functools import partial
 from typing import Any
 
 import xarray
-from xarray.backends.common import _normalize_path
+from xarray.backends.common import BackendArray, _normalize_path
 from xarray.backends.zarr import _choose_default_mode
+from xarray.core.indexing import ExplicitlyIndexed
 from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_looking
@@ -50,6 +51,17 @@ def _nodes_of(data: Any) -> Any:
 def _arrays_of(data: Any) -> list[Any]:
     held = (array_in([x]) for node in _nodes_of(data) for x in node.variables.values())
     return [x for x in held if x is not None]
+
+
+def _locks_of(datasets: Any) -> Iterator[Any]:
+    """Those under which xarray will read the variables that are still in their files."""
+    nodes = (node for data in datasets for node in _nodes_of(data))
+    for variable in (x for node in nodes for x in getattr(node, "variables", {}).values()):
+        layer = variable._data
+        while isinstance(layer, (ExplicitlyIndexed, BackendArray)):
+            lock = getattr(getattr(layer, "datastore", layer), "lock", None)
+            yield from getattr(lock, "locks", [lock])
+            layer = getattr(layer, "array", None)
 
 
 def _shared_in(data: Any) -> set[str]:
@@ -99,7 +111,7 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
         refuse_to_clear_a_source(arrays, target)
         if not call["compute"] and not replacing.is_vacant(target):
             refuse_a_template_over_a_source(arrays, location)
-        return _replace_zarr(original, call, store, place, target)
+        return _replace_zarr(original, call, store, place, target, arrays)
     metadata_last.refuse_if_half_replaced(store.tree, target.path)
     if target.path and groups.group_at(target) is None:
         call["zarr_format"] = groups.format_within(groups.above(target), call["zarr_format"])
@@ -121,7 +133,9 @@ def _folder_of(store: Any) -> str | None:
     return path if file_drafts.is_local(path := store.removeprefix("file://")) else None
 
 
-def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: Any) -> Any:
+def _replace_zarr(
+    original: Function, call: Any, store: Any, root: Any, target: Any, arrays: list[Any]
+) -> Any:
     """xarray would begin by deleting `target`, so it is given an empty draft in its place."""
     import zarr
 
@@ -136,7 +150,8 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
         if consolidates and not is_root:
             metadata_last.consolidate(root, target, version)
 
-    with replacing.draft_for(target, parents) as new, store.abandoned_on_error():
+    meshes = {x.mesh for x in arrays}
+    with replacing.draft_for(target, parents, meshes) as new, store.abandoned_on_error():
         store.write_within(new.draft.path)
         draft = type(target)(store, new.draft.path)
         elsewhere = {"store": draft, "group": None, "consolidated": False, "mode": "w-"}
@@ -201,7 +216,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
         with _draft_of(path, call["mode"], [data]) as draft:
             return original(**call | {name: draft})
 
-    return as_errand(path, arrays, write)
+    return as_errand(path, arrays, write, _locks_of([data]))
 
 
 def _check_template(arrays: list[Any], path: str) -> None:
@@ -244,7 +259,8 @@ class _Postponed:
                     file._original(**file._call | {"path_or_file": draft, "multifile": False})
 
         if batch:
-            as_errand(paths[0], [x for data in datasets for x in _arrays_of(data)], write)
+            arrays = [x for data in datasets for x in _arrays_of(data)]
+            as_errand(paths[0], arrays, write, _locks_of(datasets))
 
     def close(self) -> None:
         pass
@@ -272,13 +288,11 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
         local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
         for path in local:  # one may be the source of another
             _check_template(arrays, path)
-        delayed = original(**call)
-        for path in local:
-            file_drafts.note_template(path)
-        return delayed
+        with file_drafts.templates_at(local):
+            return original(**call)
 
     def write() -> Any:
         with _drafts_of(paths, call["mode"], datasets) as drafts:
             return original(**call | {"paths": drafts})
 
-    return as_errand(next(iter(paths), None), arrays, write)
+    return as_errand(next(iter(paths), None), arrays, write, _locks_of(datasets))

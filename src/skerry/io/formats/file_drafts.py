@@ -14,7 +14,7 @@ import shutil
 import stat
 import weakref
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -57,7 +57,7 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
     own = os.path.basename(path)  # the draft keeps this name, from which the format is chosen
     with contextlib.ExitStack() as stack:
         parent = stack.enter_context(closing(folders.reach_folder(above)))
-        folder = stack.enter_context(_closed_folder(parent, hidden))
+        folder = _closed_folder(stack, parent, hidden)
         before, given = _version(parent, name), folders.path_of(folder, own)
         if copy and before:
             old = stack.enter_context(_kept_from_writers(parent, name, path))
@@ -84,35 +84,40 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
 
 
 class Template:
-    """A file that is made now, in place of an old one, and filled later. Until then the old one is
-    kept beside it, in a folder that is not named as litter. It goes when this object does."""
+    """A file that is made now and filled later. Until then any old one is kept beside it, in a
+    folder that is not named as litter. That goes when this object does."""
 
     def __init__(self, final: str, copy: bool) -> None:
+        allow_many_files()
         above, self._name = os.path.split(final)
         self._parent, aside = folders.reach_folder(above), OLD + secrets.token_hex(4)
         self._kept = contextlib.ExitStack()
         self._kept.enter_context(closing(self._parent))
-        self._folder = self._kept.enter_context(_closed_folder(self._parent, aside))
         self._release = weakref.finalize(self, self._kept.close)
         self._release.atexit = False  # a script that fails before it computes must leave it
         self._final, self._aside, self._has_failed = final, os.path.join(above, aside), False
-        self._version: object = None  # of the template, once xarray has made it
+        self._version: tuple[int, ...] | None = None  # of the template, once xarray has made it
+        self._folder: int | None = None  # which has the old file
+        if os.path.exists(final):
+            self._keep_old_file(_closed_folder(self._kept, self._parent, aside), copy)
+
+    def _keep_old_file(self, folder: int, copy: bool) -> None:
+        self._folder = folder
         try:
-            os.link(self._name, self._name, src_dir_fd=self._parent, dst_dir_fd=self._folder)
+            os.link(self._name, self._name, src_dir_fd=self._parent, dst_dir_fd=folder)
         except OSError:  # some file systems have no links, or allow none to another person's file
-            kept = shutil.copyfile(final, folders.path_of(self._folder, self._name))
+            kept = shutil.copyfile(self._final, folders.path_of(folder, self._name))
             with closing(os.open(kept, os.O_RDONLY)) as file:
                 _copy_permissions(self._parent, self._name, file)
                 folders.sync(file)
-        folders.sync(self._folder)
+        folders.sync(folder)
         try:
-            with draft_of_file(final, copy) as draft:  # so that the two are different files
+            with draft_of_file(self._final, copy) as draft:  # so that the two are different files
                 os.close(os.open(draft, os.O_CREAT, 0o666))
         except Exception:
             if copy:  # then the file has its old content, whichever of the two it is
                 self._release()
             raise
-        self._inode = os.lstat(self._name, dir_fd=self._parent).st_ino
 
     @property
     def is_unfilled(self) -> bool:
@@ -122,15 +127,23 @@ class Template:
         if self.is_unfilled:
             self._version = _version(self._parent, self._name)
 
+    def _is_in_place(self) -> bool:
+        return bool(self._version and os.stat(self._final).st_ino == self._version[0])
+
     def put_back(self) -> None:
         self._has_failed = True
-        os.replace(self._name, self._name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
+        if self._folder is None:
+            with contextlib.suppress(OSError):
+                if self._version is None or self._is_in_place():
+                    os.unlink(self._name, dir_fd=self._parent)
+        else:
+            os.replace(self._name, self._name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
         self._release()
 
     @contextlib.contextmanager
     def filled(self, close: Callable[[], None]) -> Iterator[None]:
         """For the block that fills it. `close` makes the library write all that it holds."""
-        if self._has_failed or os.stat(self._final).st_ino != self._inode:
+        if self._has_failed or not self._is_in_place():
             raise StoreError(f"the template at {self._final} has been replaced; write it anew")
         if not self.is_unfilled:
             yield
@@ -140,10 +153,14 @@ class Template:
             yield
             close()
             folders.sync_path(self._name, self._parent)
+            with contextlib.suppress(PermissionError):
+                folders.sync_path(".", self._parent)
         except BaseException as error:
+            if self._folder is None:  # nothing was lost, and it may be filled again
+                raise
             with contextlib.suppress(Exception):
                 close()
-            if is_alone and os.stat(self._final).st_ino == self._inode:
+            if is_alone and self._is_in_place():
                 self.put_back()
             else:  # something else has been written there, which must stay
                 _kept_for_good.append(self)
@@ -162,7 +179,7 @@ def template_at(path: str, copy: bool) -> Iterator[None]:
     """For a block in which xarray writes all but the data of the file at `path`, which starts as a
     `copy` of the old one if that is wanted. Another group of a template joins it where it lies."""
     final = destination_of(path)
-    if not (os.path.exists(final) and _may_be_replaced(final)):
+    if os.path.exists(final) and not _may_be_replaced(final):
         yield
         return
     is_open = copy and _is_written_by("self", final)
@@ -171,7 +188,7 @@ def template_at(path: str, copy: bool) -> Iterator[None]:
             f"{path} is open for writing, and NetCDF 3 allows only one writer. Compute the earlier "
             f"write or close the file, and append again"
         )
-    if is_open or (copy and _is_unfilled(path)):
+    if is_open or (copy and _is_unfilled(path) and os.path.exists(final)):
         yield
         return
     template = templates[path] = _unfilled[path] = Template(final, copy)
@@ -203,10 +220,21 @@ def _is_written_by(processes: str, final: str) -> bool:
     return False
 
 
-def note_template(path: str) -> None:
-    """xarray has written the last of it, so any change from now on is somebody else's."""
-    if template := _unfilled.get(path):
-        template.note_version()
+@contextlib.contextmanager
+def templates_at(paths: Sequence[str]) -> Iterator[None]:
+    """For a block that makes several. If it raises, nobody can fill those that it has made."""
+    earlier = [_unfilled.get(path) for path in paths]
+    try:
+        yield
+    except BaseException:
+        for path, before in zip(paths, earlier, strict=True):
+            if (template := _unfilled.get(path)) and template is not before:
+                if template.is_unfilled:
+                    template.put_back()
+                templates.pop(path, None)
+        raise
+    for template in filter(None, map(_unfilled.get, paths)):
+        template.note_version()  # any change from now on is somebody else's
 
 
 def _may_be_replaced(final: str) -> bool:
@@ -242,27 +270,30 @@ def destination_of(path: Any) -> str:
         return os.path.join(os.readlink(f"/proc/self/fd/{above}"), os.path.basename(path))
 
 
-@contextlib.contextmanager
-def _closed_folder(parent: int, name: str) -> Iterator[int]:
-    os.mkdir(name, 0o700, dir_fd=parent)
-    try:
-        flags = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
-        with closing(os.open(name, flags, dir_fd=parent)) as folder:
-            # A file system may give our files another owner, so one of them is the yardstick.
-            with closing(os.open(name, os.O_CREAT | os.O_EXCL, dir_fd=folder)) as file:
-                is_ours = os.fstat(file).st_uid == os.fstat(folder).st_uid
-            os.unlink(name, dir_fd=folder)
-            if not is_ours or os.listdir(folder):
-                raise StoreError(f"the draft {name} was replaced by another program; write again")
-            try:
-                yield folder
-            finally:
-                with contextlib.suppress(OSError):
-                    for left in os.listdir(folder):
-                        os.unlink(left, dir_fd=folder)
-    finally:
+def _closed_folder(stack: contextlib.ExitStack, parent: int, name: str) -> int:
+    """It is removed only when `stack` is closed. A generator would also do that as Python ends."""
+
+    def remove() -> None:
         with contextlib.suppress(OSError):
             os.rmdir(name, dir_fd=parent)
+
+    def empty() -> None:
+        with contextlib.suppress(OSError):
+            for left in os.listdir(folder):
+                os.unlink(left, dir_fd=folder)
+
+    os.mkdir(name, 0o700, dir_fd=parent)
+    stack.callback(remove)
+    flags = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
+    folder = stack.enter_context(closing(os.open(name, flags, dir_fd=parent)))
+    # A file system may give our files another owner, so one of them is the yardstick.
+    with closing(os.open(name, os.O_CREAT | os.O_EXCL, dir_fd=folder)) as file:
+        is_ours = os.fstat(file).st_uid == os.fstat(folder).st_uid
+    os.unlink(name, dir_fd=folder)
+    if not is_ours or os.listdir(folder):
+        raise StoreError(f"the draft {name} was replaced by another program; write again")
+    stack.callback(empty)
+    return folder
 
 
 @contextlib.contextmanager

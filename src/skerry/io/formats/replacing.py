@@ -17,7 +17,7 @@ import errno
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any
 
 import zarr
@@ -54,6 +54,8 @@ class Replacement:
         self.litter = [posixpath.basename(draft)]  # what to remove from the place afterwards
         self.has_replaced = False
         self.lobby: exchanging.Lobby | None = None
+        # Whether workers that were given up may still have the draft's folders open.
+        self.has_strays: Callable[[], bool] = lambda: False
 
     def swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
         """`check` may refuse to replace what is there now. `finish` completes the groups above."""
@@ -62,6 +64,8 @@ class Replacement:
     def _swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
         tree, place = self.tree, self.place
         tree.check_is_untouched(self.draft.path)
+        if isinstance(tree, Disk) and self.has_strays():
+            self._move_to_new_folders()
         outer = [group for group in self.parents if group.store is not place.store]
         with trees.claimed(tree, [place.path], outer or groups.outside(place.store)):
             tree.check_is_untouched(self.draft.path)
@@ -77,6 +81,17 @@ class Replacement:
             else:
                 self._swap_on_disk(self.held, finish)
             self.has_replaced = True
+
+    def _move_to_new_folders(self) -> None:
+        """The draft's folders are to become the node's, so a worker that woke with one of them open
+        would put its chunk over whatever had been written there since."""
+        tree, old = self.tree, self.draft.path
+        self.draft = StorePath(self.place.store, tree.begin_draft(self.place.path, True))
+        self.litter.append(posixpath.basename(self.draft.path))
+        whole = [key for key in tree.keys(old) if not (is_ours(key) or key.endswith(".partial"))]
+        tree.publish(old, self.draft.path, whole)
+        tree.check_is_untouched(old)
+        tree.remove(old)
 
     def remove_litter(self) -> None:
         tree, folder = self.tree, self.place.path
@@ -217,8 +232,11 @@ class Replacement:
 
 
 @contextlib.contextmanager
-def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
-    """The block makes a whole array or group in the draft, and then swaps it in."""
+def draft_for(
+    place: Any, parents: Sequence[Any], meshes: Collection[Any] = ()
+) -> Iterator[Replacement]:
+    """The block makes a whole array or group in the draft, from `meshes`, and then swaps it in."""
+    recoveries = [mesh.recoveries for mesh in meshes]
     tree = trees.tree_of(place.store)
     place.store._check_writable()
     made = contextlib.ExitStack()
@@ -231,6 +249,7 @@ def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
             _refuse_a_link_to_other_files(join(tree.root, place.path).rstrip("/"), held)
         replacement = Replacement(tree, place, parents, tree.begin_draft(place.path, True))
         replacement.held = held
+        replacement.has_strays = lambda: recoveries != [mesh.recoveries for mesh in meshes]
         made.callback(replacement.remove_litter)
         return replacement
 

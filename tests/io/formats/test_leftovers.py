@@ -1,0 +1,137 @@
+"""What is left of a write that went wrong, such as a worker or a template, does no harm later."""
+
+import contextlib
+import os
+import signal
+import threading
+
+import dask.array
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+from skerry.driver.data import sinks
+from skerry.io.formats import folders, trees
+from tests.io.formats.test_publishing import OLD, archive, dataset, ours
+
+pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
+
+
+@pytest.mark.parametrize("writer", ["xarray", "skerry"])
+@pytest.mark.parametrize("can_exchange", [True, False])
+def test_a_worker_that_a_write_went_on_without_cannot_reach_the_new_store(
+    tmp_path, monkeypatch, request, writer, can_exchange
+):
+    """Its machine was paused with a chunk's folder open, so the mesh could not end it."""
+    if not can_exchange:
+        request.getfixturevalue("without_exchange")
+    target, write, strays = archive(tmp_path / "out"), sinks.write, []
+
+    def without_a_worker(*jobs):
+        array = next(job.target._array for job in jobs if "/sst/" in job.target.location)
+        entry = trees.tree_of(array.store).entry(f"{array.path}/c/0/0")
+        strays.append(stack.enter_context(entry))
+        open(folders.path_of(strays[0][2], "0.4f.partial"), "wb").close()
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        return write(*jobs)
+
+    with sk.Mesh(2, on_failure="recover") as mesh, contextlib.ExitStack() as stack:
+        with monkeypatch.context() as patch:
+            patch.setattr(sinks, "write", without_a_worker)
+            if writer == "xarray":
+                ours(OLD + 10).to_zarr(target, mode="w")
+            else:
+                sk.to_zarr(sk.asarray(OLD + 10), target / "sst", chunks=(2, 2), overwrite=True)
+        assert_array_equal((sst := zarr.open_array(target / "sst"))[...], OLD + 10)
+        late = (target / "sst/c/0/0").read_bytes()
+        sst[...] = OLD + 20
+        ((_, name, folder),) = strays
+        with contextlib.suppress(FileNotFoundError), open(folders.path_of(folder, name), "wb") as f:
+            f.write(late)
+    assert_array_equal(sst[...], OLD + 20)
+    assert not [*tmp_path.rglob("*skerry*"), *tmp_path.rglob("*.partial")]
+
+
+@pytest.mark.parametrize("last", [ours, dataset])
+def test_templates_that_cannot_all_be_made_leave_the_files_as_they_were(mesh, tmp_path, last):
+    dataset(OLD).to_netcdf(old := tmp_path / "old.nc")
+    datasets = [ours(-OLD), ours(-OLD), last(-OLD).assign_attrs(wrong={})]
+    with pytest.raises(TypeError, match="wrong"):
+        xr.save_mfdataset(datasets, [old, tmp_path / "new.nc", tmp_path / "last.nc"], compute=False)
+    assert os.listdir(tmp_path) == ["old.nc"]
+    xr.testing.assert_identical(xr.load_dataset(old), dataset(OLD))
+
+
+def test_a_new_template_that_cannot_be_made_leaves_no_file(mesh, tmp_path):
+    with pytest.raises(ValueError, match="wrong"):
+        ours(OLD).to_netcdf(tmp_path / "new.nc", compute=False, encoding={"salt": {"wrong": 1}})
+    assert not os.listdir(tmp_path)
+
+
+def test_a_new_template_is_synced_once_it_is_filled(mesh, tmp_path, monkeypatch):
+    later, synced = ours(OLD).to_netcdf(path := tmp_path / "new.nc", compute=False), []
+    monkeypatch.setattr(folders, "sync", lambda file: synced.append(os.fstat(file).st_ino))
+    later.compute()
+    assert {path.stat().st_ino, tmp_path.stat().st_ino} <= set(synced)
+
+
+def test_a_new_template_that_has_been_replaced_is_not_said_to_be_filled(mesh, tmp_path):
+    later = ours(OLD).to_netcdf(path := tmp_path / "new.nc", compute=False)
+    ours(-OLD).to_netcdf(path)
+    with pytest.raises(sk.StoreError, match="has been replaced"):
+        later.compute()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(-OLD))
+
+
+def test_a_new_template_that_could_not_be_filled_may_be_filled_again(mesh, tmp_path, monkeypatch):
+    later = ours(OLD).to_netcdf(path := tmp_path / "new.nc", compute=False)
+    with monkeypatch.context() as patch, pytest.raises(TypeError):
+        patch.setattr("skerry.api.adapters.writing.write_into", None)
+        later.compute()
+    later.compute()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))
+
+
+def test_the_old_file_comes_back_if_dasks_part_of_a_template_fails(mesh, tmp_path, monkeypatch):
+    dataset(OLD).to_netcdf(path := tmp_path / "old.nc")
+    ours_is_written, sync = threading.Event(), folders.sync_path
+
+    def fail(block):
+        ours_is_written.wait(1)
+        raise ZeroDivisionError
+
+    failing = dask.array.from_array(OLD).map_blocks(fail, meta=OLD[:0])
+    later = ours(-OLD).assign(rain=(("time", "x"), failing)).to_netcdf(path, compute=False)
+    monkeypatch.setattr(folders, "sync_path", lambda *x: (sync(*x), ours_is_written.set()))
+    with pytest.raises(ZeroDivisionError):
+        later.compute()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))
+
+
+def test_dask_writes_nothing_in_an_old_file_that_has_come_back(mesh, tmp_path, monkeypatch):
+    """A scheduler does not stop the tasks that are running when one fails."""
+    dataset(OLD).to_netcdf(path := tmp_path / "old.nc")
+    has_failed = threading.Event()
+
+    def late(block):
+        has_failed.wait(1)
+        return block
+
+    slow = dask.array.from_array(-OLD).map_blocks(late, meta=OLD[:0])
+    later = ours(-OLD).assign(salt=(("time", "x"), slow * 2)).to_netcdf(path, compute=False)
+    monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
+    with dask.threaded.ContextAwareThreadPoolExecutor(4) as pool:
+        with pytest.raises(TypeError):
+            later.compute(pool=pool)
+        has_failed.set()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))
+
+
+def test_a_netcdf_write_may_need_a_lock_that_its_caller_holds(mesh, tmp_path):
+    dataset(OLD).to_netcdf(tmp_path / "in.nc")
+    with (lock := threading.RLock()), xr.open_dataset(tmp_path / "in.nc", lock=lock) as source:
+        source.assign(rain=ours(OLD).sst).to_netcdf(tmp_path / "out.nc")
+    assert np.array_equal(xr.load_dataset(tmp_path / "out.nc").salt, -OLD)
