@@ -258,6 +258,9 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
             target_there = ZarrTarget(attempt.stage(array, ranges))
             attempt.reads_itself |= sinks.is_read_from(value, locations)
             staged.append(sinks.Job(value, target_there, ranges))
+        stores = {id(target.store): target.store for _, target, _ in jobs}
+        for template in (x for x in stores.values() if isinstance(x, MetadataLast)):
+            template.check_template()
         sinks.write(*staged)
         for attempt in own.values():
             attempt.commit()

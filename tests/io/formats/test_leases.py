@@ -21,7 +21,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import folders, leases, metadata_last, trees
+from skerry.io.formats import folders, leases, metadata_last, trees, zarrs
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
@@ -133,6 +133,96 @@ def test_a_request_that_cannot_be_made_harmless_keeps_others_out(
                 ours(OLD).to_zarr(objects, mode="w")
         finally:
             woken.set()
+
+
+@pytest.mark.parametrize("mode", ["w", "r+"])
+def test_a_writer_that_stops_as_it_deletes_chunks_keeps_others_only_from_those(
+    mesh, objects, monkeypatch, unrenewed, mode
+):
+    """To the others it is as one that was killed on another machine. Its job is run again."""
+    archive(objects)
+    values = OLD[:2] if mode == "w" else np.where(OLD < 5, OLD, np.nan)
+    write = partial(ours(values).to_zarr, objects, mode=mode)
+    with paused(monkeypatch, "_delete", "sst/c/2/0".__eq__, write) as (_, wake):
+        write()
+        xr.testing.assert_identical(stored(objects), dataset(values))
+        with pytest.raises(sk.StoreError, match="-late"):
+            ours(OLD + 10).to_zarr(objects, mode=mode)
+        xr.testing.assert_identical(stored(objects), dataset(values))
+        monkeypatch.setattr(folders, "now", lambda now=folders.now: now() + 20)
+        wake()
+    xr.testing.assert_identical(stored(objects), dataset(values))
+    ours(OLD + 10).to_zarr(objects, mode=mode)
+    xr.testing.assert_identical(stored(objects), dataset(OLD + 10))
+
+
+def test_chunks_whose_deletion_got_no_answer_are_not_written(mesh, objects, monkeypatch, unrenewed):
+    async def unanswered(tree, key, delete=trees.Objects._delete):
+        if key == "sst/c/2/0":
+            raise zarrs.Unanswered("the request may still land")
+        await delete(tree, key)
+
+    archive(objects)
+    with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="may still land"):
+        patch.setattr(trees.Objects, "_delete", unanswered)
+        ours(np.where(OLD < 5, OLD, np.nan)).to_zarr(objects, mode="r+")
+    with pytest.raises(sk.StoreError, match="-late"):
+        ours(OLD + 10).to_zarr(objects, mode="r+")
+
+
+@pytest.mark.parametrize(
+    ("request_name", "key"), [("_copy", "sst/c/0/0"), ("_delete", "zarr.json")]
+)
+def test_a_suspended_writer_that_nobody_has_overtaken_goes_on(
+    mesh, objects, monkeypatch, unrenewed, request_name, key
+):
+    archive(objects)
+    write = partial(ours(-OLD).to_zarr, objects, mode="w")
+    with paused(monkeypatch, request_name, key.__eq__, write) as (_, wake):
+        monkeypatch.setattr(folders, "now", lambda now=folders.now: now() + 3600)
+        assert wake() is None
+    xr.testing.assert_identical(stored(objects), dataset(-OLD))
+    assert not [key for key in trees.tree_of(objects).keys("") if "skerry" in key]
+
+
+def test_a_request_that_timed_out_while_the_script_was_suspended_is_made_again(
+    mesh, objects, monkeypatch
+):
+    archive(objects)
+    slept, delete, now = [0], zarrs.delete_key, folders.now
+
+    async def timed_out(store, key):
+        if key == "zarr.json" and not slept[0]:
+            slept[0] = 35
+            raise obstore.exceptions.GenericError("error sending request")
+        await delete(store, key)
+
+    monkeypatch.setattr(zarrs, "delete_key", timed_out)
+    for module in folders, zarrs:
+        monkeypatch.setattr(module, "now", lambda: now() + slept[0], raising=False)
+    ours(-OLD).to_zarr(objects, mode="w")
+    xr.testing.assert_identical(stored(objects), dataset(-OLD))
+
+
+@pytest.mark.parametrize("was_renewing", [False, True])
+def test_a_lease_that_was_taken_over_and_given_back_is_not_taken_again(
+    monkeypatch, unrenewed, was_renewing
+):
+    """A renewal that was on its way puts the lease back, as if nothing had happened."""
+    tree = trees.tree_of(zarr.storage.ObjectStore(obstore.store.MemoryStore()))
+
+    def overtake():
+        with tree.claimed(""):
+            tree.write("zarr.json", b"{}")
+
+    with tree.claimed(""), ThreadPoolExecutor(1) as thread:
+        thread.submit(overtake).result()
+        if was_renewing:
+            leases.held()[0]._write()
+        monkeypatch.setattr(folders, "now", lambda now=folders.now: now() + 20)
+        with pytest.raises(sk.StoreError, match="in time"):
+            tree.delete("", ["zarr.json"])
+    assert tree.keys("") == ["zarr.json"]
 
 
 def test_the_lease_of_a_writer_that_is_known_to_be_dead_is_taken_over(unrenewed):

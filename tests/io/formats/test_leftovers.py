@@ -3,9 +3,13 @@
 import contextlib
 import os
 import signal
+import subprocess
+import sys
+import tempfile
 import threading
 
 import dask.array
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -15,7 +19,7 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.driver.data import sinks
 from skerry.io.formats import folders, trees
-from tests.io.formats.test_publishing import OLD, archive, dataset, ours
+from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
 
@@ -135,3 +139,83 @@ def test_a_netcdf_write_may_need_a_lock_that_its_caller_holds(mesh, tmp_path):
     with (lock := threading.RLock()), xr.open_dataset(tmp_path / "in.nc", lock=lock) as source:
         source.assign(rain=ours(OLD).sst).to_netcdf(tmp_path / "out.nc")
     assert np.array_equal(xr.load_dataset(tmp_path / "out.nc").salt, -OLD)
+
+
+@pytest.fixture(params=["folder", "nfs", "s3"])
+def anywhere(request, tmp_path):
+    if request.param == "nfs":
+        request.getfixturevalue("without_exchange")
+    return request.getfixturevalue("objects") if request.param == "s3" else tmp_path / "out"
+
+
+CHUNKS = {"encoding": {name: {"chunks": (2, 2)} for name in ("sst", "salt")}}
+
+
+@pytest.mark.parametrize("other", [ours, dataset])
+@pytest.mark.parametrize("how", [{"mode": "w"}, {"region": {"time": slice(0, 5)}}])
+def test_a_delayed_write_does_not_fill_a_store_for_other_dates(mesh, anywhere, other, how):
+    """Each year's dates are stored as 0, 1, 2 and so on, since its own first day."""
+
+    def year(number, make, values):
+        return make(values).assign_coords(time=xr.date_range(str(number), periods=5))
+
+    year(2020, dataset, OLD).to_zarr(anywhere, **CHUNKS)
+    later = year(2020, ours, OLD + 20).to_zarr(anywhere, compute=False, **how)
+    year(2021, other, OLD + 21).to_zarr(anywhere, mode="w", **CHUNKS)
+    with pytest.raises(sk.StoreError, match="has been replaced"):
+        later.compute()
+    assert_array_equal(xr.open_zarr(anywhere, chunks=None).sst, OLD + 21)
+
+
+@pytest.mark.parametrize("other", [ours, dataset])
+def test_a_delayed_write_does_not_fill_a_new_folder_with_the_same_dates(mesh, tmp_path, other):
+    later = ours(OLD + 20).to_zarr(target := tmp_path / "out", mode="w", compute=False)
+    other(OLD + 21).to_zarr(target, mode="w", **CHUNKS)
+    with pytest.raises(sk.StoreError, match="has been replaced"):
+        later.compute()
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_template_may_be_added_to_before_it_is_filled(mesh, anywhere, version):
+    later = ours(OLD).to_zarr(anywhere, mode="w", compute=False, zarr_format=version)
+    dataset(OLD + 10, 5).to_zarr(anywhere, append_dim="time")
+    xr.Dataset({"mask": ("x", sk.ones(2))}, {"x": [1, 2]}).to_zarr(anywhere, mode="a")
+    later.compute()
+    assert_array_equal(xr.open_zarr(anywhere, chunks=None).sst, np.concatenate([OLD, OLD + 10]))
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "scipy"])
+def test_a_temporary_file_that_is_still_open_shows_what_was_written(mesh, tmp_path, engine):
+    with tempfile.NamedTemporaryFile(suffix=".nc", dir=tmp_path) as file:
+        ours(OLD)[["sst"]].to_netcdf(file.name, engine=engine)
+        (tmp_path / "first.nc").write_bytes(file.read())
+        ours(OLD)[["salt"]].to_netcdf(file.name, engine=engine, mode="a")
+        file.seek(0)
+        (tmp_path / "second.nc").write_bytes(file.read())
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "first.nc"), dataset(OLD)[["sst"]])
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "second.nc"), dataset(OLD))
+
+
+@pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT"])
+def test_an_append_takes_no_temporary_file_from_its_writer(mesh, tmp_path, format):
+    with tempfile.NamedTemporaryFile(suffix=".nc", dir=tmp_path) as file:
+        dataset(OLD).to_netcdf(file.name, format=format)
+        with (
+            netCDF4.Dataset(file.name, "a"),
+            pytest.raises(sk.StoreError, match="open for writing"),
+        ):
+            ours(OLD).to_netcdf(file.name, mode="a")
+
+
+def test_a_script_that_ends_before_it_fills_a_template_leaves_the_old_file(tmp_path):
+    dataset(OLD).to_netcdf(tmp_path / "old.nc")
+    script = (
+        "import skerry as sk, xarray as xr\n"
+        "with sk.Mesh(1):\n"
+        "    later = xr.Dataset({'a': ('x', sk.ones(3))}).to_netcdf('old.nc', compute=False)\n"
+    )
+    ended = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True)
+    assert b"Exception ignored in: <generator" not in ended.stderr
+    (kept,) = tmp_path.glob("skerry-old-*/old.nc")
+    xr.testing.assert_identical(xr.load_dataset(kept), dataset(OLD))

@@ -122,9 +122,20 @@ def test_an_exchange_that_fails_is_undone(mesh, tmp_path, monkeypatch):
     zarr.create_array(tmp_path / "g", name="a", data=OLD)
     with pytest.warns(UserWarning):
         zarr.consolidate_metadata(tmp_path / "g")
-    monkeypatch.setattr(metadata_last, "make_parents", lambda *_: 1 / 0)
+    place, seen = tmp_path / "g/a", []
+
+    def fail(*_):
+        seen.append((place.stat().st_ino, zarr.open_array(place)[...]))
+        raise ZeroDivisionError
+
+    monkeypatch.setattr(metadata_last, "make_parents", fail)
+    folder = place.stat().st_ino
     with pytest.raises(sk.StoreError, match="is as it was"):
         sk.to_zarr(sk.asarray(NEW), tmp_path / "g", "a", overwrite=True)
+    ((exchanged, values),) = seen
+    assert exchanged != folder, "the folders were never exchanged"
+    assert_array_equal(values, NEW)
+    assert place.stat().st_ino == folder
     assert_array_equal(zarr.open_consolidated(tmp_path / "g")["a"][...], OLD)
     assert not list(tmp_path.rglob("*skerry*"))
 
@@ -146,7 +157,7 @@ def test_no_other_writer_gets_into_a_folder_whose_exchange_is_yet_to_be_undone(
     before = files(place)
     with pytest.raises(sk.StoreError, match="is as it was"):
         sk.to_zarr(sk.asarray(NEW), place, overwrite=True)
-    assert all(were_claimed)
+    assert were_claimed == [True, True]
     assert files(place) == before
 
 

@@ -122,6 +122,7 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
         for overwritten in [] if call["compute"] else store.overwritten():
             refuse_a_template_over_a_source(arrays, overwritten)
         store.commit()
+        store.note_template()
     return result
 
 
@@ -161,6 +162,7 @@ def _replace_zarr(
             zarr.consolidate_metadata(draft, zarr_format=version)
         store.commit(draft.path)
         new.swap_in(lambda: None, finish)
+        store.note_template()
     if not call["compute"]:
         return result
     return type(result)(zarr.Group.open(target, version), close_store_on_close=False)
@@ -177,13 +179,13 @@ class _StagingWriter:
         self._writer = writer
 
     def add(self, source: Any, target: Any, region: Any = None) -> Any:
-        if array_in([source]) is not None:
-            pass  # `write_into` stages it, as it comes to write
-        elif is_chunked_array(source) and target.store.is_template:
-            target = target.store.settled(target)  # Dask fills it later, in its own way
+        sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
+        attempt, ranges = target.store, tuple(range(size)[side] for size, side in sides)
+        if array_in([source]) is not None:  # `write_into` stages it, as it comes to write
+            attempt.unfilled += [(target, ranges)] * attempt.is_template
+        elif is_chunked_array(source) and attempt.is_template:
+            target = attempt.settled(target)  # Dask fills it later, in its own way
         else:
-            sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
-            attempt, ranges = target.store, tuple(range(size)[side] for size, side in sides)
             staged = attempt.stage(target, ranges)
             return attempt.tree.attend(partial(self._writer.add, source, staged, region))
         return self._writer.add(source, target, region)

@@ -78,7 +78,10 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
             _copy_permissions(parent, name, new)
             errands.begin_publishing()
             folders.check_claims()
+            holders = _held_by_tempfile(final)
             os.replace(own, name, src_dir_fd=folder, dst_dir_fd=parent)
+            for holder in holders:
+                _reopen(holder, parent, name)
         with contextlib.suppress(PermissionError):  # a folder that we may write in, but not list
             folders.sync_path(".", parent)
 
@@ -211,13 +214,41 @@ def _is_netcdf_3(path: str) -> bool:
         return file.read(3) == b"CDF"
 
 
-def _is_written_by(processes: str, final: str) -> bool:
-    """Whether any of them has the file open for writing. They are a pattern of names in /proc."""
+def _writers_in(processes: str, final: str) -> Iterator[str]:
+    """Their descriptors that may write the file. They are a pattern of names in /proc."""
     for descriptor in glob.iglob(f"/proc/{processes}/fd/*"):
         with contextlib.suppress(OSError):  # it has been closed meanwhile
             if os.readlink(descriptor) == final and os.lstat(descriptor).st_mode & stat.S_IWUSR:
-                return True
+                yield descriptor
+
+
+def _is_written_by(processes: str, final: str) -> bool:
+    return not all(map(_is_tempfiles, _writers_in(processes, final)))
+
+
+def _is_tempfiles(descriptor: str) -> bool:
+    """`mkstemp` and `NamedTemporaryFile` leave open a file that is then written by its name.
+    Unlike the libraries that write NetCDF, they follow no link."""
+    with contextlib.suppress(OSError), open(descriptor.replace("/fd/", "/fdinfo/")) as about:
+        return bool(int(about.read().split("flags:")[1].split()[0], 8) & os.O_NOFOLLOW)
     return False
+
+
+def _held_by_tempfile(final: str) -> list[int]:
+    """This process's descriptors of that kind. Such a file is private, so few need the search."""
+    with contextlib.suppress(OSError):
+        if stat.S_IMODE(os.stat(final).st_mode) == 0o600:
+            found = filter(_is_tempfiles, _writers_in("self", final))
+            return [int(os.path.basename(descriptor)) for descriptor in found]
+    return []
+
+
+def _reopen(holder: int, parent: int, name: str) -> None:
+    """Or the script would read the empty file that has been replaced, and perhaps upload that."""
+    flags = os.O_RDWR | os.O_NOFOLLOW
+    with contextlib.suppress(OSError), closing(os.open(name, flags, dir_fd=parent)) as file:
+        os.lseek(file, os.lseek(holder, 0, os.SEEK_CUR), os.SEEK_SET)
+        os.dup2(file, holder, inheritable=False)
 
 
 @contextlib.contextmanager
@@ -309,11 +340,12 @@ def _kept_from_writers(parent: int, name: str, path: Any) -> Iterator[int]:
 def _refuse_if_written(old: int, path: Any) -> None:
     """A writer would go on in a file that had no name. HDF5 locks a file that it writes, unless it
     is told not to, and NetCDF 3 never does. So this machine's kernel is asked too."""
+    final = os.readlink(f"/proc/self/fd/{old}")
+    can_tell = has_writers(old) is not None and not _held_by_tempfile(final)
     # A child that another thread is starting has all our files open for a moment.
-    is_written = not comes_true(lambda: not has_writers(old), within=0.5, pause=0.05)
-    if not is_written and has_writers(old) is None:
-        processes = "[0-9]*" if os.pread(old, 3, 0) == b"CDF" else "self"
-        is_written = _is_written_by(processes, os.readlink(f"/proc/self/fd/{old}"))
+    is_written = can_tell and not comes_true(lambda: not has_writers(old), within=0.5, pause=0.05)
+    if not can_tell:
+        is_written = _is_written_by("[0-9]*" if os.pread(old, 3, 0) == b"CDF" else "self", final)
     if is_written or folders.try_lock(old, fcntl.LOCK_SH) is False:
         raise StoreError(f"{path} is open for writing elsewhere; close it, and append again")
 

@@ -5,8 +5,10 @@ still being renewed. A writer that was only paused may still have requests on th
 lease is taken over. So before it sends any, its lease says what they are:
 
 - A copy is harmless once its source has gone, so the next writer first takes that draft away.
-- A deletion or an upload cannot be made harmless. Such a lease is taken over only if its holder is
-  known to be dead, and otherwise the next writer is refused.
+- A deletion cannot be made harmless. So the lease names the chunks, and nobody may write those
+  while it is there. A lease that is taken over stays, under another name, until its writer wakes.
+- Nor can an upload, and a deletion of metadata would spoil any write. Such a lease is taken over
+  only if its holder is known to be dead, and otherwise the next writer is refused.
 """
 
 import contextlib
@@ -16,7 +18,7 @@ import posixpath
 import secrets
 import threading
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from posixpath import join
 from typing import Any
@@ -28,6 +30,7 @@ from skerry.io.formats.folders import CLAIM, DRAFT, NEW, PATIENCE, UNTOUCHED, WH
 
 LEASES = f"{CLAIM}s"  # the folder that they are in
 _KEPT = "-kept"  # ends the name of a draft that has been taken from its writer
+_LATE = "-late"  # ends the name of a lease that was taken from a writer who may wake
 _held = ContextVar[tuple["Lease", ...]]("leases", default=())
 _in_use = set[str]()  # the names of those that this process holds or waits for
 # Writers whose last requests have had time to land. Their other leases need not lapse in turn.
@@ -38,13 +41,23 @@ class Lease:
     """On `folder` in `tree`, which is one of `trees.Objects`."""
 
     def __init__(self, tree: Any, folder: str) -> None:
-        self._tree, self._folder, self._own = tree, folder, secrets.token_hex(8)
-        self._key, self._location = join(folder, LEASES, self._own), tree.location_of(folder)
+        self._tree, self._folder, self._location = tree, folder, tree.location_of(folder)
+        self._names = [secrets.token_hex(8)]  # all that it has had, and last its present one
         self._writing = threading.RLock()
         self._renewed: float | None = None  # when it last was, while we hold it
         self._drafts: frozenset[str] = frozenset()  # that we copy from, relative to its folder
         self._is_final = False  # we may have sent what cannot be made harmless
-        self._is_unanswered = False
+        self._deleted: list[str] = []  # the chunks that we may be deleting, relative to its folder
+        self._is_unanswered = self._is_lost = False
+        self._late: dict[str, str] = {}  # chunks that others may yet delete, and their leases
+
+    @property
+    def _own(self) -> str:
+        return self._names[-1]
+
+    @property
+    def _key(self) -> str:
+        return join(self._folder, LEASES, self._own)
 
     @contextlib.contextmanager
     def held(self) -> Iterator[None]:
@@ -57,7 +70,7 @@ class Lease:
                 yield
         finally:
             _held.set(before)
-            _in_use.discard(self._own)
+            _in_use.difference_update(self._names)
             self._tree.clear_up(self._withdraw)
 
     def _take(self) -> None:
@@ -70,8 +83,11 @@ class Lease:
             began = folders.now()
             if is_next:
                 self._write()
-            if not (others := set(tree.keys(claims)) - {self._own}):
+            names = set(tree.keys(claims))
+            late = {name for name in names if name.endswith(_LATE)}
+            if not (others := names - late - {self._own}):
                 if is_next:
+                    self._note_late_deletions(join(claims, name) for name in late)
                     self._renewed = began
                     return
                 is_next = True
@@ -87,31 +103,39 @@ class Lease:
                     self._delete(join(claims, other))
             errands.wait_for_claim(0.05 + secrets.randbelow(450) / 1000)
 
+    def _note_late_deletions(self, keys: Iterable[str]) -> None:
+        for key in keys:
+            with contextlib.suppress(ValueError, KeyError, TypeError):
+                told = json.loads(self._tree.read(key) or b"")
+                if _has_ended(told["process"]):
+                    self._delete(key)
+                else:
+                    self._late |= {join(self._location, x): key for x in told["deleted"]}
+
     def _fence_off(self, key: str, sign: bytes) -> None:
         """See to it that nothing which a silent writer has sent can land."""
         try:
             told = json.loads(sign)
             drafts = [posixpath.normpath(join(self._folder, x)) for x in told["drafts"]]
-            is_final, process = told["is_final"], told["process"]
+            is_final, process, deleted = told["is_final"], told["process"], told.get("deleted")
         except (ValueError, KeyError, TypeError):  # an earlier version's says nothing
             return
         if _has_ended(process):
             _long_dead.append(json.dumps(process).encode())
             return
-        if process == _process() and posixpath.basename(key) not in _in_use:
+        if is_given_up := process == _process() and posixpath.basename(key) not in _in_use:
             is_final = False  # we could not withdraw it, but have long stopped sending
         if is_final or any(draft.startswith("../") for draft in drafts):
-            raise StoreError(
-                f"another program has stopped while it holds {self._tree.name_of(key)}, and may "
-                f"yet delete or replace what we wrote, so nothing was written. Let it finish, or "
-                f"make sure that it has ended and delete that file. Then write again"
-            )
+            raise _stopped(self._tree.name_of(key))
         for draft in drafts:
             if posixpath.basename(draft).startswith((DRAFT, NEW)):
                 _take_away(self._tree, draft)
+        if deleted or not is_given_up:
+            self._tree.write(key + _LATE, sign)
 
     def _write(self) -> None:
         told = {"drafts": sorted(self._drafts), "is_final": self._is_final, "process": _process()}
+        told["deleted"] = self._deleted
         try:
             self._tree.write(self._key, json.dumps(told | {"sign": secrets.token_hex(8)}).encode())
         except Exception as error:
@@ -120,57 +144,108 @@ class Lease:
             raise
 
     def _delete(self, key: str) -> None:
-        self._tree.wait(zarrs.delete_key(self._tree.store, key))
+        self._tree.delete_unannounced(key)
 
     def _renew(self) -> None:
         with self._writing:
-            self.check()  # one that has lapsed may be another's by now
             began = folders.now()
-            self._write()
-            self.check()  # and it may have lapsed before this write landed
-            self._renewed = began
+            if not self.has_lapsed():
+                self._write()
+            if self.has_lapsed():  # perhaps before that write landed
+                self._take_again()
+            else:
+                self._renewed = began
 
-    def check(self) -> None:
-        if (renewed := self._renewed) is None or folders.now() - renewed > PATIENCE * 0.75:
+    def _take_again(self) -> None:
+        """After a pause. Whoever takes a lease over renames it, and then looks for others. So if
+        that has not been done once we have a new one, nobody has got in, and nobody now can."""
+        if self._renewed is not None and not self._is_lost:
+            lapsed, began, self._is_lost = self._own, folders.now(), True
+            self._names.append(secrets.token_hex(8))
+            _in_use.add(self._own)
+            self._write()
+            there = set(self._tree.keys(join(self._folder, LEASES)))
+            self._delete(join(self._folder, LEASES, lapsed))
+            if {lapsed, self._own} <= there and lapsed + _LATE not in there:
+                self._renewed, self._is_lost = began, False
+        if self.has_lapsed():
             raise StoreError(f"our claim on {self._tree.store} could not be renewed in time")
+
+    def has_lapsed(self) -> bool:
+        return (renewed := self._renewed) is None or folders.now() - renewed > PATIENCE * 0.75
+
+    def keep(self) -> None:
+        """It raises if the lease has lapsed, and may be another's by now."""
+        with self._writing:
+            if self.has_lapsed():
+                self._take_again()
 
     def _withdraw(self) -> None:
         """If a request got no answer, the lease is left to lapse, and the next writer fences."""
         with self._writing:
+            may_be_taken = self.has_lapsed() or len(self._names) > 1
+            may_be_taken &= self._renewed is not None
             self._renewed, self._is_final = None, False
             if self._is_unanswered:
                 self._write()
-            else:
-                self._delete(self._key)
+                return
+            self._delete(self._key)
+            for name in self._names if may_be_taken else ():
+                self._delete(join(self._folder, LEASES, name + _LATE))
 
-    def announce(self, draft: str | None) -> None:
-        """We are about to copy from the draft at this location, or else to do what is final."""
+    def announce(self, draft: str, deleted: Sequence[str]) -> None:
+        """We are about to copy from the draft at this location, or to delete the chunks at these,
+        or else to do what is final."""
         with self._writing:
-            before = self._drafts, self._is_final
-            if draft is None:
-                self._is_final = True
+            before = self._drafts, self._is_final, self._deleted
+            if draft:
+                self._drafts |= {self._relative(draft)}
+            elif deleted:
+                self._deleted = [*self._deleted, *map(self._relative, deleted)]
             else:
-                self._drafts |= {posixpath.relpath(join("/", draft), join("/", self._location))}
+                self._is_final = True
             try:
-                if (self._drafts, self._is_final) != before:
+                if (self._drafts, self._is_final, self._deleted) != before:
                     self._renew()
             except BaseException:
-                self._drafts, self._is_final = before
+                self._drafts, self._is_final, self._deleted = before
                 raise
 
-    def covers(self, folder: str, keys: Iterable[str]) -> bool:
-        """Whether any of the keys within the location `folder` is in its own folder."""
-        return any(join(folder, key).startswith(self._location) for key in keys)
+    def _relative(self, location: str) -> str:
+        return posixpath.relpath(join("/", location), join("/", self._location))
+
+    def covered(self, folder: str, keys: Iterable[str]) -> list[str]:
+        """The locations of those keys within the location `folder` that are in its own folder."""
+        return [x for key in keys if (x := join(folder, key)).startswith(self._location)]
 
     def settle(self, is_answered: bool) -> None:
         """Our requests have all ended. The next renewal says so."""
         self._is_final = False
         self._is_unanswered |= not is_answered
+        if not self._is_unanswered:
+            self._deleted = []
 
 
 def held() -> tuple[Lease, ...]:
     """By the caller, on whichever store."""
     return _held.get()
+
+
+def refuse_if_deleted_late(folder: str, keys: Iterable[str]) -> None:
+    """For keys within the location `folder` that the caller is about to write, under its leases."""
+    doomed = [lease for lease in held() if lease._late]
+    chunks = {join(folder, key) for key in keys} if doomed else set()
+    files = {x._tree.name_of(x._late[chunk]) for x in doomed for chunk in chunks & x._late.keys()}
+    if files:
+        raise _stopped(" and ".join(sorted(files)))
+
+
+def _stopped(lease: str) -> StoreError:
+    return StoreError(
+        f"another program has stopped while it holds {lease}, and may yet delete or replace what "
+        f"we wrote, so nothing was written. Let it finish, or make sure that it has ended and "
+        f"delete that file. Then write again"
+    )
 
 
 def _take_away(tree: Any, draft: str) -> None:

@@ -22,6 +22,7 @@ from zarr.storage import StorePath, WrapperStore
 from skerry.errors import StoreError
 from skerry.io.formats import discretion, errands, groups, packing, staging, trees, zarrs
 from skerry.io.formats.folders import UNDO, planted_link
+from skerry.io.formats.identity import Identities
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, join
 from skerry.io.formats.zarrs import METADATA, metadata_in_order
@@ -51,6 +52,8 @@ class MetadataLast(WrapperStore[Any]):
         self._members: dict[str, Container[str]] = {}  # of each group, when we first listed it
         self._is_publishing = False
         self._drafts: dict[str, ChunkDraft] = {}  # by their arrays' folders
+        self.unfilled: list[tuple[Any, Region]] = []  # what a template leaves for later
+        self._identities: list[list[object]] = []  # of those, once it has been committed
         self._replacement: tuple[str, str, SyncedStore] | None = None
 
     def __reduce__(self) -> Any:
@@ -99,6 +102,28 @@ class MetadataLast(WrapperStore[Any]):
             draft, folder, _ = self._replacement
             path = join(folder, path.removeprefix(draft).lstrip("/"))
         return zarrs.placed_at(array, StorePath(self._store, path))
+
+    def note_template(self) -> None:
+        """It has just been published."""
+        if self.unfilled:
+            self._identities = self.tree.attend(self._identify)
+
+    def check_template(self) -> None:
+        """For a write that fills it, and has begun its drafts. Those go with any later change."""
+        if self._identities:
+            with contextlib.suppress(FileNotFoundError):
+                now = self.tree.attend(self._identify)
+                pairs = (zip(*x, strict=True) for x in zip(self._identities, now, strict=True))
+                if all(old in (None, new) for pair in pairs for old, new in pair):
+                    return
+            raise StoreError(
+                f"the template in {self.tree.name_of('')} has been replaced, or has other "
+                f"coordinates now, so nothing was written. Write it anew"
+            )
+
+    def _identify(self) -> list[list[object]]:
+        identities = Identities(self.tree)
+        return [identities.of(self.settled(array), region) for array, region in self.unfilled]
 
     async def _answer(self, call: Any) -> Any:
         return await (call if isinstance(self.tree, Disk) else zarrs.answered(call, self._store))
@@ -493,8 +518,7 @@ def refuse_if_half_replaced(tree: Tree, folder: str) -> None:
 
 
 def _is_coordinate(array: Any) -> bool:
-    dims = getattr(array.metadata, "dimension_names", None) or array.attrs.get("_ARRAY_DIMENSIONS")
-    return array.basename in (dims or ())
+    return array.basename in zarrs.dimensions_of(array)
 
 
 def _key_of(array: Any) -> str:

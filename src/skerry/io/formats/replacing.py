@@ -111,6 +111,7 @@ class Replacement:
         if UNTOUCHED not in (new := set(tree.keys(draft))) or not groups.has_metadata(new):
             raise StoreError(f"{self.draft} could not be listed in full, so nothing was written")
         new.remove(UNTOUCHED)
+        tree.check_may_publish(folder, new)
         old = [key for key in tree.keys(folder) if not (is_ours(key) or f"/{LEASES}/" in key)]
         others = [name for name in tree.names(folder) if is_ours(name) and name != LEASES]
         self.litter = []

@@ -254,6 +254,7 @@ class ChunkDraft:
             {key for key in keys if key in wanted or self._index_of(key) is not None}
             for keys in listed
         )
+        self._tree.check_may_publish(self._folder, self._chunks)
 
     def publish(self) -> None:
         """Of what `check_is_whole` has found."""

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import contextvars
 import errno
+import functools
 import os
 import posixpath
 import secrets
@@ -31,6 +32,7 @@ from skerry.io.store.disks import rights
 from skerry.units import GiB, MiB
 
 _AT_ONCE = 32
+_DELETIONS = 1000  # that a lease names at a time
 _AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itself have taken 20
 _LARGEST_COPY = 4 * GiB  # S3 copies no object of over 5 GB in one request
 _PART, _MOST_PARTS = 8 * MiB, 9000  # of a larger one, which S3 takes in 10,000 parts at most
@@ -172,6 +174,9 @@ class Tree(ABC):
 
     def has_planted_link(self, key: str) -> bool:
         return False
+
+    def check_may_publish(self, folder: str, keys: Iterable[str]) -> None:  # noqa: B027
+        """Under the claim, and before anything is changed."""
 
 
 class Disk(Tree):
@@ -334,6 +339,16 @@ class Disk(Tree):
                 os.fchmod(folder, stat.S_IMODE(os.fstat(folder).st_mode) & (chunks | 0o7700))
 
 
+def _outlasting_pauses(request: Callable[..., _T]) -> Callable[..., _T]:
+    @functools.wraps(request)
+    def repeated(*arguments: Any) -> _T:
+        while True:
+            with contextlib.suppress(zarrs.Suspended):
+                return request(*arguments)
+
+    return repeated
+
+
 class Objects(Tree):
     """An object store, or anything else that fsspec reaches. Every wait for it has a deadline."""
 
@@ -346,6 +361,20 @@ class Objects(Tree):
     def wait(self, coroutine: Any) -> Any:
         return zarrs.sync(answered(coroutine, self.store))
 
+    @_outlasting_pauses
+    def read(self, key: str) -> bytes | None:
+        return super().read(key)
+
+    @_outlasting_pauses
+    def write(self, key: str, content: bytes) -> None:
+        super().write(key, content)
+
+    @_outlasting_pauses
+    def delete_unannounced(self, key: str) -> None:
+        """For a lease."""
+        self.wait(zarrs.delete_key(self.store, key))
+
+    @_outlasting_pauses
     def names(self, folder: str) -> list[str]:
         async def listing() -> list[str]:
             self._forget_listings()
@@ -353,6 +382,7 @@ class Objects(Tree):
 
         return list(self.wait(listing()))
 
+    @_outlasting_pauses
     def keys(self, folder: str) -> list[str]:
         sizes = zarrs.sync(self._listing(folder))
         self._sizes |= {join(folder, key): size for key, size in sizes.items()}
@@ -388,6 +418,7 @@ class Objects(Tree):
     def _path(self, key: str) -> str:
         return f"{self._inner.path}/{key}"
 
+    @_outlasting_pauses
     def version(self, key: str) -> object:
         self._forget_listings()
         ask = self._inner.fs._info if self._is_fsspec else self._inner.store.head_async
@@ -399,9 +430,13 @@ class Objects(Tree):
 
     def publish(self, source: str, target: str, keys: Iterable[str]) -> None:
         parts, keys = source.split("/"), list(keys)
+        self.check_may_publish(target, keys)
         depth = max(k for k, name in enumerate(parts) if is_ours(name))
         self._announce(target, keys, "/".join(parts[: depth + 1]))
         self._each(lambda key: self._copy(join(source, key), join(target, key)), keys)
+
+    def check_may_publish(self, folder: str, keys: Iterable[str]) -> None:
+        leases.refuse_if_deleted_late(self.location_of(folder), keys)
 
     async def _copy(self, source: str, target: str) -> None:
         size = self._sizes.get(source, 0)
@@ -431,8 +466,10 @@ class Objects(Tree):
             await files._pipe_file(new, await files._cat_file(old))
 
     def delete(self, folder: str, keys: Iterable[str]) -> None:
-        self._announce(folder, keys := list(keys))
-        self._each(lambda key: self._delete(join(folder, key)), keys)
+        keys = list(keys)
+        for batch in (keys[k : k + _DELETIONS] for k in range(0, len(keys), _DELETIONS)):
+            self._announce(folder, batch, are_chunks_deleted=not zarrs.metadata_in_order(batch))
+            self._each(lambda key: self._delete(join(folder, key)), batch)
 
     async def _delete(self, key: str) -> None:
         await answered(zarrs.delete_key(self.store, key), self.store)
@@ -446,33 +483,43 @@ class Objects(Tree):
         """None is begun after one has failed, or while a claim of ours may have lapsed."""
         waiting, errors, held = iter(keys), list[Exception](), leases.held()
 
+        async def is_done(key: str) -> bool:
+            while lapsed := [lease for lease in held if lease.has_lapsed()]:
+                await asyncio.wrap_future(keeper.submit(lapsed[0].keep))
+            with contextlib.suppress(zarrs.Suspended):
+                await function(key)
+                return True
+            return False
+
         async def take_turns() -> None:
             try:
                 for key in waiting:
+                    while not (errors or await is_done(key)):
+                        pass
                     if errors:
                         return
-                    for lease in held:
-                        lease.check()
-                    await function(key)
             except Exception as error:
                 errors.append(error)
 
         async def together() -> None:
             await asyncio.gather(*(take_turns() for _ in range(_AT_ONCE)))
 
-        zarrs.sync(together())
+        with ThreadPoolExecutor(1) as keeper:  # a store may need all the threads of zarr's loop
+            zarrs.sync(together())
         for lease in held:
             lease.settle(not any(isinstance(error, zarrs.Unanswered) for error in errors))
         if errors:
             raise errors[0]
 
-    def _announce(self, folder: str, keys: Sequence[str], draft: str | None = None) -> None:
+    def _announce(
+        self, folder: str, keys: Sequence[str], draft: str = "", are_chunks_deleted: bool = False
+    ) -> None:
         """Say in our leases that we are about to change these keys, from `draft` if it is given."""
         seen = [key for key in keys if not any(map(is_ours, join(folder, key).split("/")))]
         seen += [UNDO] if draft and UNDO in keys else []
         for lease in leases.held():
-            if lease.covers(self.location_of(folder), seen):
-                lease.announce(draft and self.location_of(draft))
+            if own := lease.covered(self.location_of(folder), seen):
+                lease.announce(draft and self.location_of(draft), own * are_chunks_deleted)
 
     def location_of(self, folder: str) -> str:
         return zarrs.location(_place(self, folder))

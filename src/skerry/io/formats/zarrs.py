@@ -20,7 +20,7 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
-from skerry.io.formats.folders import NEW, OLD, PATIENCE
+from skerry.io.formats.folders import NEW, OLD, PATIENCE, now
 from skerry.io.formats.packing import ATTRIBUTES, unpacking
 from skerry.net.watchdog import Watchdog
 
@@ -253,6 +253,12 @@ def placed_at(array: Any, place: Any) -> Any:
     return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
 
 
+def dimensions_of(array: Any) -> Any:
+    """Their names, where it has any."""
+    names = getattr(array.metadata, "dimension_names", None)
+    return names or array.attrs.get("_ARRAY_DIMENSIONS") or ()
+
+
 def local_root(store: Any) -> str | None:
     """The store's folder, if it is on a file system."""
     inner, kind = _unwrapped(store), _kind(store)
@@ -287,13 +293,20 @@ class Unanswered(StoreError):
     """The request may still land."""
 
 
+class Suspended(StoreError):
+    """A client's own timeout ran on while this process was suspended."""
+
+
 async def answered(call: Any, store: Any, seconds: float = PATIENCE) -> Any:
     """A call to a remote store, with a deadline that does not run while we are suspended."""
-    task, watchdog = asyncio.ensure_future(call), Watchdog(seconds)
+    task, watchdog, began = asyncio.ensure_future(call), Watchdog(seconds), now()
     try:
         while not (await asyncio.wait([task], timeout=watchdog.remaining()))[0]:
             if watchdog.expired():
                 return await asyncio.wait_for(task, 0)  # which cancels it, and waits for that
+        has_slept = now() - began - watchdog.silence > PATIENCE / 2
+        if has_slept and (error := task.exception()) and not isinstance(error, FileNotFoundError):
+            raise Suspended(f"a request to {store} failed as this script was suspended: {error!r}")
         return task.result()
     except TimeoutError:
         raise Unanswered(f"{store} has not answered for {seconds:.0f} s") from None
