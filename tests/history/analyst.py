@@ -344,6 +344,57 @@ class Analyst(Client):
             self.write(self.new_write(file, "w" if suffix == "nc" else self.draw("w", "region")))
             self.look(file)
 
+    def template(self, write):
+        """With `compute=False`. It gives what would write the rest, if the mesh is still there."""
+
+        def work():
+            delayed.append(writes.perform(write | {"part": "template"}))
+
+        delayed, mesh = [], self.mesh
+        self.attempt("write", work, **write, part="template")
+        return delayed[0] if self.look(write) and delayed and self.mesh is mesh else None
+
+    def fill(self, delayed, write, **fields):
+        def work():
+            delayed.compute()
+
+        self.attempt("write", work, **write, part="filling", **fields)
+
+    @episode(4)
+    def delayed_write(self):
+        """The template is looked at, and then filled, mostly under a fault."""
+        suffix, mode = self.any_mode()
+        kind = self.draw(None, None, "kill_worker", "terminate_worker", "ctrl_c", "alarm")
+        stage = self.draw("computing", "stored") if kind else None
+        write = self.new_write(
+            file := self.new_file(suffix, LONG if stage == "stored" else 48),
+            "w" if mode == "overwrite" else mode,  # Only xarray's writers can be delayed.
+        )
+        if stage == "computing":
+            write["gate"] = self.gate(5)
+        if (delayed := self.template(write)) is not None:
+            is_time = self.progress(file, stage) if stage == "stored" else self.is_at_the_gate
+            with self.when(is_time, lambda: self.strike(kind)):
+                self.fill(delayed, write, harm=kind or "no fault")
+            self.look(file)
+
+    @episode(2)
+    def template_and_a_second_writer(self):
+        """Two programs fill a half each, or the other replaces the template before it is filled."""
+        suffix, mode = self.draw(("zarr", "region"), ("zarr", "w"), ("nc", "w"))
+        guest, file = self.live_guest(), self.new_file(suffix)
+        if (delayed := self.template(write := self.new_write(file, "w"))) is not None:
+            guest.ask(other := self.new_write(file, mode))
+            if mode == "region":
+                self.write(self.new_write(file, mode, half=0))
+                self.tidy()
+            with self.away():
+                answer = guest.receive()
+            self.note_guest(other, answer, may_raise=CONTESTED * (mode == "w"))
+            if mode == "w" and answer["outcome"] == "ok" and self.look(file):
+                self.fill(delayed, write, is_replaced=True, may_raise=CONTESTED)
+            self.look(file)
+
     @episode(5)
     def two_writers(self):
         """The second write begins with the first, or while the first is still computing."""

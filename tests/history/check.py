@@ -58,6 +58,10 @@ class History:
     def are_many_out(self, call):
         return any(x.get("is_many") or x["kind"] == "split" for x in self.faults_near(call))
 
+    def is_in_a_second_store(self, call):
+        """Whether it may have asked blank machines, which had founded a store of their own."""
+        return any(x["kind"] == "apart" for x in self.faults_near(call, before=0))
+
     def awake(self, who, start, end):
         """The seconds between two times, less those for which this driver was suspended."""
         naps = [x for x in self.faults if x.get("suspends") and x["who"] == who]
@@ -122,7 +126,12 @@ def whole_versions(history):
     for load in history.where("load", "ok"):
         if load["number"] is not None:
             save = saves.get(load["number"])
-            if not save or save["name"] != load["name"] or save["t"] > load["end"]:
+            is_kept = load["name"].startswith("skerry-kept/")
+            if (
+                not save
+                or (save["name"] != load["name"] and not is_kept)
+                or save["t"] > load["end"]
+            ):
                 yield "P8", load, "a version that nobody had saved under this name"
             elif load.get("got", save["digest"]) != save["digest"]:
                 yield "P8", load, "a version that is not whole"
@@ -159,11 +168,22 @@ def never_older(history):
             promise, number = "P5" if "without" in load else "P4", load["number"]
             if number is not None and (other := replaced(number, zones[number][0], load["t"])):
                 yield promise, load, f"it gave {number}, which {other} had replaced"
-            if number is None:
+            if number is None and not history.is_in_a_second_store(load):
                 saved = {k: zone for k, zone in zones.items() if k in versions}
                 spans = (x for x in absences if x[0] < load["end"])
                 if all(replaced(None, end, load["t"], saved) for _, end in spans):
                     yield promise, load, "it said that nothing is saved, and something was"
+
+
+@rule
+def joins_keep_every_save(history):
+    """Each store's last save of a name loads, under that name or as `skerry-kept/…`."""
+    for join in history.of["joined"]:
+        since = max(x["end"] for x in history.faults if x["kind"] == "apart" and x["t"] < join["t"])
+        loaded = {x["number"] for x in history.where("load", "ok") if x["t"] > since and "got" in x}
+        for save in history.where("save", "ok"):
+            if save["name"] in join["names"] and save["number"] not in loaded:
+                yield "P4", save, "it was not found once the two stores had been joined"
 
 
 @rule
@@ -266,6 +286,9 @@ def errors_have_causes(history):
             continue
         if kinds & set(call.get("may_raise", ())):
             continue
+        is_unsaved = "FileNotFoundError" in kinds and call["op"] in ("load_state", "load_own")
+        if is_unsaved and history.is_in_a_second_store(call):
+            continue
         rang = [x for x in history.faults_near(call, before=1) if x["kind"] == "alarm"]
         if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):
             continue
@@ -327,8 +350,9 @@ def writes_add_up(history):
         made = [x for x in writes[look["path"]] if x["t"] < look["began"]]
         if look["path"] not in spoilt and not files.is_explained(look, made):
             spoilt.add(look["path"])
+            keys = "dry", "habit", "mode", "part", "harm", "event"
             story = [
-                " ".join(x[key] for key in ("dry", "habit", "mode", "harm", "event") if key in x)
+                " ".join(x[key] for key in keys if key in x)
                 for x in sorted(made, key=lambda x: x["t"])[1:]
             ]
             why = f"{Path(look['path']).suffix} is not what these leave: {', '.join(story)}"
@@ -340,6 +364,8 @@ def promise_of(writes):
     last = max(writes, key=lambda x: x["t"])
     if last.get("dry"):
         return "P42"
+    if any("part" in x for x in writes):
+        return "P56" if last.get("is_replaced") else "P76"
     if "is_killed" in last and last["mode"] in files.REPLACING:
         return "P77"
     if any(x.get("is_bait") for x in writes):
@@ -349,6 +375,14 @@ def promise_of(writes):
     if last["path"].endswith(".nc"):
         return "P72"
     return "P69" if last["event"] != "ok" and last["mode"] not in files.REPLACING else "P54"
+
+
+@rule
+def explanations_end_well(history):
+    """A `skerry explain` that crashed has written nothing, but that shows nothing."""
+    for call in history.where("write", "ok"):
+        if call.get("status") and not any(x in call["output"] for x in call["may_raise"]):
+            yield "P20", call, "`skerry explain` failed, and not with a refusal"
 
 
 @rule

@@ -222,8 +222,8 @@ class Client:
             return self.rng.choice(self.own_names)
         return "hot" if draw < 0.7 else f"warm-{self.rng.randrange(4)}"
 
-    def save(self):
-        name, number, on = self.pick_name(is_new=True), next(self.numbers), self.placed()
+    def save(self, name=None):
+        name, number, on = name or self.pick_name(is_new=True), next(self.numbers), self.placed()
         arrays = jobs.version(number)
 
         def work():
@@ -266,7 +266,8 @@ class Client:
             return {"status": done.returncode, "output": done.stderr[-600:]}
 
         name = self.rng.choice(["hot", "warm-0"])
-        self.call("remove", work, name=name)
+        if self.settings["removes"]:
+            self.call("remove", work, name=name)
 
     def look_at(self, path):
         """What another program finds there, or in a draft that was left for it."""
@@ -351,20 +352,21 @@ class Client:
         if self.mesh:
             self.close()
 
-    def probe(self, names):
-        """A job that was waiting for the first machines to start. It loads, and then it saves."""
+    def probe(self, names, saves):
+        """A job that the nemesis starts at a chosen moment. It loads, and then it saves."""
         self.open()
         if self.mesh:
             for name in names:
                 self.load(name)
-            self.save()
+            for name in saves:
+                self.save(name)
             self.close()
 
     def main(self):
         if "audit" in self.settings:
             self.audit(**self.settings["audit"])
         elif "probe" in self.settings:
-            self.probe(self.settings["probe"])
+            self.probe(self.settings["probe"], self.settings.get("saves", [None]))
         else:
             self.run()
         self.record.add("done", who=self.who)

@@ -17,10 +17,12 @@ def labels(number, rows):
     return [number * MOST_ROWS + row for row in range(rows)]
 
 
-def applied(write, state):
-    """The state after the whole of this write."""
+def applied(write, state, is_blank=False):
+    """The state after the whole of this write, or else after only its template."""
     mode, old = write["mode"], state.get("sst", [])
-    new = [{label} for label in labels(write["number"], write["rows"])]
+    new = [{"fill" if is_blank else label} for label in labels(write["number"], write["rows"])]
+    if is_blank and mode in IN_PLACE:
+        return state
     if mode == "create":
         return {"sst": new, "kept": new[:4]}
     if mode == "w":
@@ -42,8 +44,14 @@ def outcomes(write, state):
     new = applied(write, state)
     if write.get("dry"):
         return [state]
+    if write.get("part") == "template":
+        return [applied(write, state, is_blank=True)] + [state] * (write["event"] != "ok")
+    if write.get("is_replaced"):  # Its template has given way to another program's file.
+        return [] if write["event"] == "ok" else [state]
     if write["event"] == "ok":
         return [new]
+    if write.get("part") == "filling":
+        return after_a_failed_filling(write, state, new)
     if write["path"].endswith(".nc") or write["mode"] in REPLACING:
         return [state, new]
     if write["mode"] in IN_PLACE:
@@ -54,8 +62,22 @@ def outcomes(write, state):
     return [state] if "StoreError" in write["kinds"] else [state, new]
 
 
+def after_a_failed_filling(write, state, new):
+    """`state` is from before the template."""
+    blank = applied(write, state, is_blank=True)
+    if write["path"].endswith(".nc"):  # A stray Ctrl-C may come before the filling has begun.
+        is_stray = "KeyboardInterrupt" in write["kinds"] and write.get("harm") != "ctrl_c"
+        return [state, new] + [blank] * is_stray
+    return [{name: [a | b for a, b in zip(blank[name], new[name])] for name in new}]
+
+
 def states(writes):
-    """After these writes, taken one at a time in any order that their times allow."""
+    """After these writes, taken one at a time in any order that their times allow.
+
+    Once its filling has begun, a template counts as a part of that write.
+    """
+    filled = {x["number"] for x in writes if x.get("part") == "filling"}
+    writes = [x for x in writes if x.get("part") != "template" or x["number"] not in filled]
     for order in itertools.permutations(writes):
         if not any(b["end"] < a["t"] for a, b in itertools.combinations(order, 2)):
             reached = [{}]

@@ -12,19 +12,20 @@ import random
 import re
 import shutil
 import signal
+import subprocess
 import threading
 import time
 import traceback
 
 import psutil
 
-from tests.history.world import DRIVERS, family, send, until
+from tests.history.world import DRIVERS, SKERRY, family, send, until
 
 LONG = 36  # seconds: long enough to see whether the error comes within 30
 HUNG = 300  # seconds in one call, after which a driver is killed so that the run can go on
 # Each of these has a method of its own.
 LONGER_FAULTS = "reboot_all", "blank_first", "replace_voter", "damaged_disk", "full_disk"
-LONGER_FAULTS += ("pause_writer",)
+LONGER_FAULTS += "pause_writer", "second_store"
 
 
 class Nemesis:
@@ -34,7 +35,7 @@ class Nemesis:
         self.world, self.record, self._numbers = world, world.record, itertools.count()
         self.open_calls, self.workers, self.names = {}, {}, set()
         self.minutes, self.ended = minutes, threading.Event()
-        self.is_stopping, self.paused = False, set()
+        self.is_stopping, self.paused, self.spared = False, set(), set()
 
     def run(self):
         self.in_thread(self.watch)
@@ -157,7 +158,7 @@ class Nemesis:
         if world.hosts_workers:
             kinds += ["kill_process", "pause_process", "pause_writer"] * 2 + ["blank_first"]
         kind = next(self.kinds, None) or rng.choice(kinds)
-        if kind not in kinds:
+        if kind not in (*kinds, *world.faults):
             return
         has_snapshot = (world.folder / f"snapshot-{k}").exists()
         if kind == "snapshot" or (kind == "old_disk" and not has_snapshot):
@@ -255,17 +256,65 @@ class Nemesis:
             world.power_on(0)
             world.power_on(added)
             until(world.is_whole, 60)
-            world.start_client("probe", probe=sorted(self.names)[:2])
-            until(lambda: "probe" not in world.clients, 90)
+            self.probe(probe=sorted(self.names)[:2])
             for x in rng.sample(range(1, world.machines), world.machines - 1):
                 world.power_on(x)
             self.wait_until_whole()
             self.repair()
+        self.retire(added)
+
+    def probe(self, is_spared=False, **settings):
+        """One that is spared meets no fault of its own, and is waited for until it has ended."""
+        self.spared = {"probe"} if is_spared else set()
+        self.world.start_client("probe", **settings)
+        until(lambda: "probe" not in self.world.clients, 2 * HUNG if is_spared else 90)
+
+    def retire(self, k):
         if not self.ended.is_set():
-            with self.loss_of(added, "retire"):
-                world.power_off(added)
+            with self.loss_of(k, "retire"):
+                self.world.power_off(k)
                 self.wait_until_whole()
-                self.repair(forget=world.name(added))
+                self.repair(forget=self.world.name(k))
+
+    def second_store(self, _, rng):
+        """As `blank_first`, but the two remember nothing, and so found a store of their own.
+
+        Each store is given a name that only it has, and one that both have. The old machines then
+        come back, and one machine may lose its power while the stores are being joined.
+        """
+        world, added, number = self.world, self.world.machines, next(self._numbers)
+        old, both, new = names = [f"apart/{number}-{x}" for x in ("old", "both", "new")]
+        self.probe(probe=[], saves=[old, both], is_spared=True)
+        dooms = sorted({who for x in range(world.machines) for who in self.meshes_on(x)})
+        fields = {"touches_store": True, "may_fail": True, "is_many": True}
+        with self.fault("second_store", dooms=dooms, **fields):
+            for x in range(world.machines):
+                world.power_off(x)
+            world.swap(0, "empty")
+            world.rename(added)
+            shutil.rmtree(world.disk(added), ignore_errors=True)
+            for reminder in (world.folder / "home").glob("voters-*"):
+                reminder.unlink()
+            with self.fault("apart"):
+                world.power_on(0)
+                world.power_on(added)
+                until(world.is_whole, 60)
+                self.probe(probe=[old], saves=[both, new], is_spared=True)
+                for x in range(1, world.machines):
+                    world.power_on(x)
+                    time.sleep(rng.choice([0, 0, 8]))
+                self.wait_until_whole()
+            if rng.random() < 0.5:
+                time.sleep(rng.random() * rng.choice([0.1, 1]))
+                with self.loss_of(k := rng.randrange(added + 1), "kill"), self.switched_off(k):
+                    pass
+            self.repair()
+        listed = subprocess.run([*SKERRY, "store", "ls", *world.store], capture_output=True).stdout
+        kept = set(re.findall(r"skerry-kept/\S+", listed.decode()))
+        self.names |= kept
+        self.probe(audit={"names": [*names, *sorted(kept)], "without": "nothing"}, is_spared=True)
+        self.record.add("joined", names=names)
+        self.retire(added)
 
     def replace_voter(self, k, _):
         """A machine is lost for good, and one of another name is added.
@@ -385,7 +434,9 @@ class Nemesis:
         if kind in ("repair", "verify"):
             return self.in_thread(self.world.tool, kind).join(5)
         clients = [
-            x for x in list(self.world.clients.values()) if ("analyst" in x[0]) == is_analyst
+            x
+            for role, x in list(self.world.clients.items())
+            if ("analyst" in role) == is_analyst and role not in self.spared
         ]
         if not clients:
             return
@@ -436,6 +487,7 @@ class Nemesis:
         for _, process in list(world.clients.values()):
             process.terminate()
         until(lambda: not world.clients, HUNG + 30)
+        world.prepare_for_audit()
         self.wait_until_whole()
         self.record.add("audit", machines=world.machines)
         world.tool("verify", is_final=True)

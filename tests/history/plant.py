@@ -52,6 +52,14 @@ class Forger:
         seen = {"found": found, "hidden": [], "litter": list(litter)}
         self.add("look", 2, path=path, began=self.now + 1, **seen)
 
+    def two_stores(self):
+        """Each has a save of the name "n", and the second had first said that there was none."""
+        self.call("save", name="n", number=11, digest="11")
+        self.add("fault", kind="apart", number=(number := -self.now))
+        self.call("load", name="n", number=None)
+        self.call("save", name="n", number=12, digest="12")
+        self.add("healed", number=number)
+
     def first_of_hot(self):
         save = next(x for x in self.history.where("save", "ok") if x["name"] == "hot")
         return {"number": save["number"], "got": save["digest"]}
@@ -115,6 +123,25 @@ def a_removed_name_that_comes_back(f):
     f.call("save", name="n", number=1, digest="1")
     f.call("remove", name="n", status=0)
     f.call("load", name="n", number=1)
+
+
+@plants("P4")
+def a_join_that_drops_the_earlier_save(f):
+    f.two_stores()
+    f.call("load", name="n", number=12, got="12")
+    f.add("joined", names=["n"])
+
+
+@plants("P4")
+def a_join_that_gives_the_name_to_the_earlier_save(f):
+    f.two_stores()
+    f.call("load", name="n", number=11, got="11")
+
+
+@plants("P4")
+def a_name_that_is_still_missing_after_a_join(f):
+    f.two_stores()
+    f.call("load", name="n", number=None)
 
 
 @plants("P5")
@@ -214,6 +241,11 @@ def an_alarm_that_nobody_set(f):
     f.call("chain", "error", kinds=["TimeIsUp"])
 
 
+@plants("P20")
+def an_explanation_that_crashes(f):
+    f.call("write", path="n", status=1, output="ImportError", may_raise=["PlanError"])
+
+
 @plants("P30")
 def a_recovery_that_passes_over_a_save(f):
     f.fault("kill_worker", dooms=["forged"])
@@ -304,6 +336,47 @@ def a_netcdf_write_that_drops_a_variable(f):
     f.write("create", 1, path="n.nc")
     f.write("r+", 2, path="n.nc")
     f.look("n.nc", sst=rows(2))
+
+
+@plants("P76")
+def a_template_that_holds_the_data_already(f):
+    f.write("create", 1)
+    f.write("w", 2, part="template")
+    f.look(sst=rows(2))
+
+
+@plants("P76")
+def a_filling_that_writes_nothing(f):
+    f.write("create", 1)
+    f.write("w", 2, part="template")
+    f.write("w", 2, part="filling")
+    f.look(sst=["fill"] * 4)
+
+
+@plants("P76")
+def a_failed_filling_that_leaves_blanks_for_a_netcdf_file(f):
+    f.write("create", 1, path="n.nc")
+    f.write("w", 2, path="n.nc", part="template")
+    f.write("w", 2, "error", path="n.nc", part="filling", kinds=["MeshError"])
+    f.look("n.nc", sst=["fill"] * 4)
+
+
+@plants("P56")
+def a_filling_that_goes_into_another_programs_store(f):
+    f.write("create", 1)
+    f.write("w", 2, part="template")
+    f.write("w", 3)
+    f.write("w", 2, part="filling", is_replaced=True)
+    f.look(sst=rows(2))
+
+
+@plants("P56")
+def a_refused_filling_that_spoils_another_programs_store(f):
+    f.write("create", 1)
+    f.write("w", 2, part="template")
+    f.write("w", 3)
+    f.write("w", 2, "error", part="filling", is_replaced=True, kinds=["StoreError"])
+    f.look(sst=rows(2)[:1] + rows(3)[1:])
 
 
 @plants("P77")

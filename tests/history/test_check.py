@@ -67,6 +67,25 @@ def test_a_failed_write_in_place_may_leave_old_rows_and_new(sound):
     assert not check.violations(sound.events)
 
 
+def test_a_template_is_blank_and_a_failed_filling_may_leave_some_of_it_so(sound):
+    sound.write("create", 1)
+    sound.write("append", 2, part="template")
+    sound.look(sst=rows(1) + ["fill"] * 4, kept=rows(1))
+    sound.write("append", 2, "error", part="filling", kinds=["MeshError"])
+    sound.look(sst=rows(1) + rows(2)[:1] + ["fill"] * 3, kept=rows(1))
+    assert not check.violations(sound.events)
+
+
+def test_a_second_store_may_say_that_nothing_is_saved_and_the_join_keeps_both_saves(sound):
+    sound.two_stores()
+    sound.call("load", name="n", number=12, got="12")
+    sound.call("load", name="skerry-kept/1", number=11, got="11")
+    sound.add("joined", names=["n"])
+    for without in None, 0:
+        sound.call("load", name="n", number=12, got="12", without=without)
+    assert not check.violations(sound.events)
+
+
 def test_a_failed_replacement_may_leave_a_whole_draft(sound):
     sound.write("create", 1)
     sound.write("w", 2, "error", kinds=["KeyboardInterrupt"])

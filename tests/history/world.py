@@ -89,6 +89,7 @@ class Folder:
     machines, has_network, hosts_workers = 0, False, False  # of the machines that have disks
     faults = ()  # If there are any, its machines meet only these.
     bucket = None  # If there is one, the analysts' Zarr stores are in it.
+    removes = True  # Whether its drivers remove saved names.
 
     def __init__(self, folder, seed):
         self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
@@ -116,7 +117,7 @@ class Folder:
         settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
         settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
         settings |= {"shapes": [[2, 2], [1, 3], [3, 1], [2, 3]], "store": self.store, **more}
-        settings |= {"bucket": self.bucket, "episodes": self.episodes}
+        settings |= {"bucket": self.bucket, "episodes": self.episodes, "removes": self.removes}
         self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
         module = "tests.history.analyst" if "analyst" in role else "tests.history.client"
         words = sys.executable, "-m", module, json.dumps(settings)
@@ -142,6 +143,9 @@ class Folder:
 
     def is_whole(self):
         return True
+
+    def prepare_for_audit(self):
+        pass
 
 
 class Bucket(Folder):
@@ -300,9 +304,10 @@ class Cluster(Servers):
     """`skerry node` on four such machines, which run the workers too."""
 
     machines, hosts_workers, newcomers = 4, True, 1
+    head_count = 3
 
     def configure(self):
-        self.heads = ",".join(self.addresses[:3])
+        self.heads = ",".join(self.addresses[: self.head_count])
         self.command = "node", f"--head={self.heads}", "--cores=8", "--memory=8GiB"
         self.store = ["--cluster", self.heads]
         self.mesh = {"cluster": self.heads, "machines": 3, "queue_timeout": 90}
@@ -318,6 +323,26 @@ class Cluster(Servers):
         words = *SKERRY, "status", self.heads
         lines = subprocess.run(words, capture_output=True, text=True).stdout.splitlines()
         return sum(line.split()[-1:] == ["up"] for line in lines) == len(self._daemons)
+
+
+class Rivals(Cluster):
+    """A cluster with only one head, so that two blank machines can found a second store."""
+
+    machines, head_count, faults = 3, 1, ("second_store",)
+    removes = False  # A removal in one store rightly says nothing of a save in the other.
+
+    def configure(self):
+        super().configure()
+        self.mesh["machines"] = 2
+
+    def prepare_for_audit(self):
+        """That takes the head away too, so the machines are restarted with other heads listed."""
+        self.head_count = self.machines
+        self.configure()
+        for k in range(self.machines):
+            self.power_off(k)
+        for k in range(self.machines):
+            self.power_on(k)
 
 
 class Slurm(Folder):
@@ -346,4 +371,4 @@ class Slurm(Folder):
 
 
 WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
-WORLDS |= {"pair": Pair, "slurm": Slurm, "bucket": Bucket}
+WORLDS |= {"pair": Pair, "slurm": Slurm, "bucket": Bucket, "rivals": Rivals}

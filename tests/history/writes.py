@@ -88,6 +88,8 @@ def perform(write, make=source):
     elif mode == "region":
         options = {"region": {"time": slice(write["start"], write["start"] + write["rows"])}}
     to_file = dataset.to_netcdf if path.endswith(".nc") else dataset.to_zarr
+    if write.get("part") == "template":
+        return to_file(store_at(path), compute=False, **options)
     if habit == "delays":
         return to_file(store_at(path), compute=False, **options).compute()
     return to_file(store_at(path), **options)
