@@ -21,7 +21,7 @@ import zarr
 import skerry as sk
 from tests.history import world
 from tests.io.formats.cases_files import s3_server
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -258,6 +258,33 @@ def driver_that_is_suspended_in_a_request_to_s3_fails_nothing():
         time.sleep(25)
         script.send_signal(signal.SIGCONT)
         assert script.wait() == 0, "the load was refused"
+
+
+@known_bug
+@case("lost", seconds=120)
+def delayed_write_does_not_fill_a_store_that_replaced_its_template():
+    """data.md: "If one replaces a store, writes that had begun in the old one raise".
+
+    One year's template is made with `compute=False`, and another year's store then takes its place.
+    Computing the first write must raise, and leave the second year's values under its dates.
+    """
+
+    def year(number, values):
+        dates = xr.date_range(str(number), periods=8)
+        return xr.Dataset({"sst": (DIMS, values)}, {"time": dates})
+
+    options = {"mode": "w", "encoding": {"sst": {"chunks": (2, 6)}}}
+    with sk.Mesh(2):
+        for path, xp in ("by-skerry.zarr", sk), ("by-numpy.zarr", np):
+            delayed = year(2020, sk.full((8, 6), 20.0)).to_zarr(path, compute=False, **options)
+            year(2021, xp.full((8, 6), 21.0)).to_zarr(path, **options)
+            has_returned = False
+            with contextlib.suppress(sk.StoreError):
+                delayed.compute()
+                has_returned = True
+            found = xr.load_dataset(path, engine="zarr")
+            assert found.equals(year(2021, np.full((8, 6), 21.0))), f"{path} has 2020's values"
+            assert not has_returned, "a write that is not there returned"
 
 
 if __name__ == "__main__":
