@@ -310,7 +310,8 @@ class Nemesis:
                     pass
             self.repair()
         listed = subprocess.run([*SKERRY, "store", "ls", *world.store], capture_output=True).stdout
-        kept = set(re.findall(r"skerry-kept/\S+", listed.decode()))
+        found = re.findall(r"(skerry-kept/\S+)\t.*an earlier save of '(.*)'", listed.decode())
+        kept = {name for name, former in found if former in self.names}
         self.names |= kept
         self.probe(audit={"names": [*names, *sorted(kept)], "without": "nothing"}, is_spared=True)
         self.record.add("joined", names=names)
