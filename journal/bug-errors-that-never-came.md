@@ -1,6 +1,6 @@
 # A `try` does not see an error in the data, and a scalar wraps when it is stored
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -21,15 +21,16 @@ the next read, and no value comes of it. To wait at every call would read each a
 `cholesky` waits in any case, and so do `inv` and `solve` of one matrix, or on another thread than the main one. A scalar that may not fit a signed integer is
 read first. `maximum.at` and `minimum.at` refuse a value that would wrap. `cond` is NumPy's own.
 
-A context manager of the user's own counts too: a generator by the handlers around its `yield`, and a class if its `__exit__` may return a value.
+A context manager counts too: a generator by the handlers around its `yield`, and a class if its `__exit__` may return a value. The object
+itself is looked at, so it may have come as an argument or be on an `ExitStack`. One that cannot be found is taken to catch everything.
 
-A handler for every `Exception` counts unless the mesh was opened inside it. It then mostly guards a whole program, which would wait at each
-index, so it counts only in the function that makes the call, and for `inv` and `solve`. It still sees the error at a read.
-So does a handler that the source does not lead to, such as a manager that was given to an `ExitStack` or as an argument.
+A handler around the opening of the mesh counts like any other, unless it takes every error only to raise it again, to exit, or to call
+`sys.excepthook`. The script then takes no other branch than it would with no handler. Keeping each result's verdict until the mesh closed was
+weighed: it would spare the wait, but a verdict on a file would keep its other operands in memory for the rest of the job.
 
 ## Cost
 
-Under such a handler, a call takes a round trip and does its work twice, as `cholesky` of over 64 MiB always does. Every call that can meet such an error walks the stack,
+Under such a handler, a call takes a round trip and does its work twice, as `cholesky` of over 64 MiB always does. That includes a whole job inside an `except Exception` that carries on, which at first did not wait. Every call that can meet such an error walks the stack,
 and parses a file once for each line that is inside a `try` or `with`.
 
 ## Tests
@@ -39,4 +40,4 @@ tests/api/test_catching.py. tests/api/cases_values.py: `cholesky_tells_whether_a
 tests/api/adapters/cases_adapters.py: `storing_a_scalar_that_does_not_fit_raises`.
 tests/api/test_hard_values.py: `test_one_singular_matrix_raises_at_the_call`,
 `test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was`.
-Expected to fail, in cases_values.py: `handler_for_everything_around_the_opening_of_the_mesh_sees_an_unread_error`.
+Also in cases_values.py: `handler_for_everything_around_the_opening_of_the_mesh_sees_an_unread_error`.

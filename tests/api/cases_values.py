@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 
@@ -296,11 +296,9 @@ def inv_tells_whether_a_batch_has_a_singular_matrix():
         assert not is_regular(sk.zeros((10, 3, 3))), "no error was raised"
 
 
-@known_bug
 @case("wrong")
 def handler_for_everything_around_the_opening_of_the_mesh_sees_an_unread_error():
-    """Cause: such a handler is taken to guard the whole job, and calls under it do not wait. Fix:
-    wait there too, which would make most jobs do the work of each index and fit twice."""
+    """A handler that carries on sees the error, though the mesh was opened inside it."""
 
     def check():
         with sk.Mesh(1):

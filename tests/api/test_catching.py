@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -142,6 +143,37 @@ def by_an_object_of_ones_own(matrices):
     return True
 
 
+def under(manager, matrices):
+    with manager:
+        np.linalg.eigvals(matrices + np.nan)
+        return False
+    return True
+
+
+def by_an_object_that_came_as_an_argument(matrices):
+    managers = Forgiving(), noting([]), contextlib.suppress(LinAlgError), pytest.raises(ValueError)
+    return all(under(manager, matrices) for manager in managers)
+
+
+def forgiveness():
+    return Forgiving()
+
+
+def by_a_maker_that_came_as_an_argument(matrices, make=forgiveness):
+    with make():
+        invert(matrices)
+        return False
+    return True
+
+
+def by_a_stack(matrices):
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(contextlib.suppress(LinAlgError))
+        invert(matrices)
+        return False
+    return True
+
+
 @pytest.mark.parametrize(
     "is_caught",
     [
@@ -156,6 +188,9 @@ def by_an_object_of_ones_own(matrices):
         by_a_generator_of_ones_own,
         by_a_class_of_ones_own,
         by_an_object_of_ones_own,
+        by_an_object_that_came_as_an_argument,
+        by_a_maker_that_came_as_an_argument,
+        by_a_stack,
     ],
 )
 def test_every_way_of_catching_sees_the_error(mesh, is_caught):
@@ -208,19 +243,49 @@ def timing():
         pass
 
 
-def test_so_do_a_guard_of_the_whole_job_and_managers_that_catch_nothing():
-    def job():
-        with sk.Mesh(1), Stopwatch(), timing():
+def test_so_do_a_guard_that_ends_the_job_and_managers_that_catch_nothing():
+    def job(manager):
+        with sk.Mesh(1), Stopwatch(), timing(), manager, contextlib.ExitStack() as stack:
+            stack.enter_context(timing())
             values = np.linalg.eigvals(sk.zeros((9, 2, 2)) + np.nan)
             reached.append("the read")
             values.to_numpy()
 
+    def guarded():
+        try:
+            job(Stopwatch())
+        except Exception:
+            reached.append("the handler")
+            raise
+
     reached = []
+    with ThreadPoolExecutor() as pool:  # whose stack has no handler of this test's
+        assert isinstance(pool.submit(guarded).exception(), LinAlgError)
+    assert reached == ["the read", "the handler"]
+
+
+def test_a_handler_around_the_mesh_that_carries_on_sees_an_unread_error():
+    def job():
+        with sk.Mesh(1):
+            np.nanargmax(sk.zeros((9, 2)) + np.nan, 0)
+
     try:
         job()
-    except Exception:
-        reached.append("the handler")
-    assert reached == ["the read", "the handler"]
+    except:  # noqa: E722
+        return
+    pytest.fail("no error was raised")
+
+
+def test_looking_for_handlers_keeps_no_array_alive(mesh):
+    def job(manager):
+        with manager:
+            matrices = sk.ones((9, 1, 1))
+            alive = weakref.ref(matrices)
+            invert(matrices)
+            del matrices
+            return alive() is None
+
+    assert job(Stopwatch())
 
 
 @pytest.mark.parametrize("function", [np.linalg.inv, np.linalg.cholesky])
