@@ -28,6 +28,9 @@ A handler around the opening of the mesh counts like any other, unless it takes 
 `sys.excepthook`. The script then takes no other branch than it would with no handler. Keeping each result's verdict until the mesh closed was
 weighed: it would spare the wait, but a verdict on a file would keep its other operands in memory for the rest of the job.
 
+Waiting early gave `unsigned **= signed` a `ValueError` for a negative exponent, where NumPy refuses the types first. The long form of the operators' test found it.
+The random programs found that a dry run opened inside a handler counted other bytes than a real mesh opened outside it. Both now wait alike.
+
 ## Cost
 
 Under such a handler, a call takes a round trip and does its work twice, as `cholesky` of over 64 MiB always does. That includes a whole job inside an `except Exception` that carries on, which at first did not wait. Every call that can meet such an error walks the stack,

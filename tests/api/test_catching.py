@@ -305,3 +305,13 @@ def test_a_singular_matrix_has_an_infinite_condition(mesh, order):
     with np.errstate(all="ignore"):
         expected = np.linalg.cond(data, order)
     np.testing.assert_allclose(np.linalg.cond(sk.asarray(data), order).to_numpy(), expected)
+
+
+def test_a_power_in_place_is_refused_for_its_type_before_its_exponents_are_looked_at(mesh):
+    for xp in np, sk:
+        counts = xp.arange(40, dtype="u4")
+        with pytest.raises(TypeError, match="cast"):
+            try:
+                counts **= xp.arange(40) - 1
+            except ValueError:
+                pytest.fail("NumPy never comes to the negative exponent")

@@ -89,6 +89,19 @@ def _unless_repeating(multiply: _Operator) -> _Operator:
     return apply
 
 
+def _cast_first(power_in_place: _Operator) -> _Operator:
+    """As in NumPy, a type that cannot be stored is reported before any negative exponent is."""
+
+    def apply(self: Array, other: Any) -> Any:
+        is_signed = isinstance(other, (Array, np.ndarray)) and other.dtype.kind == "i"
+        if is_signed and self.dtype.kind in "ub" and not self._is_scalar:
+            none = np.empty(0, self.dtype)
+            np.power(none, np.empty(0, other.dtype), out=none)
+        return power_in_place(self, other)
+
+    return apply
+
+
 def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
     """Left to Python, `x == None` or `x == {1}` would be a single False."""
     compare = _operators(function)[0]
@@ -283,6 +296,7 @@ class Methods:
     __mod__, __rmod__, __imod__ = _operators(sk.remainder)
     __divmod__, __rdivmod__, _ = _operators(sk.divmod)
     __pow__, __rpow__, __ipow__ = _operators(power_operator)
+    __ipow__ = _cast_first(__ipow__)
     __matmul__, __rmatmul__, __imatmul__ = _operators(sk.matmul)
     __and__, __rand__, __iand__ = _operators(sk.bitwise_and)
     __or__, __ror__, __ior__ = _operators(sk.bitwise_or)
