@@ -1,6 +1,6 @@
 # A script that was paused as it published to S3 overwrites a later write
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 ## How it showed
 
@@ -17,8 +17,15 @@ The lease is checked before each request, and the object store knows nothing of 
 it, and whoever takes the lease over first takes that draft away. One that may be the only copy is kept, under a name that ends in `-kept`.
 
 Nothing can make a late deletion harmless, nor a late upload, which is how a store that cannot copy is written. A lease says
-when those may be on their way. It is then taken over only if its process is known to have ended, and otherwise the next
-writer is refused. A replacement no longer deletes the chunks that it will overwrite, so that moment is short.
+when those may be on their way. At first such a lease was taken over only if its process was known to have ended. So a script that was killed on another machine,
+as it deleted a region's blank chunks, blocked every other job. Now the lease names the chunks, a thousand at a time. It is taken over, and stays under a name that ends in `-late`.
+Only a write of one of those chunks is refused, and the same job deletes them again and writes none. That covers a deletion that got no answer too.
+
+Two things are left, as a dead script cannot be told from a paused one, nor a lost request from a slow one:
+
+- A late upload or deletion of metadata would spoil any later write, so that lease still keeps all writers out.
+- The requests of a script that is known to be dead are taken to have landed after 20 s. To doubt that would block a store after every such kill. A deletion that is
+  signed to expire would mend both, but obstore cannot send one, and no store here would enforce it in a test.
 
 Conditional puts were rejected: all the data would pass through the driver, and obstore has no conditional deletion.
 
@@ -28,9 +35,11 @@ writer whose request had timed out withdrew its lease, so nobody took its draft 
 ## Cost
 
 Up to four more small writes to each lease. To take a draft away copies it within the store. A script that is killed on
-another machine, as it deletes or within a second after, blocks its store until someone deletes the lease that the error names.
+another machine as it publishes leaves a small `-late` file. If it was deleting, some writes are refused until someone deletes the file that the error names.
 Leases are now JSON. An earlier version's says nothing, and is taken over as before.
 
 ## Tests
 
 `tests/io/formats/cases_files.py`: `a_copy_that_was_sent_before_a_pause_spoils_no_later_write`. `tests/io/formats/test_leases.py`.
+`tests/io/formats/cases_writes.py`: `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody` and
+`a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write`, which are expected to fail.

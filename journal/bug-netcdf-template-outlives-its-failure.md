@@ -7,16 +7,17 @@ Kind: lost. State: partly fixed.
 - `save_mfdataset(compute=False)` raised at one dataset. Blank templates were left in place of the files before it, and a second try deleted the old ones.
 - In a dataset that also had Dask's variables, the old file was deleted once ours were written, though Dask's then failed. If ours failed, the old file came back,
   and Dask's tasks went on to write in it.
+- A script that ended before it computed the write deleted the old file as it ended.
 - A template with no old file was never synced. It stayed if it could not be made, and its write returned though the file had been replaced.
 
 ## Cause
 
-Each template was guarded alone, only if there was an old file, and only for the task that wrote our arrays.
+Each template was guarded alone, only if there was an old file, and only for the task that wrote our arrays. The old file's folder was held by a generator, which Python closes as it ends.
 
 ## Fix
 
 Every template is a `Template`. If `save_mfdataset` raises, all that it made are taken back. Dask's variables are filled by the same task as ours, on threads that have all ended when it does.
-The old file's folder was held by a generator, which Python closes as it ends, so only the order of that ending kept the file. It is now held by callbacks.
+The old file's folder is held by callbacks, which nothing calls at exit.
 
 That is not done under a Dask `Client` or its scheduler of processes. There we write while the client is pickling the graph and holds its own lock, so it cannot be asked
 to compute. To compute Dask's part on the script's own threads would fail for data that lies on Dask's workers.

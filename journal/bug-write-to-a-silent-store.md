@@ -1,6 +1,6 @@
 # A write to a store or a file system that had stopped answering was late to raise, or never did
 
-Kind: hang. State: fixed.
+Kind: hang. State: partly fixed.
 
 ## How it showed
 
@@ -25,10 +25,12 @@ thaw, which the error says. Clearing up waits for it. That also replaces the hol
 Four faults of errands were found afterwards. One that waited for a block to be put into NetCDF woke every second, and so was never idle: it is now the
 putting thread that is watched (`errands.aside`). Ctrl-C in `to_netcdf(compute=False)` raised, and yet left the blank template in place of the old file, which
 now comes back. Dask's part of a write went on after Ctrl-C. And a write from within h5py's `visit` waited for ever for h5py's lock, so
-it stays on the caller's thread, as one under the mesh's lock does. A reentrant lock of the user's own, that the write also needs, would still hang it until Ctrl-C.
+it stays on the caller's thread, as one under the mesh's lock does. So does a write from under the `lock=` with which one of its variables was opened.
 
 It does not cover a library that keeps Python's lock while it hangs, as h5py may. Nor does it cover one file that hangs while its folder
-answers, though Ctrl-C then works unless publishing has begun.
+answers, though Ctrl-C then works unless publishing has begun. Nothing tells that from the long sync of a large file.
+
+To stop xarray between NumPy's variables takes a patch to its `ArrayWriter`, and the list of patches may not grow. An exception that was thrown into the errand's thread could leave xarray's lock held.
 
 ## Cost
 
@@ -44,3 +46,5 @@ that is never published. While a template takes an old file's place, it waits un
 `a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new`, `a_file_system_that_freezes_as_netcdf_takes_the_values_is_given_up`.
 `tests/io/formats/test_crossed_writes.py`: `test_ctrl_c_as_a_template_is_made_brings_the_old_file_back`,
 `test_ctrl_c_stops_dasks_part_of_a_netcdf_write`, `test_netcdf_is_written_while_h5py_visits_a_file`.
+`tests/io/formats/test_leftovers.py`: `test_a_netcdf_write_may_need_a_lock_that_its_caller_holds`. `tests/io/formats/cases_writes.py`:
+`ctrl_c_stops_a_netcdf_write_between_numpy_variables` and `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises`, which are expected to fail.

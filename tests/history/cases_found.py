@@ -21,7 +21,7 @@ import zarr
 import skerry as sk
 from tests.history import world
 from tests.io.formats.cases_files import s3_server
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -260,7 +260,6 @@ def driver_that_is_suspended_in_a_request_to_s3_fails_nothing():
         assert script.wait() == 0, "the load was refused"
 
 
-@known_bug
 @case("lost", seconds=120)
 def delayed_write_does_not_fill_a_store_that_replaced_its_template():
     """data.md: "If one replaces a store, writes that had begun in the old one raise".

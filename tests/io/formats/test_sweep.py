@@ -233,8 +233,10 @@ class Trials:
                 written = {name for name in states[0] if all(name in x for x in states)}
                 # Zarr 2's list is a file of its own, which comes last. xarray reads without it.
                 may_lack_list = self.kind == "w 2" and not (is_disk or replaces)
-                opened = found[:1] if may_lack_list and not has_list(self.store) else found
-                assert all(written <= view.keys() for view in opened), outcome
+                if may_lack_list and not has_list(self.store):
+                    found = found[:1]
+                    assert is_one_of(found, self.after(first, second)), "more than that is missing"
+                assert all(written <= view.keys() for view in found), outcome
 
     def write_again(self):
         """As a job that is run again would. One that appends or creates first looks if it must."""
