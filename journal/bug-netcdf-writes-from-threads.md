@@ -15,6 +15,7 @@ HDF5 allows one thread at a time. xarray takes its lock to open and close a file
 
 Writes of mesh arrays to NetCDF files take turns within a process, in the order in which they came. The calling thread waits, before anything is touched, and looks at its meshes meanwhile.
 It gives up the turn when its call returns or raises, so a write that is left behind on a frozen file system does not keep it.
+One that Ctrl-C has left running is still in the library, so the next waits until that ends, or its file system is found silent.
 A write within a write, or from a thread that holds its mesh's lock or h5py's, takes no turn, as it could deadlock. A forked child starts with no turns.
 
 What xarray does by itself on other threads takes no turn, and is as unsafe as without Skerry: opening files, writing NumPy's or Dask's arrays or to memory, and closing the file of a delayed write.

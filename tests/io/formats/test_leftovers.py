@@ -181,6 +181,7 @@ def test_a_template_may_be_added_to_before_it_is_filled(mesh, anywhere, version)
     later = ours(OLD).to_zarr(anywhere, mode="w", compute=False, zarr_format=version)
     dataset(OLD + 10, 5).to_zarr(anywhere, append_dim="time")
     xr.Dataset({"mask": ("x", sk.ones(2))}, {"x": [1, 2]}).to_zarr(anywhere, mode="a")
+    zarr.open_array(anywhere, path="time").attrs["units"] = "steps"
     later.compute()
     assert_array_equal(xr.open_zarr(anywhere, chunks=None).sst, np.concatenate([OLD, OLD + 10]))
 

@@ -87,3 +87,28 @@ def test_a_dead_worker_ends_the_wait(held, tmp_path, monkeypatch):
         with pytest.raises(sk.MeshError):
             write(tmp_path / "second.nc", other)
         assert not held[2].done()
+
+
+def test_a_write_waits_for_one_that_ctrl_c_has_left_running(mesh, tmp_path, monkeypatch):
+    prepare, go, callers = xr.backends.NetCDF4DataStore.prepare_variable, threading.Event(), []
+
+    def prepare_slowly(*arguments, **options):
+        callers.append(go.is_set())
+        if len(callers) == 1:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            assert go.wait(60)
+        return prepare(*arguments, **options)
+
+    monkeypatch.setattr(xr.backends.NetCDF4DataStore, "prepare_variable", prepare_slowly)
+    monkeypatch.setattr(errands, "_TO_STOP", 0)
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            write(tmp_path / "first.nc", mesh)
+        once_waiting(monkeypatch, go.set)
+        write(tmp_path / "second.nc", mesh)
+    finally:
+        signal.signal(signal.SIGINT, earlier)
+        go.set()
+    assert callers == [False, True], "two threads were in the library at once"
+    assert os.listdir(tmp_path) == ["second.nc"]

@@ -88,22 +88,25 @@ def as_errand(
 
     path = os.path.join(working_folder.current(), os.path.expanduser(path))
     with telling_of_failures(programs):
-        return _in_turn(partial(errands.Errand(path).run, work, stop))
+        return _in_turn(errand := errands.Errand(path), partial(errand.run, work, stop))
 
 
 _turns: dict[int, None] = {}  # the threads that wait to write, after the one that is writing
+_latest: list[errands.Errand] = []  # the last to have had a turn, which a signal may leave running
 os.register_at_fork(after_in_child=_turns.clear)
+os.register_at_fork(after_in_child=_latest.clear)
 
 
-def _in_turn(write: Callable[[], _T]) -> _T:
+def _in_turn(errand: errands.Errand, write: Callable[[], _T]) -> _T:
     """HDF5 allows one thread at a time, and xarray defines a file's contents without its lock. The
-    turn is the caller's and not the errand's, so that a write which hangs cannot keep it."""
+    turn is the caller's. Its errand keeps it longer only while the file system answers."""
     if errands.is_under_way() or (thread := threading.get_ident()) in _turns:
         return write()  # It is part of a write, or a signal's handler that has interrupted one.
     try:
         _turns[thread] = None
-        while [*_turns, thread][0] != thread:
+        while [*_turns, thread][0] != thread or not all(x.has_ended() for x in _latest):
             errands.wait_for_claim(0.01)
+        _latest[:] = [errand]
         return write()
     finally:
         _turns.pop(thread, None)

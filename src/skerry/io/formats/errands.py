@@ -58,12 +58,12 @@ class Errand:
         except BaseException:
             with held_back():
                 self._give_up()
-                while self._is_publishing and not self._has_ended():
+                while self._is_publishing and not self.has_ended():
                     pass
             deadline = time.monotonic() + _TO_STOP
             while self._busy.locked() and not self.is_silent and time.monotonic() < deadline:
                 stop()
-                if self._has_ended() or self._idle_ticks > 2:
+                if self.has_ended() or self._idle_ticks > 2:
                     break
             raise
 
@@ -77,7 +77,7 @@ class Errand:
         with self._deciding:
             self._is_given_up = True
 
-    def _has_ended(self) -> bool:
+    def has_ended(self) -> bool:
         """Or is to be left behind. It waits for a tick at most."""
         deadline = time.monotonic() + TICK
         while self._busy.locked() and not self.is_silent and time.monotonic() < deadline:

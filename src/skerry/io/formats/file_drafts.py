@@ -81,7 +81,7 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
             holders = _held_by_tempfile(final)
             os.replace(own, name, src_dir_fd=folder, dst_dir_fd=parent)
             for holder in holders:
-                _reopen(holder, parent, name)
+                _reopen(holder, parent, name, new)
         with contextlib.suppress(PermissionError):  # a folder that we may write in, but not list
             folders.sync_path(".", parent)
 
@@ -243,12 +243,13 @@ def _held_by_tempfile(final: str) -> list[int]:
     return []
 
 
-def _reopen(holder: int, parent: int, name: str) -> None:
+def _reopen(holder: int, parent: int, name: str, new: int) -> None:
     """Or the script would read the empty file that has been replaced, and perhaps upload that."""
     flags = os.O_RDWR | os.O_NOFOLLOW
     with contextlib.suppress(OSError), closing(os.open(name, flags, dir_fd=parent)) as file:
-        os.lseek(file, os.lseek(holder, 0, os.SEEK_CUR), os.SEEK_SET)
-        os.dup2(file, holder, inheritable=False)
+        if os.path.sameopenfile(file, new):
+            os.lseek(file, os.lseek(holder, 0, os.SEEK_CUR), os.SEEK_SET)
+            os.dup2(file, holder, inheritable=False)
 
 
 @contextlib.contextmanager

@@ -55,7 +55,7 @@ class Identities:
                 place = StorePath(self._tree.store, join(folder, dim))
                 with contextlib.suppress(ValueError):  # it is a group
                     if (array := zarr.open_array(place, mode="r", zarr_format=version)).ndim == 1:
-                        return _digest(array[span(positions)]), array.attrs.get("units")
+                        return _digest(array[span(positions)]), _epoch(array)
         return None
 
 
@@ -63,3 +63,8 @@ def _digest(values: Any) -> bytes:
     values = np.asarray(values)
     content = values.tobytes() if values.dtype.kind in "biufcmM" else repr(values.tolist()).encode()
     return hashlib.sha256(content).digest()
+
+
+def _epoch(array: Any) -> str:
+    """Dates are stored as counts since it. Other units are only labels, which may be corrected."""
+    return units if " since " in (units := str(array.attrs.get("units"))) else ""
