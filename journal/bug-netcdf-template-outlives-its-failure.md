@@ -7,6 +7,8 @@ Kind: lost. State: partly fixed.
 - `save_mfdataset(compute=False)` raised at one dataset. Blank templates were left in place of the files before it, and a second try deleted the old ones.
 - In a dataset that also had Dask's variables, the old file was deleted once ours were written, though Dask's then failed. If ours failed, the old file came back,
   and Dask's tasks went on to write in it.
+- When one of its files could not be filled, the rest stayed blank, and their old files were deleted.
+- A template took the place of a file or a Zarr store that a variable of Dask's, or one with no chunks, had yet to read. The write returned, with blanks.
 - A script that ended before it computed the write deleted the old file as it ended.
 - A template with no old file was never synced. It stayed if it could not be made, and its write returned though the file had been replaced.
 
@@ -16,7 +18,8 @@ Each template was guarded alone, only if there was an old file, and only for the
 
 ## Fix
 
-Every template is a `Template`. If `save_mfdataset` raises, all that it made are taken back. Dask's variables are filled by the same task as ours, on threads that have all ended when it does.
+Every template is a `Template`. If `save_mfdataset` raises, all that it made are taken back, and so are those still unfilled when one cannot be filled.
+A variable with no chunks is read before a template replaces its file. One of Dask's has the write refused, as ours do, if xarray's reader can be seen in its graph. Dask's variables are filled by the same task as ours, on threads that have all ended when it does.
 The old file's folder is held by callbacks, which nothing calls at exit.
 
 That is not done under a Dask `Client` or its scheduler of processes. There we write while the client is pickling the graph and holds its own lock, so it cannot be asked

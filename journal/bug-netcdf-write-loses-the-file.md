@@ -34,8 +34,9 @@ account. Where it will not say, as on NFS, the append looks in `/proc`. It asks 
 whose lock is often turned off.
 
 A writer on another client of a file server still cannot be seen, and loses what it writes after our rename. To append in
-place would not spare it: a new variable moves the old ones, so it would then write over the wrong bytes, as it does without
-Skerry. Only to refuse every such append would, and that would stop all those that are sound.
+place was tried, with xarray's own writer and that of the case. The other writer put its old header back as it closed, so the variable whose append had returned was gone.
+Nor can the old variables keep their places, as the header grows over the first of them. And all that we can see of the file is the same with that writer as without.
+Only to refuse every such append would, and that would stop all those that are sound.
 
 ## Cost
 

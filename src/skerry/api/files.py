@@ -300,11 +300,15 @@ def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
 def refuse_a_template_over_a_source(arrays: Sequence[Array], location: str) -> None:
     """A template takes the place of what is at `location` at once, and the values come later."""
     if are_read_from(arrays, location, ANYWHERE):
-        raise ValueError(
-            f"compute=False would overwrite {location.rstrip('/')} now, and the data may have yet "
-            f"to be read from there; write to another place, or leave out compute=False. If the "
-            f"data does not come from there, delete it first"
-        )
+        raise template_over_a_source(location)
+
+
+def template_over_a_source(location: str) -> ValueError:
+    return ValueError(
+        f"compute=False would overwrite {location.rstrip('/')} now, and the data may have yet "
+        f"to be read from there; write to another place, or leave out compute=False. If the "
+        f"data does not come from there, delete it first"
+    )
 
 
 def are_read_from(arrays: Sequence[Array], *locations: str) -> bool:
@@ -328,5 +332,5 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
 
 _INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file is_unread
 persist ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source telling_of_failures
-write_by_workers write_into"""
+template_over_a_source write_by_workers write_into"""
 publish(globals(), but=_INTERNAL.split())

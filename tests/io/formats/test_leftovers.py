@@ -220,3 +220,34 @@ def test_a_script_that_ends_before_it_fills_a_template_leaves_the_old_file(tmp_p
     assert b"Exception ignored in: <generator" not in ended.stderr
     (kept,) = tmp_path.glob("skerry-old-*/old.nc")
     xr.testing.assert_identical(xr.load_dataset(kept), dataset(OLD))
+
+
+def test_files_that_were_to_be_filled_with_one_that_failed_come_back(mesh, tmp_path, monkeypatch):
+    for path in (paths := [tmp_path / f"{k}.nc" for k in range(3)]):
+        dataset(OLD).to_netcdf(path)
+    later = xr.save_mfdataset([ours(-OLD)] * 3, paths, compute=False)
+    monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
+    with pytest.raises(TypeError):
+        later.compute(scheduler="synchronous")
+    for path in paths:
+        xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+def test_a_template_does_not_replace_what_dask_has_yet_to_read(mesh, tmp_path, engine):
+    write = xr.Dataset.to_zarr if engine == "zarr" else xr.Dataset.to_netcdf
+    write(dataset(OLD), path := tmp_path / "out")
+    with xr.open_dataset(path, engine=engine, chunks={}, chunked_array_type="dask") as source:
+        whole = (source + 1).assign(rain=ours(OLD).sst)
+    with pytest.raises(ValueError, match="may have yet to be read"):
+        write(whole, path, mode="w", compute=False)
+    xr.testing.assert_identical(xr.load_dataset(path, engine=engine), dataset(OLD))
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+def test_a_template_has_the_values_that_were_still_in_the_old_file(mesh, tmp_path, engine):
+    dataset(OLD).to_netcdf(path := tmp_path / "out.nc", engine=engine)
+    with xr.open_dataset(path, engine=engine) as source:
+        whole = source.assign(rain=ours(OLD).sst)
+    whole.to_netcdf(path, engine=engine, compute=False).compute()
+    xr.testing.assert_equal(xr.load_dataset(path), dataset(OLD).assign(rain=dataset(OLD).sst))

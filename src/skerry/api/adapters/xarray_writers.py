@@ -16,17 +16,18 @@ from typing import Any
 import xarray
 from xarray.backends.common import BackendArray, _normalize_path
 from xarray.backends.zarr import _choose_default_mode
-from xarray.core.indexing import ExplicitlyIndexed
 from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.adapters.writing import as_errand
+from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.files import (
     refuse_a_template_over_a_source,
     refuse_to_clear_a_source,
     telling_of_failures,
+    template_over_a_source,
 )
 from skerry.driver import interrupts
 from skerry.driver.data import sinks
@@ -53,15 +54,48 @@ def _arrays_of(data: Any) -> list[Any]:
     return [x for x in held if x is not None]
 
 
-def _locks_of(datasets: Any) -> Iterator[Any]:
-    """Those under which xarray will read the variables that are still in their files."""
+def _variables_of(datasets: Any) -> list[Any]:
     nodes = (node for data in datasets for node in _nodes_of(data))
-    for variable in (x for node in nodes for x in getattr(node, "variables", {}).values()):
-        layer = variable._data
-        while isinstance(layer, (ExplicitlyIndexed, BackendArray)):
-            lock = getattr(getattr(layer, "datastore", layer), "lock", None)
+    return [x for node in nodes for x in getattr(node, "variables", {}).values()]
+
+
+def _readers_of(variable: Any) -> Iterator[Any]:
+    """The objects of xarray's backends through which it, or Dask, has yet to read the values."""
+    layers = [variable._data]
+    if is_dasks(variable._data):
+        graph = variable._data.dask.layers
+        layers = [graph[name].get(name) for name in graph if name.startswith("original-")]
+    for layer in layers:
+        while type(layer).__module__.startswith("xarray.") and hasattr(layer, "array"):
+            layer = layer.array
+        if isinstance(layer, BackendArray):
+            yield layer
+
+
+def _locks_of(datasets: Any) -> Iterator[Any]:
+    for variable in _variables_of(datasets):
+        for reader in () if is_dasks(variable._data) else _readers_of(variable):
+            lock = getattr(getattr(reader, "datastore", reader), "lock", None)
             yield from getattr(lock, "locks", [lock])
-            layer = getattr(layer, "array", None)
+
+
+def _sources_of(variable: Any) -> Iterator[str]:
+    """The locations of the files and arrays that its readers have."""
+    for reader in _readers_of(variable):
+        if path := path_behind(reader):
+            yield location_of_file(path)
+        elif place := getattr(getattr(reader, "_array", None), "store_path", None):
+            yield zarrs.location(place)
+
+
+def _spare_sources(datasets: Any, *locations: str) -> None:
+    """For templates that will take these places. Of the variables that are not on a mesh and come
+    from there, those that have no chunks are read now."""
+    for variable in _variables_of(datasets) if locations else ():
+        if source := next((x for x in _sources_of(variable) if x.startswith(locations)), None):
+            if is_dasks(variable._data):
+                raise template_over_a_source(source)
+            variable.load()
 
 
 def _shared_in(data: Any) -> set[str]:
@@ -111,6 +145,7 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
         refuse_to_clear_a_source(arrays, target)
         if not call["compute"] and not replacing.is_vacant(target):
             refuse_a_template_over_a_source(arrays, location)
+            _spare_sources([data], location)
         return _replace_zarr(original, call, store, place, target, arrays)
     metadata_last.refuse_if_half_replaced(store.tree, target.path)
     if target.path and groups.group_at(target) is None:
@@ -121,6 +156,7 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
         )
         for overwritten in [] if call["compute"] else store.overwritten():
             refuse_a_template_over_a_source(arrays, overwritten)
+            _spare_sources([data], overwritten)
         store.commit()
         store.note_template()
     return result
@@ -212,7 +248,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
 
     def write() -> Any:
         if not call["compute"]:
-            _check_template(arrays, path)
+            _check_templates(arrays, [data], [path], call["mode"])
             with file_drafts.template_at(path, _adds_to_a_file(call["mode"])):
                 return original(**call)
         with _draft_of(path, call["mode"], [data]) as draft:
@@ -221,9 +257,12 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
     return as_errand(path, arrays, write, _locks_of([data]))
 
 
-def _check_template(arrays: list[Any], path: str) -> None:
-    if os.path.exists(destination := file_drafts.destination_of(path)):
-        refuse_a_template_over_a_source(arrays, location_of_file(destination))
+def _check_templates(arrays: list[Any], datasets: Any, paths: list[str], mode: str) -> None:
+    """One file may be the source of another."""
+    old = filter(os.path.exists, map(file_drafts.destination_of, paths))
+    for location in (locations := list(map(location_of_file, old))):
+        refuse_a_template_over_a_source(arrays, location)
+    _spare_sources(datasets, *() if _adds_to_a_file(mode) else locations)
 
 
 def _adds_to_a_file(mode: str) -> bool:
@@ -232,10 +271,7 @@ def _adds_to_a_file(mode: str) -> bool:
 
 
 def _draft_of(path: Any, mode: str, datasets: Any) -> contextlib.AbstractContextManager[Any]:
-    nodes = (node for data in datasets for node in _nodes_of(data))
-    has_dasks = any(
-        is_dasks(x._data) for node in nodes for x in getattr(node, "variables", {}).values()
-    )
+    has_dasks = any(is_dasks(x._data) for x in _variables_of(datasets))
     return file_drafts.draft_of_file(_normalize_path(path), _adds_to_a_file(mode), has_dasks)
 
 
@@ -288,8 +324,7 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
     arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)]
     if not call["compute"]:
         local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
-        for path in local:  # one may be the source of another
-            _check_template(arrays, path)
+        _check_templates(arrays, datasets, local, call["mode"])
         with file_drafts.templates_at(local):
             return original(**call)
 

@@ -101,6 +101,8 @@ class Template:
         self._final, self._aside, self._has_failed = final, os.path.join(above, aside), False
         self._version: tuple[int, ...] | None = None  # of the template, once xarray has made it
         self._folder: int | None = None  # which has the old file
+        self.batch = weakref.WeakSet[Template]()  # those that one call has made with it
+        self._cause: Exception | None = None  # the failure of one of those
         if os.path.exists(final):
             self._keep_old_file(_closed_folder(self._kept, self._parent, aside), copy)
 
@@ -130,6 +132,9 @@ class Template:
         if self.is_unfilled:
             self._version = _version(self._parent, self._name)
 
+    def _is_untouched(self) -> bool:
+        return self.is_unfilled and _version(self._parent, self._name) == self._version
+
     def _is_in_place(self) -> bool:
         return bool(self._version and os.stat(self._final).st_ino == self._version[0])
 
@@ -146,12 +151,14 @@ class Template:
     @contextlib.contextmanager
     def filled(self, close: Callable[[], None]) -> Iterator[None]:
         """For the block that fills it. `close` makes the library write all that it holds."""
+        if self._cause:  # a scheduler reports whichever task ends first
+            raise self._cause
         if self._has_failed or not self._is_in_place():
             raise StoreError(f"the template at {self._final} has been replaced; write it anew")
         if not self.is_unfilled:
             yield
             return
-        is_alone = _version(self._parent, self._name) == self._version
+        is_alone = self._is_untouched()
         try:
             yield
             close()
@@ -159,6 +166,11 @@ class Template:
             with contextlib.suppress(PermissionError):
                 folders.sync_path(".", self._parent)
         except BaseException as error:
+            for other in [*self.batch]:  # the scheduler will not go on to fill them
+                with contextlib.suppress(OSError):
+                    if other is not self and other._folder is not None and other._is_untouched():
+                        other.put_back()
+                        other._cause = error if isinstance(error, Exception) else None
             if self._folder is None:  # nothing was lost, and it may be filled again
                 raise
             with contextlib.suppress(Exception):
@@ -265,7 +277,8 @@ def templates_at(paths: Sequence[str]) -> Iterator[None]:
                     template.put_back()
                 templates.pop(path, None)
         raise
-    for template in filter(None, map(_unfilled.get, paths)):
+    for template in (batch := weakref.WeakSet(filter(None, map(_unfilled.get, paths)))):
+        template.batch = batch
         template.note_version()  # any change from now on is somebody else's
 
 
