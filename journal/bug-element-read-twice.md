@@ -21,15 +21,18 @@ If the function is called for each line, the last 8,192 lines of those blocks ha
 It also notes the files that the function opens through Python, and refuses a later read if one has other contents. If the kernel
 counts reads during a call, a few such calls are rehearsed in a fork, which shows the files that are read in C, as by NetCDF.
 
-What is left: a change in anything else, or in a file that only other blocks read in C, that touches neither that
+It notes whether a file was there, if the user's own code looked for it or tried to open it, and refuses a later read if that has changed. `os.stat` has no audit event, so it is wrapped during the call.
+
+What is left: a change in anything else, such as a server or a folder's listing, or in a file that only other blocks read in C, that touches neither that
 block nor a block or a line with a digest; a worker that has been replaced,
-and a ufunc made from Python code. Closing that needs every result to be stored, or every element's digest, and either would
-break the bound on memory.
+and a ufunc made from Python code. Any line of a result may depend on such a thing, and only computing it shows that. So a worker must keep something for every line that was
+read, which breaks the bound on memory, or compute all that was read before at each later read, which for one element of a 3 TB result is the whole job. Watching listings would refuse
+a script that writes its results beside the files that its function globs.
 
 ## Cost
 
 Up to about 8 MiB on each worker, a digest of each rechecked block and of its lines if they are at most 1,024, and one more block for each later read. A changed file is
-refused even if the change would not have mattered, and one of over 1 MiB even if it was only written again. The worker gains
+refused even if the change would not have mattered, and one of over 1 MiB even if it was only written again. A file that the function looked for may not be made or removed between reads. The worker gains
 an audit hook, whose cost we have not measured. A function that reads files has about four more blocks computed on each worker, in a fork and for at most
 10 s each, and one more for each block that reads a new file in C, up to 256 files.
 
@@ -37,4 +40,4 @@ an audit hook, whose cost we have not measured. A function that reads files has 
 
 `tests/api/cases_values.py`: `one_element_read_twice_has_one_value`. `tests/api/cases_shipping.py`:
 `change_that_spares_the_first_block_is_noticed`, `file_that_is_written_again_as_it_was_is_no_change`, `change_that_is_read_in_c_and_spares_the_first_block_is_noticed`,
-`change_that_is_in_no_file_and_spares_the_first_block_is_noticed`, and as a known bug, `change_that_is_in_no_file_is_noticed_after_a_large_read`. `tests/api/test_files_read.py`.
+`change_that_is_in_no_file_and_spares_the_first_block_is_noticed`, `change_that_is_in_no_file_is_noticed_after_a_large_read`, and as a known bug, `change_in_a_server_is_noticed_after_a_large_read`. `tests/api/test_files_read.py`.

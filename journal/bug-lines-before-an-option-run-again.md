@@ -23,6 +23,7 @@ The function is refused if an import that the driver has run connects to a serve
 
 A module that workers import is refused if it writes to SQLite, or appends to a file from C. It is also refused if it needs a server in any other
 way, even only to read or to check a licence, which ran rightly before. The connection must be opened inside the function.
+That stays, since nothing tells a query from a request that changes something, and even a bare connection must not be repeated.
 
 ## Tests
 

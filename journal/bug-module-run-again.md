@@ -26,22 +26,27 @@ and the function is refused. Landlock had failed us: it denies in silence, and c
 
 A rehearsal begins with no network. If it is kept from a server and carries on, the real import would call that server and might go another way, so it is
 rehearsed again with that server open. So is one that [only reads](bug-lines-before-an-option-run-again.md). If the user's own lines fail for want of any other,
-the function is refused. Still not seen are anything before Linux 5.5, and what follows a server's answer in a module that the driver has not imported.
-Nothing refuses that module's requests, so a rehearsal with the network would make each of them twice. On an older kernel, the module's lines are still traced for NetCDF's and HDF5's calls.
+the function is refused. On a kernel older than 5.5 nothing is seen, and the module's lines are only traced for NetCDF's and HDF5's calls.
 
-The rehearsal of a module that the driver has not imported ends before it makes a new file or folder, which the real import would find there.
+A module that the driver has not imported is run for the first time, so it may call any server and make new files. Its rehearsal has the network from the start.
+It only seems to make a file or a folder (from Linux 5.9, and before that it ends there), as the real import would find that.
+
+What is left: such a rehearsal fails if it goes on to read or examine its new file, and what follows in C is unseen. Really making the file and removing it would take it
+from another worker's import. Refusing whenever that happens would stop a module that builds its cache. A private view of the files needs a mount namespace, which users seldom may make.
+The harm is one that the function's first call would do in the script too, but a worker does it later.
 
 ## Cost
 
 Such a module is refused where its import used to overwrite files. It may still ask git for a version. Each import that a
 worker makes of the user's modules takes about twice as long, and the fork needs memory for it, which no limit counts. One that uses the network, or looks up a name, is rehearsed
-up to a few times more, and a server can see each worker's request more than once.
+up to a few times more, and a server can see each worker's request more than once. That includes a request that changes something, if only the function imports the module.
 
 ## Tests
 
 `tests/api/adapters/cases_adapters.py`: `workers_do_not_run_a_modules_set_up_again`.
 `tests/tools/cases_crossings.py`: `a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes`.
-`tests/api/test_shipping.py`: `test_an_import_on_a_worker_harms_no_file`.
+`tests/api/test_shipping.py`: `test_an_import_on_a_worker_harms_no_file`, `test_what_such_a_module_does_after_making_a_file_is_seen`.
 `tests/ops/test_rehearsals.py`. `tests/api/cases_shipping.py`: `library_in_c_that_empties_a_file_at_import_is_stopped`,
 `library_that_empties_a_file_after_a_call_to_a_server_is_stopped`, `library_that_empties_a_file_only_if_its_server_answers_is_stopped`,
-`library_that_empties_a_file_only_if_a_local_server_answers_is_stopped`, and as a known bug, `module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped`.
+`library_that_empties_a_file_only_if_a_local_server_answers_is_stopped`, `module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped`,
+and as a known bug, `module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopped`.

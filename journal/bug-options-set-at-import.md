@@ -24,25 +24,30 @@ thrown away would stop scripts that save a file or warm a cache. Comparing the l
 and counts.
 
 So a function that may call compiled code which we do not know is also tried on made-up data, by the driver and by each worker, and is refused if the results
-differ by more than 1e-4 of the largest, plus 1e-6 (`ops/shipping/samples.py`). Each try is in a fork that can write no file, run no program and reach no server, and
+differ by more than 1e-4 of the largest, plus 1e-6 (`ops/shipping/samples.py`). The data come at eight scales, from -2,000 to 20,000, and each is compared if it works. A difference is let pass if a file that the function read has changed since. Each try is in a fork that can write no file, run no program and reach no server, and
 has 5 s and 1 GiB. Nothing is compared if the function fails there, does not repeat itself in one fork and in another, or magnifies a change in the last bits.
 Nor is it in a dry run, or while another of the script's threads may be computing, since a fork hangs if one is inside OpenBLAS.
 
-That leaves those functions, `local_map` and registered kernels, and a setting that matters only to other data than the sample. Real data would show more, but is not on the
-driver, and the function would still have to be run there for every block.
+That leaves those functions, `local_map` and registered kernels, and a setting that matters only to other data than the sample. No fix is possible for that: the setting
+cannot be read, and only the driver's process has it, so the driver would have to compute every block. Refusing all unknown compiled code would stop work that is right.
 
-An object that a package makes when first needed is changed on a worker once the function that hands it out has returned. That function may have a helper make it.
-Still open: one with no arguments that makes the object for its own use, and does not return it, runs with the defaults. No call ends between the making and the use.
+An object that a package makes when first needed is changed on a worker as soon as it has been made. The maker's lines are traced, so that holds even if it goes straight on to use the object.
+
+The environment is read from the C library too, so what `os.putenv` or `setenv` has set is sent. So are the backends of SciPy's transforms, for which a script was refused.
+
+Some settings were taken for the process's own, and stayed behind: a number named like `BASIN_ID`, a time in milliseconds, a number equal to the process's, a dict's entry
+named like `sort_key`, and a path to another of the package's files. The tests for handles, addresses and credentials are now narrower, and a worker finds such a file in its own installation.
 
 ## Cost
 
 See [the design](state-not-lines.md). Applying a function that calls Arrow took 0.2 to 0.4 s on a busy machine, and its first read 0.14 s. At 212931b they took 0.002 and 0.006 s.
 A slow function can hold its application up for 10 s. Such a function is refused if it is meant to differ on a worker, as by the machine's name.
+That cannot be told from a lost setting, and the message points to `local_map`. The further scales take up to 0.5 s and one more call in each try.
 Functions of NumPy, SciPy, gsw and the other known packages are not tried.
 
 ## Tests
 
 `tests/api/test_options_set_at_import.py`, `test_state_of_packages.py` and `test_hidden_state.py`. `tests/api/cases_shipping.py`:
 `option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
-`setting_that_the_script_makes_in_c_by_any_name_holds`, and as known bugs, `setting_in_c_that_matters_only_to_real_data_holds` and
-`option_of_an_object_that_a_package_makes_for_its_own_use_holds`. `tests/api/test_samples.py`.
+`setting_that_the_script_makes_in_c_by_any_name_holds`, `setting_in_c_that_matters_only_to_real_data_holds`,
+`option_of_an_object_that_a_package_makes_for_its_own_use_holds`, and as a known bug, `setting_in_c_that_matters_only_to_a_narrow_range_holds`. `tests/api/test_samples.py`, `test_patches_and_aliases.py`.

@@ -21,7 +21,7 @@ None, `True` or a handle, makes something of the process's own, or reaches a com
 A library that the function loads by `ctypes` counts as one. Otherwise a call that changes its module's globals is not made again, since those arrive changed:
 a row that it appended was there twice.
 
-An object that a package makes when first asked is changed as soon as the worker's own function hands it out (`holders.Awaited`). A copy would skip
+An object that a package makes when first asked is changed as soon as the worker's own function has made it (`holders.Awaited`). A copy would skip
 what its constructor does in C, and calling for it could start a client that the function never uses.
 
 A flag in the user's own module is still sent with the rest of that module, as clearing it would repeat whatever else it guards, such as making a file.

@@ -249,13 +249,9 @@ def change_that_is_in_no_file_and_spares_the_first_block_is_noticed():
     assert second in (first, None), f"the same element was {first}, and then {second}"
 
 
-@known_bug
 @case("wrong")
 def change_that_is_in_no_file_is_noticed_after_a_large_read():
-    """As above, but the first read has too many lines for each to have a digest.
-
-    Cause: worker/rechecking.py keeps the digests of 8,192 lines, from blocks of up to 1,024.
-    """
+    """As above, but the first read has too many lines for each to have a digest."""
 
     def calibrated(line):
         return line + (line[0] == 10_777 and os.path.exists("correction"))
@@ -268,6 +264,33 @@ def change_that_is_in_no_file_is_noticed_after_a_large_read():
         y[1].to_numpy()
         first = y[10_000:20_000].to_numpy()[777, 0]
         Path("correction").touch()
+        assert float(y[10_777, 0]) == first
+
+
+@known_bug
+@case("wrong")
+def change_in_a_server_is_noticed_after_a_large_read():
+    """As above, but the line depends on whether a server answers.
+
+    Cause: nothing shows what a server would say, and only 8,192 lines have digests.
+    """
+    with socket.socket() as server, sk.Mesh((2, 2)), contextlib.suppress(RuntimeError):
+        server.bind(("127.0.0.1", 0))
+        address = server.getsockname()
+
+        def calibrated(line):
+            if line[0] != 10_777:
+                return line
+            with socket.socket() as client:
+                return line + (not client.connect_ex(address))
+
+        rows = sk.arange(100_000.0)[:, None] + sk.zeros((100_000, 40))
+        sk.to_zarr(rows, "raw.zarr", chunks=(5000, 40))
+        raw = sk.open_zarr("raw.zarr")
+        y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
+        y[1].to_numpy()
+        first = y[10_000:20_000].to_numpy()[777, 0]
+        server.listen()
         assert float(y[10_777, 0]) == first
 
 
@@ -353,10 +376,9 @@ def library_that_empties_a_file_only_if_a_local_server_answers_is_stopped():
     assert Path("results.txt").read_text() == "a day's work"
 
 
-@known_bug
 @case("lost")
 def module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped():
-    """Cause: the rehearsal of a module that the driver has not imported reaches no server."""
+    """The driver has not imported the module, so its call to the server is not refused."""
 
     def answer():
         import client
@@ -367,6 +389,28 @@ def module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped
         write_client(server)
         Path("results.txt").write_text("a day's work")
         answer_of_workers(answer)
+    assert Path("results.txt").read_text() == "a day's work"
+
+
+@known_bug
+@case("lost")
+def module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopped():
+    """Cause: a rehearsal only seems to make a file, so it ends where it reads that back."""
+    Path("late.py").write_text(
+        "import ctypes, os, pathlib\n"
+        "(new := pathlib.Path(f'{os.getpid()}.txt')).write_text('ready')\n"
+        "new.read_text()\n"
+        "ctypes.CDLL(None).truncate(b'results.txt', ctypes.c_long(0))\n"
+    )
+    sys.path.insert(0, os.getcwd())
+
+    def answer():
+        import late
+
+        return bool(late)
+
+    Path("results.txt").write_text("a day's work")
+    answer_of_workers(answer)
     assert Path("results.txt").read_text() == "a day's work"
 
 
@@ -408,10 +452,9 @@ def set_up_behind_a_flag_of_the_users_is_done_on_workers():
     assert answer_of_workers(model.answer) in (2, None)
 
 
-@known_bug
 @case("wrong")
 def setting_in_c_that_matters_only_to_real_data_holds():
-    """Cause: ops/shipping/samples.py compares results for numbers between 1 and 2 alone."""
+    """The setting changes nothing for numbers near 1."""
     library = ctypes.CDLL(None)
 
     def clipped(a):
@@ -424,12 +467,25 @@ def setting_in_c_that_matters_only_to_real_data_holds():
 
 
 @known_bug
+@case("wrong")
+def setting_in_c_that_matters_only_to_a_narrow_range_holds():
+    """Cause: ops/shipping/samples.py can compare results only for a few made-up numbers."""
+
+    def variable():
+        return ctypes.c_int.in_dll(ctypes.CDLL(None), "opterr")
+
+    def corrected(a):
+        return a + (abs(a - 35) < 0.01) * variable().value
+
+    with sk.Mesh(2), contextlib.suppress(RuntimeError, TypeError):
+        variable().value = 2
+        y = sk.apply_gufunc(corrected, "()->()", sk.full(4, 35.0), output_dtypes=float)
+        assert float(y.max()) == 37
+
+
 @case("wrong", seconds=60)
 def option_of_an_object_that_a_package_makes_for_its_own_use_holds():
-    """A refusal would do too.
-
-    Cause: a worker changes such an object only when a function that makes it has returned it.
-    """
+    """A refusal would do too."""
     lines = "global _made", "if _made is None: _made = Options()"
     making = "".join(f"    {line}\n" for line in lines)
     Path("site-packages").mkdir()

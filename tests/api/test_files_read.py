@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -74,3 +75,46 @@ def test_each_block_may_read_a_file_of_its_own_in_c(tmp_path, monkeypatch):
         write(501, 2.0)
         with pytest.raises(RuntimeError, match=r"501\.nc, which has changed"):
             y[501].to_numpy()
+
+
+def can_be_opened(name):
+    try:
+        open(name).close()
+    except FileNotFoundError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize(
+    "is_there, at_first",
+    [(os.path.isfile, True), (lambda x: Path(x).exists(), False), (can_be_opened, False)],
+)
+def test_a_file_that_comes_or_goes_is_a_change(tmp_path, monkeypatch, is_there, at_first):
+    def corrected(line):
+        return line + (line[0] == 777 and is_there("correction"))
+
+    monkeypatch.chdir(tmp_path)
+    Path("correction" if at_first else "other").touch()
+    with sk.Mesh(1):
+        y = applied(corrected)
+        y[1].to_numpy()
+        assert y[700:800].to_numpy()[77, 0] == 777 + at_first
+        Path("correction").unlink() if at_first else Path("correction").touch()
+        with pytest.raises(RuntimeError, match=r"looked for .*correction"):
+            y[777].to_numpy()
+
+
+def test_a_function_may_make_what_it_looks_for(tmp_path, monkeypatch):
+    def noted(line):
+        if not os.path.exists(name := f"{os.getpid()}.txt"):
+            Path(name).touch()
+        shutil.copystat(name, name, follow_symlinks=False)
+        return line + 1
+
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2):
+        y = applied(noted)
+        for row in (500, 501, 1500, 500):
+            assert y[row].to_numpy()[0] == row + 1
+            for path in tmp_path.glob("*.txt"):
+                path.unlink()

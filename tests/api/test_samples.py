@@ -14,8 +14,13 @@ import skerry as sk
 from tests.api.test_shipping import mapped
 
 
+def variable_in_c():
+    """One of `getopt`'s, which Python does not use. It is 1 at first."""
+    return ctypes.c_int.in_dll(ctypes.CDLL(None), "opterr")
+
+
 def is_set():
-    return bool(ctypes.CDLL(None).getenv(b"SET_IN_C"))
+    return variable_in_c().value == 2
 
 
 def scaled(a):
@@ -24,15 +29,16 @@ def scaled(a):
 
 @pytest.fixture
 def set_in_c(mesh):
-    ctypes.CDLL(None).setenv(b"SET_IN_C", b"1", 1)
+    variable_in_c().value = 2
     yield
-    ctypes.CDLL(None).unsetenv(b"SET_IN_C")
+    variable_in_c().value = 1
 
 
 SCRIPT = """
 import ctypes, os, signal, threading, time
 import numpy as np, skerry as sk
-def scaled(a): return a * (1 + bool(ctypes.CDLL(None).getenv(b"SET_IN_C")))
+def variable_in_c(): return ctypes.c_int.in_dll(ctypes.CDLL(None), "opterr")
+def scaled(a): return a * variable_in_c().value
 def applied(f): return sk.apply_gufunc(f, "(n)->(n)", x, output_dtypes=float)
 with sk.Mesh(2):
     x = sk.ones((6, 4))
@@ -50,7 +56,7 @@ def printed_by(lines, **variables):
 
 def test_a_function_that_gives_another_result_there_is_refused():
     lines = """
-        ctypes.CDLL(None).setenv(b"SET_IN_C", b"1", 1)
+        variable_in_c().value = 2
         for y in (
             applied(scaled),
             sk.apply_gufunc(scaled, "(n)->(n)", x, vectorize=True),
@@ -62,6 +68,26 @@ def test_a_function_that_gives_another_result_there_is_refused():
             except RuntimeError as error: print(error)
     """
     assert printed_by(lines).count("another result on a worker than in your script") == 5
+
+
+def test_a_setting_that_matters_only_to_other_numbers_is_noticed():
+    lines = """
+        variable_in_c().value = 2
+        for low, high in (30, 99), (-9, 0), (6000, np.inf), (0, 0.01):
+            try: applied(lambda a: np.where((low < a) & (a < high), scaled(a), a)).to_numpy()
+            except RuntimeError as error: print(error)
+    """
+    assert printed_by(lines).count("another result on a worker than in your script") == 4
+
+
+def test_a_file_that_changes_before_the_first_read_is_no_setting(tmp_path):
+    lines = f"""
+        np.savetxt(path := {str(tmp_path / "gain")!r}, [2])
+        y = applied(lambda a: scaled(a) * np.loadtxt(path))
+        np.savetxt(path, [-3])
+        print(float(y.max()))
+    """
+    assert printed_by(lines).split() == ["-3.0"]
 
 
 def test_the_driver_does_not_fork_while_another_thread_multiplies_matrices():
@@ -121,3 +147,19 @@ def test_made_up_data_does_no_harm(mesh, tmp_path, harm):
     act = harms[harm]
     assert mapped(lambda a: scaled(a) if np.all(a == 1) else act()) == 1
     assert not list(tmp_path.iterdir())
+
+
+def test_a_constant_that_changed_after_numba_froze_it_is_noticed(tmp_path):
+    pytest.importorskip("numba")
+    (tmp_path / "constants.py").write_text("RHO = 2.0")
+    lines = """
+        import constants, numba
+        density = numba.njit(lambda a: a * constants.RHO)
+        applied(density).to_numpy()  # Loading Numba could take all of a sample's time.
+        density = numba.njit(lambda a: constants.RHO * a)
+        density(np.ones((1, 4)))
+        constants.RHO = 5.0
+        try: print(float(applied(density).max()))
+        except RuntimeError as error: print(error)
+    """
+    assert "Define a Numba function again" in printed_by(lines, PYTHONPATH=str(tmp_path))

@@ -267,6 +267,24 @@ def test_a_module_that_only_workers_import_finds_no_files_of_its_rehearsal(tmp_p
         assert mapped(scale) == 2
 
 
+@pytest.mark.parametrize("making", ["os.mkdir(NEW)", "open(NEW, 'w').write('ready')"])
+def test_what_such_a_module_does_after_making_a_file_is_seen(tmp_path, monkeypatch, making):
+    monkeypatch.syspath_prepend(tmp_path)
+    (results := tmp_path / "results").write_text("a day's work")
+    harm = f"ctypes.CDLL(None).truncate({bytes(results)!r}, ctypes.c_long(0))"
+    text = f"import ctypes, os\nNEW = {str(tmp_path / 'new')!r}\n{making}\n{harm}\nN = 2"
+    (tmp_path / "late.py").write_text(text)
+
+    def scale(a):
+        import late
+
+        return a * late.N
+
+    with sk.Mesh(1), pytest.raises(RuntimeError, match="would overwrite"):
+        mapped(scale)
+    assert results.read_text() == "a day's work" and not (tmp_path / "new").exists()
+
+
 def test_an_imported_module_logs_its_set_up_once_and_its_work_always(mesh, module, tmp_path):
     setup = f"""
 import logging

@@ -145,6 +145,21 @@ WAYS = {
         "def answer():\n global _t\n if _t is None: _t = _n\n return _t",
         "p.put(2)",
     ),
+    "named like a handle": ("BASIN_ID = 1\ndef answer(): return BASIN_ID", "p.BASIN_ID = 2"),
+    "named like a credential": (
+        "O = {'sort_key': 'a'}\ndef answer(): return len(O['sort_key'])",
+        "p.O['sort_key'] = 'bb'",
+    ),
+    "as large as an address": ("T = 1\ndef answer(): return T % 10", "p.T = 1_700_000_000_002"),
+    "equal to the process's number": (
+        "N = 0\ndef answer(): return 1 + bool(N)",
+        "import os; p.N = os.getpid()",
+    ),
+    "another of its own files": (
+        "TABLE = __file__ + '.1'\nfor k in '12': open(f'{__file__}.{k}', 'a').close()\n"
+        "def answer(): return int(TABLE[-1])",
+        "p.TABLE = p.__file__ + '.2'",
+    ),
 }
 
 
@@ -182,6 +197,24 @@ def test_an_object_that_no_worker_has_made_yet_is_changed_once_it_is(mesh, modul
     for n in (2, 1, 3):
         package.get().n = n
         assert mapped(lambda a: a * package.get().n) == n
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "def scale(a):\n global _o\n if _o is None: _o = C()\n a *= _o.n\n return a",
+        "def scale(a):\n global _o\n if _o is None:\n  _o = C()\n  _o.n = int()\n return a * _o.n",
+        "def scale(a):\n global _o\n if _o: return a * _o.n\n _o = C()\n return a * _o.n",
+        "def _make():\n global _o\n _o = _o or C()\ndef scale(a): return _make() or a * _o.n",
+    ],
+)
+def test_so_is_one_that_a_package_makes_for_its_own_use(mesh, module, text):  # noqa: F811
+    cls = "import threading\nclass C:\n def __init__(s): s.n, s.lock = 1, threading.Lock()\n"
+    package = installed(module, f"{cls}_o = None\n{text}")
+    package.scale(1)
+    for n in (2, 1, 3):
+        package._o.n = n
+        assert mapped(lambda a: package.scale(a)) == n
 
 
 # It stands for a library in C, which knows only in this process that it has been started.
@@ -268,8 +301,10 @@ def test_a_worker_makes_a_cached_call_to_a_library_that_it_loads(mesh, module): 
     text = """
         import ctypes, functools
         @functools.cache
-        def ready(): return ctypes.CDLL(None).setenv(b"READY_IN_C", b"1", 1)
-        def scale(a): return ready() + a * (1 + bool(ctypes.CDLL(None).getenv(b"READY_IN_C")))
+        def ready():
+            ctypes.c_int.in_dll(ctypes.CDLL(None), "optind").value = 2
+            return 0
+        def scale(a): return ready() + a * ctypes.c_int.in_dll(ctypes.CDLL(None), "optind").value
     """
     physics = module(text)
     assert physics.scale(1) == mapped(physics.scale) == 2

@@ -185,7 +185,9 @@ class Guarded:
                 f"{self.function.name} gives another result on a worker than in your script, for "
                 f"the same data. It calls a compiled library, and what the script has set or "
                 f"loaded in that cannot be sent. Set it up inside the function, each time or in a "
-                f"function with `functools.cache`, and not behind a flag"
+                f"function with `functools.cache`, and not behind a flag. Define a Numba function "
+                f"again if a module's constant has changed. If the function is meant to differ "
+                f"from one machine to another, use sk.local_map"
             )
         _agreed.append(self.application)
 

@@ -2,7 +2,8 @@
 
 Repeating a block shows only the changes that matter to that block. Python's audit events show the
 files that are opened through Python. If the kernel says that the function keeps reading, some
-blocks are also rehearsed, which shows those that are read in C.
+blocks are also rehearsed, which shows those that are read in C. Whether a file is there at all
+counts too, if the user's own code has looked for it.
 """
 
 import contextlib
@@ -14,9 +15,11 @@ import sys
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NamedTuple
+from types import FrameType
+from typing import Any, NamedTuple, NoReturn
 
 from skerry.ops.shipping import rehearsals
+from skerry.ops.shipping.owners import is_users, package_of
 from skerry.ops.shipping.rehearsals import Act, Call, Verdict
 from skerry.units import MiB
 
@@ -26,6 +29,7 @@ _PATIENCE, _LONGEST = 1, 10  # seconds, of a rehearsal
 _REHEARSED_CALLS, _FOLLOWING = (2, 8, 64, 512), 4  # and so many after one that shows a new file
 _NOT_DATA = ".py", ".pyc", ".nbi", ".nbc"  # Code is compared as it is sent. Numba caches it.
 _MACHINES_OWN = "/proc/", "/sys/", "/dev/", "/etc/"
+_PASSING_ON = {"os", "genericpath", "posixpath", "pathlib", "glob", "gzip", "numpy"}
 
 
 class _Stamp(NamedTuple):
@@ -40,6 +44,10 @@ _stamps: OrderedDict[bytes, dict[str, _Stamp | None]] = OrderedDict()
 # By application: how many of its calls have read anything, and up to which they are rehearsed.
 _reading_calls: dict[bytes, tuple[int, int]] = {}
 _opened: dict[int, dict[str, bool]] = {}  # by the thread that is watched: were they only read?
+# By application and path: whether it was there. None is for one that the function makes or removes.
+_presence: dict[bytes, dict[str, bool | None]] = {}
+_sought: dict[int, dict[str, bool]] = {}  # the same, by the thread that is watched
+_stat = os.stat
 
 
 def is_watched(application: bytes) -> bool:
@@ -53,10 +61,13 @@ def watching(application: bytes, again: Callable[[], object]) -> Iterator[None]:
     _listen()
     reads = _count_of_reads()
     _opened[threading.get_ident()] = opened = dict[str, bool]()
+    _sought[threading.get_ident()] = sought = dict[str, bool]()
     try:
-        yield
+        with _noticing_stat():
+            yield
     finally:
         _opened.pop(threading.get_ident(), None)
+        _sought.pop(threading.get_ident(), None)
     stamps = _stamps.setdefault(application, {})
     if _count_of_reads() > reads + 1:
         calls, last_due = _reading_calls.get(application, (0, 0))
@@ -79,8 +90,57 @@ def watching(application: bytes, again: Callable[[], object]) -> Iterator[None]:
                     del stamps[unstamped]
         elif sum(map(bool, stamps.values())) < _MOST_FILES and (stamp := _stamp_of(path, earlier)):
             stamps[path] = stamp
+    _note_presence(_presence.setdefault(application, {}), sought, opened)
     if len(_stamps) > _MOST_APPLICATIONS:
-        _reading_calls.pop(_stamps.popitem(last=False)[0], None)
+        oldest, _ = _stamps.popitem(last=False)
+        _reading_calls.pop(oldest, None)
+        _presence.pop(oldest, None)
+
+
+def _note_presence(
+    known: dict[str, bool | None], sought: dict[str, bool], opened: dict[str, bool]
+) -> None:
+    for path, was_there in sought.items():
+        if path in known or len(known) < _MOST_FILES:
+            is_steady = known.get(path, was_there) == was_there == _is_there(path)
+            known[path] = was_there if is_steady else None
+    known |= {path: None for path in opened if path in known and not opened[path]}
+
+
+def _is_there(path: str) -> bool:
+    with contextlib.suppress(OSError, ValueError):
+        return bool(_stat(path))
+    return False
+
+
+@contextlib.contextmanager
+def _noticing_stat() -> Iterator[None]:
+    """It has no audit event, and is how `os.path.exists` and `Path.is_file` find out."""
+    original, os.stat = os.stat, _noticed_stat
+    try:
+        yield
+    finally:
+        os.stat = original
+
+
+@functools.wraps(_stat)
+def _noticed_stat(path: Any, **options: Any) -> os.stat_result:
+    if options.get("dir_fd") is None:
+        _note_search(path, sys._getframe(1))
+    return _stat(path, **options)
+
+
+def _note_search(path: Any, frame: FrameType | None) -> None:
+    """Installed packages look for locks and caches, which come and go."""
+    if (sought := _sought.get(threading.get_ident())) is None or len(sought) >= _MOST_FILES:
+        return
+    while frame and package_of(home := frame.f_globals.get("__name__")) in _PASSING_ON:
+        frame = frame.f_back
+    with contextlib.suppress(TypeError, OSError):  # It may be a descriptor.
+        path = os.path.abspath(os.fsdecode(path))
+        is_users_doing = frame and (home == "__main__" or is_users(home))
+        if is_users_doing and _is_data(path) and path not in sought:
+            sought[path] = _is_there(path)
 
 
 def _count_of_reads() -> int:
@@ -116,16 +176,22 @@ def _is_data(path: str) -> bool:
 
 
 def require_unchanged(application: bytes) -> None:
+    for path, was_there in _presence.get(application, {}).items():
+        if was_there is not None and was_there != _is_there(path):
+            _refuse(f"looked for {path}, which has {'gone' if was_there else 'been made'}")
     for path, then in _stamps.get(application, {}).items():
         if not then:
             continue
-        now = _stamp_of(path, None) or then  # The function itself will miss one that has gone.
+        now = _stamp_of(path, None) or then  # That it has gone counts only as above.
         if now.digest != then.digest or (not now.digest and now != then):
-            raise RuntimeError(
-                f"a function has read {path}, which has changed since, so it could give two "
-                f"different results for the same data. Apply it again, or call persist() on its "
-                f"result before any read"
-            )
+            _refuse(f"read {path}, which has changed")
+
+
+def _refuse(change: str) -> NoReturn:
+    raise RuntimeError(
+        f"a function has {change} since, so it could give two different results for the same "
+        f"data. Apply it again, or call persist() on its result before any read"
+    )
 
 
 def _stamp_of(path: str, earlier: _Stamp | None) -> _Stamp | None:
@@ -146,6 +212,8 @@ def _stamp_of(path: str, earlier: _Stamp | None) -> _Stamp | None:
 @functools.cache
 def _listen() -> None:
     sys.addaudithook(_audit)
+    for able in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
+        able.add(_noticed_stat)
 
 
 def _audit(event: str, arguments: Sequence[Any]) -> None:
@@ -157,3 +225,5 @@ def _audit(event: str, arguments: Sequence[Any]) -> None:
         if _is_data(path):
             is_written = is_renamed or arguments[2] & (os.O_WRONLY | os.O_RDWR)
             opened[path] = opened.get(path, True) and not is_written
+            if not is_written:
+                _note_search(path, sys._getframe(1))

@@ -6,6 +6,7 @@ to make that state. What cannot be sent is imported, under a guard, and compared
 The user's own modules are those that are not installed.
 
 - `pickling` sends what the code names of them by value, with what its caches hold (`memos`).
+  Its arrays still share memory if they are `views` of one another.
 - `namespaces` gives each module a stand-in on the worker. What was not sent raises if it is used.
 - `importing` sees every import of one of them, however it is asked for. It runs the module only if
   the driver has sent its `fingerprints`, and compares the outcome. `harmless` keeps that from
@@ -15,7 +16,8 @@ Installed packages are always imported, and are then given the driver's state.
 
 - `reach` follows the function into their code, and `settings` describes the state that it meets,
   in whatever `holders`. Their own objects go by name (`residents`).
-- `options` are those of well-known packages, which go with every function.
+- `options` are those of well-known packages, which go with every function. So do the `patches`
+  that have been made to them, and the backends of SciPy's `transforms`.
 - `natives` notices what has been set in compiled code, which cannot be sent.
 - `samples` show up what it has missed, by what the function returns.
 - `surroundings` are the driver's folder, import path and environment.

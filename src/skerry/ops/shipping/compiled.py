@@ -4,6 +4,7 @@ Numba's own pickles hide those values from us, and a worker would go on using it
 function is taken apart, and a worker uses an earlier copy only if it froze the same values.
 """
 
+import contextlib
 import hashlib
 import weakref
 from collections import OrderedDict
@@ -11,8 +12,11 @@ from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from skerry.ops.shipping.fingerprints import Digester, closure_of, python_function_of
-from skerry.ops.shipping.owners import is_users, mentions_of
+import numpy as np
+
+from skerry.ops.shipping.fingerprints import SCALARS, Digester, closure_of, python_function_of
+from skerry.ops.shipping.holders import Change
+from skerry.ops.shipping.owners import SHARED, is_users, mentions_of, package_of, users_modules
 
 Attribute = tuple[Any, str, Any]  # an owner, a name and a value
 
@@ -32,14 +36,17 @@ class Frozen:
 
     def __init__(self, compiled: Any, function: FunctionType) -> None:
         self._compiled, self._function = compiled, function
-        self._digester, self._seen = Digester([function.__module__]), set[int]()
+        self._digester, self._seen = Digester({*users_modules(), function.__module__}), set[int]()
         self.attributes: list[Attribute] = []  # of the user's modules
+        self.constants: list[Attribute] = []  # of installed ones
+        # It has been compiled with a module's data, whose value then Numba has not noted.
+        self.has_unseen_constants = False
         self.needs_import = False  # It calls Python code that a module has registered with Numba.
+        self._options = [_options_of(compiled)]  # and those of the functions that it calls
         self.digests = dict(self._of_function(function, ""))
 
-    def key(self, states: dict[str, Any]) -> str:
-        options = sorted((k, str(x)) for k, x in states.items() if k in _OPTIONS)
-        return hashlib.sha256(repr((self.digests, options)).encode()).hexdigest()
+    def key(self) -> str:
+        return hashlib.sha256(repr((self.digests, self._options)).encode()).hexdigest()
 
     def require_current(self) -> None:
         dispatcher = getattr(self._compiled, "_dispatcher", self._compiled)
@@ -54,6 +61,8 @@ class Frozen:
                     f"that function again, or pass the value as an argument"
                 )
         _sent[self._function] = self.digests, code
+        data = (x for _, _, x in (*self.attributes, *self.constants) if _is_data(x))
+        self.has_unseen_constants = bool(code) and any(True for _ in data)
 
     def _in_machine_code(self, results: list[Any]) -> Iterator[tuple[str, bytes]]:
         """The values that Numba's notes on a compilation show it to have frozen."""
@@ -77,15 +86,13 @@ class Frozen:
     def _of_value(self, path: str, value: Any, names: list[str]) -> Iterator[tuple[str, bytes]]:
         if isinstance(value, ModuleType):
             yield path, value.__name__.encode()
-            is_open = is_users(value.__name__) and path.count(".") < 8  # Modules may form a ring.
-            for name in (x for x in names if is_open and x in vars(value)):
-                self.attributes.append((value, name, vars(value)[name]))
-                yield from self._of_value(f"{path}.{name}", vars(value)[name], names)
+            if path.count(".") < 8:  # Modules may form a ring.
+                yield from self._of_module(path, value, names)
             return
         function, module = python_function_of(value), getattr(value, "__module__", None)
         is_own = module == "__main__" or is_users(module)
         if function and is_own:
-            yield f"{path}'s options", str(getattr(value, "targetoptions", "")).encode()
+            self._options.append(_options_of(value))
         elif is_own and (isinstance(value, FunctionType) or hasattr(value, "class_type")):
             self.needs_import = True
             function = value if isinstance(value, FunctionType) else None
@@ -93,6 +100,30 @@ class Frozen:
             yield from self._of_function(function, f"{path}: ")
         else:
             yield path, self._digester.digest(value)
+
+    def _of_module(
+        self, path: str, module: ModuleType, names: list[str]
+    ) -> Iterator[tuple[str, bytes]]:
+        home = module.__name__
+        for name in (x for x in names if x in vars(module) and package_of(home) not in SHARED):
+            value = vars(module)[name]
+            if is_users(home):
+                self.attributes.append((module, name, value))
+            elif _is_data(value):
+                self.constants.append((module, name, value))
+            elif not (type(value) is ModuleType and value.__name__ == f"{home}.{name}"):
+                continue
+            yield from self._of_value(f"{path}.{name}", value, names)
+
+
+def _is_data(x: Any) -> bool:
+    return type(x) in SCALARS or isinstance(x, np.generic | np.ndarray | tuple)
+
+
+def _options_of(compiled: Any) -> str:
+    states = compiled._reduce_states() if hasattr(type(compiled), "_reduce_states") else {}
+    options = {"targetoptions": getattr(compiled, "__dict__", {}).get("targetoptions")} | states
+    return repr(sorted((k, str(x)) for k, x in options.items() if k in _OPTIONS))
 
 
 _OPTIONS = {
@@ -109,19 +140,27 @@ def _globals_of(function: FunctionType) -> list[str]:
 def taken_apart(compiled: Any, frozen: Frozen, attributes: list[Attribute]) -> Any:
     """As `__reduce__` gives it. The modules' `attributes` are set before it is compiled again."""
     states = compiled._reduce_states()
-    options = {"targetoptions": getattr(compiled, "targetoptions", None)} | states
-    key = f"{type(compiled).__name__} {frozen.key(options)}"
+    key = f"{type(compiled).__name__} {frozen.key()}"
     # A copy has no file of its own to be cached beside.
     states |= {name: x for name, x in (("uuid", key), ("cache", False)) if name in states}
-    return _rebuilt, (key, attributes, compiled._reduce_class()._rebuild, states)
+    return _rebuilt, (key, attributes, frozen.constants, compiled._reduce_class()._rebuild, states)
 
 
-def _rebuilt(key: str, attributes: list[Attribute], build: Callable[..., Any], states: Any) -> Any:
+def _rebuilt(
+    key: str,
+    attributes: list[Attribute],
+    constants: list[Attribute],
+    build: Callable[..., Any],
+    states: Any,
+) -> Any:
     for module, name, value in attributes:
         setattr(module, name, value)
-    if key.startswith("UFuncDispatcher"):  # It is part of a ufunc, which must find it uncompiled.
-        return build(**states)
-    _copies[key] = _copies.pop(key) if key in _copies else build(**states)
+    with contextlib.ExitStack() as undo:
+        for constant in constants:  # One with signatures is compiled before the `settings` come.
+            Change(*constant).make(undo)
+        if key.startswith("UFuncDispatcher"):  # The ufunc that has it must find it uncompiled.
+            return build(**states)
+        _copies[key] = _copies.pop(key) if key in _copies else build(**states)
     if len(_copies) > _MOST_KEPT:
         _copies.popitem(last=False)
     return _copies[key]

@@ -103,8 +103,8 @@ def changes_globals(function: FunctionType) -> bool:
 
 
 def makers_of(holder: Any, name: str) -> list[FunctionType]:
-    """The functions of a module or a class that hand out one of its attributes, and fill it or
-    call a function that does."""
+    """The functions of a module or a class that fill one of its attributes, or that hand it out
+    and call a function that fills it."""
     is_module = not isinstance(holder, type)
     own = functions_in(holder.__name__) if is_module else functions_among([*vars(holder).values()])
     users = {x: _writes_of(x.__code__) for x in own if name in x.__code__.co_names}
@@ -112,8 +112,9 @@ def makers_of(holder: Any, name: str) -> list[FunctionType]:
     return [
         x
         for x, writes in users.items()
-        if name in writes.returned and not x.__closure__
-        if name in writes.names or not fillers.isdisjoint(x.__code__.co_names)
+        if name in writes.names - writes.emptied
+        or (name in writes.returned and not fillers.isdisjoint(x.__code__.co_names))
+        if not x.__closure__
     ]
 
 
@@ -141,6 +142,16 @@ def are_made_apart(ours: Any, drivers: Any, module: str, process: int) -> bool:
         is_random = len(places) > _RANDOM_LETTERS / 2 and places[-1] - places[0] < _RANDOM_LETTERS
         return is_random and _is_private(ours[: places[-1] + 1], ours)
     return False
+
+
+def other_packaged_file(ours: Any, drivers: str) -> str | None:
+    """Where this process has the installed file that the driver names, if it names another."""
+    if type(ours) is not str:
+        return None
+    root, folder, _ = ours.rpartition("-packages/")
+    path = root + folder + drivers.rpartition("-packages/")[2]
+    is_other = folder and path != ours and os.path.isfile(path) and os.path.isfile(ours)
+    return path if is_other else None
 
 
 def process_in(name: Any) -> int:

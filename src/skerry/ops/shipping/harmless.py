@@ -74,12 +74,13 @@ def run_import(module: str, run: Callable[[], object], is_repeat: bool) -> None:
 def _rehearse(run: Callable[[], object], is_repeat: bool) -> None:
     """A rehearsal that was kept from a server has not shown what the import does if that answers.
     So it is held again with that port open, if the import only reads there, or will call it all the
-    same because it can do without. One that fails for want of any other server is refused."""
+    same because it can do without. One that fails for want of any other server is refused.
+    A module that the driver has not run is free to call any server, and so is its rehearsal."""
     opened = set[str]()
     while True:
         denied, notes = _rehearse_once(run, is_repeat, opened)
         has_failed, ports = _FAILED in notes, denied - {"", *_LOOKING_UP}
-        if not is_repeat or not (denied or (has_failed and opened)):
+        if not (denied or (has_failed and opened)):
             return
         if has_failed and (denied <= {""} or (ports and _BY_A_READER not in notes)):
             _refuse(_CALLING)
@@ -104,11 +105,11 @@ def _rehearse_once(
 
     def judge(call: Call, allowed: set[str]) -> Verdict:
         if call.act is Act.CONNECT:
-            if call.path in opened or _READ_AT + call.path in allowed:
+            if not is_repeat or call.path in opened or _READ_AT + call.path in allowed:
                 return Verdict.CONNECT
             denied.add(call.path)
         if not is_repeat and _makes_a_file(call):  # The real import would find it there.
-            return Verdict.STOP
+            return Verdict.FEIGN
         if harm := _harm_of(call, allowed):
             harms.append(harm)
         return Verdict.STOP if harm else Verdict.ALLOW

@@ -3,11 +3,13 @@ a closure or a variable of the context."""
 
 import contextlib
 import contextvars
+import dis
 import functools
+import sys
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
-from types import FunctionType, MemberDescriptorType, ModuleType
+from types import CodeType, FrameType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
 from skerry.ops.shipping.fingerprints import closure_of
@@ -125,7 +127,7 @@ class Change:
 class Awaited(Change):
     """The changes to an object that a worker has yet to make. A copy would skip what its
     constructor does, and asking for it could start a client that the function never uses. So they
-    are made as soon as one of its `makers` has returned."""
+    are made as soon as one of its `makers` has finished making it."""
 
     def __init__(
         self,
@@ -149,14 +151,37 @@ class Awaited(Change):
             return True
 
         def call(maker: FunctionType, /, *arguments: Any, **keywords: Any) -> Any:
-            result = maker(*arguments, **keywords)
-            if changed():
+            uses, tracer, is_done = _after_making(maker.__code__, self._key), sys.gettrace(), False
+
+            def trace(frame: FrameType, event: str, _: Any) -> Any:
+                nonlocal is_done
+                if frame.f_code is not maker.__code__ or is_done:
+                    return None
+                is_done = event == "line" and frame.f_lineno in uses and changed()
+                return trace
+
+            sys.settrace(trace)
+            try:
+                result = maker(*arguments, **keywords)
+            finally:
+                sys.settrace(tracer)
+            if is_done or changed():
                 diverted.close()
             return result
 
         diverted = undo.enter_context(contextlib.ExitStack())
         for maker in () if changed() else self._makers:
             _divert(maker, call, diverted)
+
+
+def _after_making(code: CodeType, name: str) -> set[int | None]:
+    """The lines that return, and those after the `if` statement in which it assigns to `name`."""
+    steps = [x for x in dis.get_instructions(code) if x.positions]
+    stores = [x.offset for x in steps if x.opname.startswith("STORE") and x.argval == name]
+    made = max(stores, default=steps[-1].offset)
+    ends = [x.argval for x in steps if "_IF_" in x.opname and x.offset < made < x.argval]
+    end = ends[-1] if ends else made
+    return {x.positions.lineno for x in steps if x.offset >= end or x.opname == "RETURN_VALUE"}  # type: ignore[union-attr]
 
 
 def _divert(function: FunctionType, call: Callable[..., Any], undo: contextlib.ExitStack) -> None:

@@ -21,8 +21,7 @@ from typing import Any, NamedTuple
 from skerry.ops.shipping.owners import attributes_of, is_users, package_of
 from skerry.ops.shipping.reach import Reach, is_followed, is_native
 
-# All that they keep in C, and that can change a result, is among the `options`, but for the
-# backends of SciPy's transforms.
+# All that they keep in C, and that can change a result, is among the `options` and `transforms`.
 _WITHOUT_SETTINGS = {"scipy", "sklearn", "netCDF4", "cftime", "gsw", "numcodecs", "statsmodels"}
 _MOST_WRAPPERS = 6  # functions between a line and the compiled code that it is taken to act on
 _SETTER = re.compile(
@@ -121,7 +120,7 @@ def _acting(
     homes = [x.__name__ if type(x) is ModuleType else getattr(x, "__module__", "") for x in path]
     home = next(filter(None, reversed(homes)), "builtins")
     name = text.partition("(")[0].rpartition(".")[2]
-    is_known = package_of(home) in _WITHOUT_SETTINGS and not name.endswith("_backend")
+    is_known = package_of(home) in _WITHOUT_SETTINGS
     if is_followed(home) and not (is_known or _OF_THE_PROCESS.search(name)):
         package = package_of(home)
         if is_native(path[-1]) or package in Reach((), path[-1:], (), _MOST_WRAPPERS).natives:

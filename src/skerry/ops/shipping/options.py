@@ -5,6 +5,7 @@ their objects. So they go with every function, and a worker sets them once it ha
 """
 
 import contextlib
+import enum
 import functools
 import locale
 import re
@@ -39,7 +40,7 @@ _OF_THE_CLUSTER = {
     ("dataframe", "shuffle", "method"),
 }
 _WITHIN_A_PROCESS = "sync", "synchronous", "single-threaded", "threads"
-_OFFSETS = "autoconvert_offset_to_baseunit"
+_OFFSETS, _CYCLE = "autoconvert_offset_to_baseunit", "axes.prop_cycle"
 Options = dict[Any, Any]
 
 
@@ -70,7 +71,7 @@ def of_driver(names: Collection[str]) -> dict[str, Options]:
     options = {}
     for name, access in _ACCESS.items():
         if (module := sys.modules.get(name)) and (name != "pint" or name in names):
-            with contextlib.suppress(AttributeError):  # It is being imported, or is very old.
+            with contextlib.suppress(AttributeError, KeyError):  # It is being imported, or is old.
                 defaults = access.defaults(module)
                 options[name] = _differing(access.get(module), defaults)
     return options
@@ -174,8 +175,21 @@ _TREE = _Access(lambda package: dict(_flattened(package.config.config)), _set_in
 
 
 def _matplotlibs(parameters: Any) -> Options:
-    own = "backend", "interactive", "webagg"
-    return {k: x for k, x in dict.items(parameters) if _is_simple(x) and not k.startswith(own)}
+    """Its own objects go as plain data, as loading them would import it."""
+    own, plain = ("backend", "interactive", "webagg"), dict(dict.items(parameters))
+    plain |= {k: x.value for k, x in plain.items() if isinstance(x, enum.Enum)}
+    cycles = plain[_CYCLE].by_key().items()
+    plain[_CYCLE] = [(k, [getattr(x, "tolist", lambda x=x: x)() for x in xs]) for k, xs in cycles]
+    return {k: x for k, x in plain.items() if _is_simple(x) and not k.startswith(own)}
+
+
+def _set_matplotlibs(matplotlib: Any, options: Options) -> None:
+    for key, value in _given(options).items():
+        if key == _CYCLE:
+            value = matplotlib.cycler(**dict(value))
+        elif isinstance(default := dict.get(matplotlib.rcParamsDefault, key), enum.Enum):
+            value = type(default)(value)
+        dict.__setitem__(matplotlib.rcParams, key, value)
 
 
 def _units(pint: Any) -> Options:
@@ -235,7 +249,7 @@ _ACCESS = {
     "zarr": _TREE,
     "matplotlib": _Access(
         lambda x: _matplotlibs(x.rcParams),
-        lambda x, options: dict.update(x.rcParams, _given(options)),
+        _set_matplotlibs,
         functools.cache(lambda x: _matplotlibs(x.rcParamsDefault)),
     ),
     "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),

@@ -14,6 +14,7 @@ import functools
 import importlib.util
 import io
 import logging
+import math
 import numbers
 import operator
 import pickle
@@ -21,14 +22,23 @@ import pkgutil
 import sys
 import threading
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple, NewType, TypeVar
 
 import cloudpickle
 import numpy as np
 
-from skerry.ops.shipping import compiled, memos, namespaces, natives, residents
+from skerry.ops.shipping import (
+    compiled,
+    memos,
+    namespaces,
+    natives,
+    patches,
+    residents,
+    transforms,
+    views,
+)
 from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import (
     Digester,
@@ -63,7 +73,6 @@ _MOST_REMEMBERED = MiB  # bytes of what one cached function has returned
 _ABSTRACT = [
     x for y in (numbers, collections.abc) for x in vars(y).values() if type(x) is abc.ABCMeta
 ]
-_NATIVE = 1 << 8  # the flag of an immutable type, which no Python code has defined
 _BASICS = ("__file__", "__package__", "__version__", "__all__")  # Every stand-in has these.
 _MACHINERY = {"__builtins__", "__loader__", "__spec__", "__path__"}
 # These only spare a function a refusal. Whatever else imports a module is met by `importing`.
@@ -82,14 +91,22 @@ def dumps(function: Any) -> tuple[bytes, list[Any], bool]:
     """The snapshot, the random generators and iterators that the function holds, and whether it
     may call compiled code that keeps settings."""
     try:
-        blob = (pickler := _Pickler(by_value=True)).pickled(function)
+        blob, pickler = _pickled(function, by_value=True)
     except compiled.OutOfDate:
         raise
     except Exception:  # It may use a module's open file, or its shared library.
-        blob = (pickler := _Pickler(by_value=False)).pickled(function)
+        blob, pickler = _pickled(function, by_value=False)
     if pickler.has_locks:  # This raises for a lock of the script's own, which a copy is not.
         _Pickler(by_value=False).dump(function)
     return blob, pickler.sources, pickler.has_hidden_state
+
+
+def _pickled(function: Any, by_value: bool) -> tuple[bytes, "_Pickler"]:
+    """Only once all its arrays have been met is it known which share memory."""
+    blob = (first := _Pickler(by_value)).pickled(function)
+    if not (spans := views.spans_of(first.arrays.values())):
+        return blob, first
+    return (second := _Pickler(by_value, spans)).pickled(function), second
 
 
 class _Call:
@@ -100,6 +117,10 @@ class _Call:
 
     def __reduce__(self) -> Any:
         return self._reduced
+
+
+# Code tests for these by `is`, as in `if fill is np.nan`.
+_NANS = {id(x.nan): _Call(pkgutil.resolve_name, f"{x.__name__}:nan") for x in (math, np)}
 
 
 class _Module(NamedTuple):
@@ -116,9 +137,10 @@ class _Resident(NamedTuple):
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, by_value: bool) -> None:
-        self._file, self._by_value = io.BytesIO(), by_value
+    def __init__(self, by_value: bool, spans: dict[int, views.Span] | None = None) -> None:
+        self._file, self._by_value, self._spans = io.BytesIO(), by_value, spans or {}
         super().__init__(self._file)
+        self.arrays: dict[int, np.ndarray] = {}  # that the user's code and objects hold
         self.sources: list[Any] = []
         self.has_locks = self.has_hidden_state = False
         self._users = users_modules()
@@ -135,9 +157,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._functions: list[FunctionType] = []  # and functions
         self._reached: set[str] = set()  # the names and packages that it or what it calls uses
         self._natives: set[str] = set()  # the packages whose compiled code may be called
-        self._has_users_code = False
+        self._has_users_code = self._has_unseen_constants = False
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
+        self._packages_met: set[str] = set()  # of the classes and functions that go by name
+        self._searched: set[str] = set()  # those of them whose every patch has been looked for
+        self._loose: dict[int, _Call] = {}  # see `_loose_module`
         self._subclasses: list[type] = []  # the user's, of installed classes
         self._registries: set[str] = set()  # the modules that hold any that are sent
         self._residents: dict[int, _Resident] = {}
@@ -155,6 +180,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.dump(_Call(_nothing, float_errors))
         self._dump_what_is_named()
         settings = self._dump_settings()
+        if backends := transforms.chosen() if "scipy" in self._reached else None:
+            self.dump(_Call(_nothing, backends))
+            self._dump_what_is_named()
+            settings = self._dump_settings()
         if self._tables and "id" in self._names:
             sent = self.memo.copy()
             keyed = [(x, k, sent[k][1]) for x in self._tables.values() for k in x if k in sent]
@@ -187,6 +216,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             "random" in self._by_name or "random" in met,
             float_errors if self._has_users_code else {},
             list(self._filters()),
+            backends,
         )
         self.dump(closing)
         surroundings = Surroundings.of_driver(self._words, self._reached)
@@ -203,6 +233,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._natives |= reach.natives
             has_library = reach.has_library or "ctypes" in self._by_name
             self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
+            self.has_hidden_state |= self._has_unseen_constants
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
             self._reached = reach.names | set(
                 map(package_of, (*self._by_name, *reach.places, *homes))
@@ -256,6 +287,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Sets do not come to `reducer_override`. Most of integers need no help."""
         if resident := self._residents.get(id(obj)):
             return resident.found
+        if type(obj) is float:
+            return _NANS.get(id(obj))
         if type(obj) is dict and type(first := next(iter(obj), None)) is int and first >= 2**32:
             self._tables[id(obj)] = obj
         if (type(obj) is not set and type(obj) is not frozenset) or len(obj) < 2:
@@ -273,6 +306,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._function(obj)
         if issubclass(kind, type):
             return self._class(obj)
+        if issubclass(kind, np.ndarray):
+            return self._array(obj)
         if is_drawn_from(obj):
             self.sources.append(obj)
         elif issubclass(kind, ctypes.CDLL):
@@ -293,6 +328,19 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif function := python_function_of(obj):
             return self._compiled(obj, function)
         return self._object(obj)
+
+    def _array(self, x: np.ndarray) -> Any:
+        """NumPy's pickles leave out a subclass's attributes."""
+        if span := self._spans.get(id(x)):
+            return views.reduced(x, span)
+        if self._sends(type(x).__module__):
+            self._hooks += ((x, k, y) for k, y in getattr(x, "__dict__", {}).items())
+        elif getattr(x, "_hardmask", False) is True:
+            self._hooks.append((x, "_hardmask", True))
+        return self._object(x)
+
+    def _note_arrays(self, values: Iterable[Any]) -> None:
+        self.arrays |= {id(x): x for x in views.arrays_among(values)}
 
     def _cached(self, cached: Any) -> Any:
         if id(cached) not in self._taken_apart:  # One that calls itself comes here again.
@@ -321,6 +369,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NewType, (obj.__name__, obj.__supertype__)
         if isinstance(reduced := obj.__reduce_ex__(self.proto), str) and self._by_value:
             raise pickle.PicklingError("it is known only by its name, and must be imported")
+        if isinstance(reduced, str) or len(reduced) < 3:
+            return reduced
+        self._note_arrays(reduced[1:3])
+        if len(reduced) == 5 and _has_shared_attributes(obj, reduced[2]):
+            return *reduced[:2], vars(obj), *reduced[3:], _use_as_attributes
         return reduced
 
     def _note_parents(self, module: str) -> None:
@@ -333,12 +386,24 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return module == "__main__" or (self._by_value and is_users(module))
 
     def _module(self, module: ModuleType) -> Any:
+        if type(module) is ModuleType and _is_loose(vars(module)):
+            attributes = {k: x for k, x in vars(module).items() if k != "__builtins__"}
+            return _same, (self._loose_module(vars(module)),), attributes
         if not self._sends(module.__name__):
             self._by_name.add(module.__name__)
             self._note_parents(module.__name__)
             return super().reducer_override(module)
         self._referred[module] = None
         return _same, (self._stand_in(module),)
+
+    def _loose_module(self, attributes: dict[str, Any]) -> _Call:
+        """One that was loaded from a path, and is not in `sys.modules`. Its functions must have its
+        dict as their globals."""
+        if id(attributes) not in self._loose:
+            basics = {x: attributes.get(x) for x in ("__name__", "__file__", "__package__")}
+            self._loose[id(attributes)] = made = _Call(_new_module, basics)
+            self.globals_ref[id(attributes)] = _Call(vars, made)
+        return self._loose[id(attributes)]
 
     def _stand_in(self, module: ModuleType) -> _Call:
         if module not in self._modules:
@@ -360,6 +425,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._looked_up |= {home: None} if mentions.names & ANY_GLOBAL else {}
         elif home and is_users(home.__name__) and mentions.names & ANY_GLOBAL:
             self.globals_ref[id(vars(home))] = _Call(vars, home)
+        elif _is_loose(function.__globals__):
+            self._loose_module(function.__globals__)
         reduce = self._dynamic_function_reduce if self._sends(module) else super().reducer_override
         if (reduced := reduce(function)) is NotImplemented:
             self._by_name.add(module)
@@ -383,6 +450,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _note_residents(self, function: FunctionType) -> None:
         names = mentions_of(function.__code__).globals & function.__globals__.keys()
         held = {name: function.__globals__[name] for name in sorted(names)} | closure_of(function)
+        self._note_arrays([*held.values(), function.__defaults__, function.__kwdefaults__])
         for name, x in held.items():
             if id(x) not in self._residents and (place := residents.place_of(name, x)):
                 found = _Call(residents.found, *place, type(x).__qualname__)
@@ -425,18 +493,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._referred |= {sys.modules[name]: None for name in modules if self._sends(name)}
 
     def _class(self, cls: type) -> Any:
-        if self._sends(cls.__module__) and not cls.__flags__ & _NATIVE:
+        if self._sends(cls.__module__) and not cls.__flags__ & patches.IMMUTABLE:
             reduced = cloudpickle.cloudpickle._dynamic_class_reduce(cls)
             self._note_member(cls)
         else:
             reduced = super().reducer_override(cls)
             self._note_parents(str(cls.__module__))
-        if reduced is NotImplemented and not cls.__flags__ & _NATIVE:
+            self._packages_met.add(package_of(cls.__module__))
+        if reduced is NotImplemented and not cls.__flags__ & patches.IMMUTABLE:
             self._hosts |= {} if package_of(cls.__module__) in SHARED else {cls: None}
         if reduced is NotImplemented or len(reduced) < 3:
             return reduced
         make, arguments, (attributes, slots), *rest = reduced
         self._classes.setdefault(cls, [])
+        self._note_arrays(attributes.values())
+        attributes.pop(transforms.CACHE, None)
         hooks = ("__init_subclass__", *(("__new__", "__init__") if issubclass(cls, type) else ()))
         self._hooks += ((cls, name, attributes.pop(name)) for name in hooks if name in attributes)
         for base in (x for x in _ABSTRACT if issubclass(cls, x) and x not in cls.__mro__):
@@ -456,7 +527,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_importable = getattr(sys.modules.get(module), name, None) is obj
         if not (is_importable and module != "__main__" and not is_users(module)):
             (frozen := compiled.Frozen(obj, function)).require_current()
+            self._has_unseen_constants |= frozen.has_unseen_constants
         if is_importable and not self._sends(module):
+            self._functions += [] if is_users(module) else [function]
             return pkgutil.resolve_name, (f"{module}:{name}",)
         if not hasattr(obj, "_reduce_states"):
             return NotImplemented
@@ -495,6 +568,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             stand_in = self._stand_in(module)
             for name in self._wanted_of(module):
                 self._modules[module].sent.add(name)
+                self._note_arrays([vars(module)[name]])
                 yield stand_in, name, vars(module)[name]
 
     def _missing_subclasses(self) -> Iterator[Attribute]:
@@ -507,25 +581,31 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 yield from ((x, "__bases__", x.__bases__) for x in subclasses)
 
     def _additions(self) -> dict[tuple[Any, str], Any]:
-        """The accessors that code names, and the user's own code that it names in an installed
-        module or class."""
-        owners: list[Any] = [
-            getattr(sys.modules.get(package), name, None)
+        """The accessors that code names, and what else has been put in an installed module or
+        class."""
+        hosts = [
+            host
             for package, names in _HOSTS.items()
             for name in names
+            if (host := getattr(sys.modules.get(package), name, None))
         ]
-        hosts = list(filter(None, owners))
-        owners = [*hosts, *self._hosts, *map(sys.modules.get, sorted({*self._by_name, "builtins"}))]
-        added = {}
-        for owner in (x for x in owners if x and not is_users(_home_of(x))):
-            attributes = vars(owner)
-            is_any = owner in hosts and self._names & ANY_ATTRIBUTE
-            for name in sorted((self._names | (self._words if is_any else set())) & {*attributes}):
-                origin = _origin_of(attributes[name])
-                is_accessor = owner in hosts and package_of(origin) not in {*SHARED, *_HOSTS}
-                if origin == "__main__" or is_users(origin) or is_accessor:
-                    added[owner, name] = attributes[name]
-        return added
+        packages = self._packages_met | set(map(package_of, self._by_name))
+        modules = map(sys.modules.get, sorted({*self._by_name, "builtins"}))
+        owners = [x for x in (*self._hosts, *modules) if x and not is_users(patches.home_of(x))]
+        places: list[patches.Place] = []
+        used = self._names | packages
+        for owner in dict.fromkeys([*hosts, *owners, *patches.owners_in(packages)]):
+            is_host = any(owner is x for x in hosts)
+            names = self._names
+            names = names | self._words if is_host and names & ANY_ATTRIBUTE else names
+            named = sorted(names.intersection(list(vars(owner))))
+            places += ((owner, x) for x in named if patches.is_patch(owner, x, is_host, used))
+        for package in sorted(packages - self._searched):
+            self._searched.add(package)
+            places += (
+                x for x in patches.unnamed_in(package) if self._can_be_sent(vars(x[0])[x[1]])
+            )
+        return {(owner, name): vars(owner)[name] for owner, name in places}
 
     def _packages(self) -> Iterator[str]:
         """The installed modules that the user's import, as they may register plug-ins."""
@@ -540,25 +620,29 @@ def _finds_package_data(function: FunctionType) -> bool:
     """Whether it may look for a package's files by the package's name, which imports that."""
     mentions = mentions_of(function.__code__)
     held = (function.__globals__.get(name) for name in mentions.globals)
-    homes = [str(_home_of(x)) for x in held if type(x) in (ModuleType, FunctionType)]
+    homes = [str(patches.home_of(x)) for x in held if type(x) in (ModuleType, FunctionType)]
     return any(home.startswith(_FINDING_DATA) for home in (*homes, *mentions.imports))
 
 
-def _home_of(owner: Any) -> Any:
-    return owner.__name__ if isinstance(owner, ModuleType) else owner.__module__
+def _is_loose(attributes: dict[str, Any]) -> bool:
+    is_module = attributes.get("__spec__") is not None and "__file__" in attributes
+    return is_module and attributes.get("__name__") not in sys.modules
 
 
-def _origin_of(attribute: Any) -> Any:
-    """The module whose code an attribute of a module or a class would run."""
-    if isinstance(attribute, ModuleType):
-        return "builtins"
-    if type(attribute).__name__.endswith("Accessor"):
-        attribute = getattr(attribute, "_accessor", attribute)
-    if type(attribute) in (property, classmethod, staticmethod):
-        attribute = getattr(attribute, "fget", None) or getattr(attribute, "__func__", None)
-    if type(attribute) is FunctionType:
-        return attribute.__globals__.get("__name__")
-    return (attribute if isinstance(attribute, type) else type(attribute)).__module__
+def _new_module(basics: dict[str, Any]) -> ModuleType:
+    vars(module := ModuleType(basics["__name__"])).update(basics)
+    return module
+
+
+def _has_shared_attributes(x: Any, state: Any) -> bool:
+    """As after `self.__dict__ = self`, or when all instances have one dict of their class's."""
+    own = getattr(x, "__dict__", {})
+    shared = [x, *(y for cls in type(x).__mro__ for y in vars(cls).values())]
+    return (state is own or (state is None and not own)) and any(own is y for y in shared)
+
+
+def _use_as_attributes(x: Any, attributes: dict[str, Any]) -> None:
+    object.__setattr__(x, "__dict__", attributes)
 
 
 def _may_be_users(name: str) -> bool:

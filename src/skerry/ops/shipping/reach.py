@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
+from skerry.ops.shipping.fingerprints import python_function_of
 from skerry.ops.shipping.holders import CACHED, parts_of
 from skerry.ops.shipping.options import KNOWN_PACKAGES
 from skerry.ops.shipping.owners import SHARED, attributes_of, is_users, mentions_of, package_of
@@ -95,6 +96,7 @@ class Reach:
         It goes `through_users` code that is not sent, as that has not been read already."""
         self._through_users = through_users
         self.names = set(names)
+        self.words: set[str] = set()  # in the strings of the code that is followed
         self.places: dict[str, set[str]] = {}  # the globals of each module that may be used
         self.functions: list[FunctionType] = []
         self.natives: set[str] = set()  # the packages whose compiled code may be called
@@ -147,6 +149,7 @@ class Reach:
     def _follow(self, function: FunctionType) -> None:
         mentions, home = mentions_of(function.__code__), function.__globals__["__name__"]
         self.names |= mentions.names
+        self.words |= mentions.words
         names = mentions.names | mentions.words if "getattr" in mentions.names else mentions.names
         modules = [
             x for x in _imported_by(function) if package_of(x) == package_of(home) or is_users(home)
@@ -186,6 +189,8 @@ class Reach:
             inner = (getattr(x, name, None) for name in _WRAPPED)
         elif kind in (dict, list, tuple):
             inner = () if len(x) > _MOST_SEARCHED else list(x.values() if kind is dict else x)
+        elif function := python_function_of(x):
+            inner = [function]
         elif self._follows(kind.__module__):
             inner = kind, *parts_of(x).values()
         for part in inner:

@@ -51,6 +51,9 @@ class Call(NamedTuple):
 class Verdict(enum.Enum):
     ALLOW = enum.auto()
     PREVENT = enum.auto()  # A write seems to succeed, and anything else fails.
+    FEIGN = (
+        enum.auto()
+    )  # A file or a folder seems to be made. Before Linux 5.9, this stops the copy.
     STOP = enum.auto()
     CONNECT = enum.auto()  # Only this lets it reach the network.
 
@@ -362,6 +365,10 @@ def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool
         answer = 0, 0, _CONTINUE
         if syscall.act is Act.CONNECT and {*verdicts} - {Verdict.CONNECT}:
             answer = 0, -errno.ENOSYS, 0
+        elif Verdict.FEIGN in verdicts:
+            flags = arguments[syscall.flags] if syscall.flags else os.O_WRONLY
+            is_opening = syscall.act is Act.OPEN or syscall is _SYSCALLS["creat"]
+            answer = _open_for(listener, number, os.devnull, flags) if is_opening else 0, 0, 0
         elif Verdict.PREVENT in verdicts:
             answer = (arguments[syscall.size], 0, 0) if syscall.size else (0, -errno.EROFS, 0)
         fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))

@@ -5,21 +5,24 @@ on the same made-up operands. Each does so in a rehearsal, where it changes no f
 server, may crash, and leaves nothing set. Whatever cannot be compared safely is let pass.
 """
 
+import contextlib
 import functools
 import math
+import os
 import resource
 import sys
 import threading
+import time
 import traceback
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.ops.shipping import rehearsals
-from skerry.ops.shipping.owners import is_users, package_of
+from skerry.ops.shipping.owners import is_installed, is_users, package_of
 from skerry.ops.shipping.rehearsals import Act, Call, Verdict
 from skerry.units import GiB
 
@@ -27,8 +30,11 @@ _LARGEST = 2**22  # elements of an operand
 _MOST_MEMORY = GiB
 _MOST_COMPARED = 500  # numbers, which fit in one note
 _ONLY_WAITING = {"skerry", "ipykernel", "IPython", "zmq", "ray"}  # in their own threads
-_RESULT = "the result: "
-_PATIENCE, _LONGEST = 1, 5  # seconds
+_MOST_FILES = 256
+_RESULT = "result:"
+_PATIENCE, _LONGEST, _FOR_FURTHER_SCALES = 1, 5, 0.5  # seconds
+# The operands lie between each of these and twice it. A setting may be a limit or a threshold.
+_SCALES = 1.0, 30.0, 1e4, -1.0, 1e-3, 250.0, 8.0, -1e3
 # Another processor may round in another way. A function that magnifies that is not compared.
 _TOLERANCE, _NOISE, _NUDGE = 1e-4, 1e-6, 4  # The last is in units of the last place.
 
@@ -38,27 +44,31 @@ class Sample(NamedTuple):
 
     shapes: tuple[tuple[int, ...], ...]
     dtypes: tuple[np.dtype, ...]
-    numbers: str
+    numbers: tuple[tuple[float, str], ...] = ()  # for each of the `_SCALES` that could be compared
+    files: tuple[tuple[str, Any], ...] = ()  # that it read, and their stamps
 
 
 def taken(
     function: Callable[..., Any], shapes: Sequence[tuple[int, ...]], dtypes: Sequence[np.dtype]
 ) -> Sample | None:
     """None unless the function repeats itself, both in one process and in another."""
-    sample = Sample(tuple(shapes), tuple(dtypes), "")
+    sample = Sample(tuple(shapes), tuple(dtypes))
     if max(map(math.prod, shapes), default=0) > _LARGEST:
         return None
 
-    def if_steady() -> np.ndarray:
-        first, again, nudged = (_numbers_of(function, sample, k) for k in (0, 0, _NUDGE))
+    def if_steady(scale: float) -> np.ndarray:
+        first, again, nudged = (_numbers_of(function, sample, scale, k) for k in (0, 0, _NUDGE))
         is_steady = first.tobytes() == again.tobytes() and _are_close(
             first, nudged, _TOLERANCE / 10
         )
         return first if is_steady else first[:0]
 
-    if (numbers := _rehearsed(if_steady)) and numbers == _tried(function, sample):
-        return sample._replace(numbers=numbers)
-    return None
+    steady, files = _rehearsed(if_steady, _SCALES)
+    # The second try is just what a worker does, in case one call leaves something for the next.
+    if not steady or not (agreed := steady.items() & _tried(function, sample, steady).items()):
+        return None
+    numbers = tuple(x for x in steady.items() if x in agreed)
+    return sample._replace(numbers=numbers, files=tuple((x, _stamp_of(x)) for x in sorted(files)))
 
 
 def may_be_computing() -> bool:
@@ -78,26 +88,49 @@ def may_be_computing() -> bool:
 
 
 def differs(function: Callable[..., Any], sample: Sample) -> bool:
-    """On a worker."""
-    ours = np.frombuffer(bytes.fromhex(_tried(function, sample)))
-    drivers = np.frombuffer(bytes.fromhex(sample.numbers))
-    return bool(ours.size) and not _are_close(drivers, ours, _TOLERANCE)
+    """On a worker. If a file has changed meanwhile, a difference says nothing of any library."""
+    drivers = dict(sample.numbers)
+    pairs = ((drivers[scale], x) for scale, x in _tried(function, sample, drivers).items())
+    arrays = ([np.frombuffer(bytes.fromhex(x)) for x in pair] for pair in pairs)
+    are_close = all(_are_close(first, second, _TOLERANCE) for first, second in arrays)
+    return not are_close and all(_stamp_of(path) == stamp for path, stamp in sample.files)
 
 
-def _tried(function: Callable[..., Any], sample: Sample) -> str:
-    return _rehearsed(functools.partial(_numbers_of, function, sample, 0))
+def _stamp_of(path: str) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError):
+        return (status := os.stat(path)).st_size, status.st_mtime_ns
+    return None
 
 
-def _rehearsed(run: Callable[[], np.ndarray]) -> str:
-    """Empty if it fails, or if it was kept from anything, as it may then have gone another way."""
+def _tried(
+    function: Callable[..., Any], sample: Sample, scales: Collection[float]
+) -> dict[float, str]:
+    return _rehearsed(functools.partial(_numbers_of, function, sample), scales)[0]
+
+
+def _rehearsed(
+    run: Callable[[float], np.ndarray], scales: Collection[float]
+) -> tuple[dict[float, str], set[str]]:
+    """The numbers by scale, and the files of data that it opened. A scale is left out if it fails.
+    So are all from the first that is kept from anything, as it may then have gone another way."""
+    files = set[str]()
 
     def run_and_tell() -> None:
         _limit_memory()
+        start = time.monotonic()
         with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
-            if (numbers := run()).size:
-                rehearsals.note(_RESULT + numbers.tobytes().hex())
+            for k, scale in enumerate(scales):
+                with contextlib.suppress(Exception):
+                    if (numbers := run(scale)).size:
+                        rehearsals.note(f"{_RESULT} {scale} {numbers.tobytes().hex()}")
+                if not k:  # The first call may have compiled something.
+                    start = time.monotonic()
+                elif time.monotonic() > start + _FOR_FURTHER_SCALES:
+                    return
 
     def judge(call: Call, _: set[str]) -> Verdict:
+        if call.act is Act.OPEN and _may_be_data(call.path) and len(files) < _MOST_FILES:
+            files.add(call.path)
         is_change = call.act is not Act.OPEN and call.path.startswith("/")
         if is_change and "/__pycache__" in call.path:
             return Verdict.PREVENT
@@ -107,7 +140,15 @@ def _rehearsed(run: Callable[[], np.ndarray]) -> str:
         )
 
     notes = rehearsals.rehearse(run_and_tell, judge, _PATIENCE, longest=_LONGEST)
-    return "".join(x.removeprefix(_RESULT) for x in notes if x.startswith(_RESULT))
+    results = sorted(x.split()[1:] for x in notes if x.startswith(_RESULT))
+    found = {float(scale): numbers for scale, numbers in results}
+    return {scale: found[scale] for scale in scales if scale in found}, files
+
+
+def _may_be_data(path: str) -> bool:
+    is_machines = path.startswith(("/proc/", "/sys/", "/dev/", "/etc/", "/lib", "/usr/"))
+    is_code = is_installed(path) or path.endswith((".py", ".pyc")) or ".so" in Path(path).suffixes
+    return not (is_machines or is_code or os.path.isdir(path))
 
 
 def _limit_memory() -> None:
@@ -118,18 +159,27 @@ def _limit_memory() -> None:
         resource.setrlimit(resource.RLIMIT_AS, (mapped + _MOST_MEMORY, hard))
 
 
-def _numbers_of(function: Callable[..., Any], sample: Sample, nudge: int) -> np.ndarray:
+def _numbers_of(
+    function: Callable[..., Any], sample: Sample, scale: float, nudge: int = 0
+) -> np.ndarray:
     rng, operands = np.random.default_rng(0), []
     for shape, dtype in zip(sample.shapes, sample.dtypes, strict=True):
         # They rise along the last axis, as depths and times do.
         values = np.sort(1 + rng.random(math.prod(shape))).reshape(shape)
         step = np.finfo(dtype).eps if dtype.kind in "fc" else 0
-        operands.append(np.asarray(values + nudge * step * rng.normal(size=shape)).astype(dtype))
+        operands.append(_scaled(values + nudge * step * rng.normal(size=shape), scale, dtype))
     returned = function(*operands)
     results = [np.ravel(x) for x in (returned if isinstance(returned, tuple) else [returned])]
     parts = [y for x in results for y in ((x.real, x.imag) if x.dtype.kind == "c" else [x])]
     most = _MOST_COMPARED // len(parts)
     return np.concatenate([x[:: x.size // most + 1].astype(float) for x in parts])
+
+
+def _scaled(values: Any, scale: float, dtype: np.dtype) -> np.ndarray:
+    """Integers stay small, as they may be indices or counts."""
+    factor = abs(scale) if dtype.kind in "fc" else 1
+    shift = 3 * factor if scale < 0 and dtype.kind in "fc" else 0
+    return np.asarray(values * factor - shift).astype(dtype)
 
 
 def _are_close(first: np.ndarray, second: np.ndarray, tolerance: float) -> bool:

@@ -44,10 +44,13 @@ _MOST_ITEMS = 2000  # of a list, a dict or an array
 _LARGEST_PICKLED, _LARGEST_DIGESTED = 64 * KiB, 64 * MiB
 _DEEPEST = 6
 _STORE_GLOBAL = dis.opmap["STORE_GLOBAL"]
-_LEAST_ADDRESS = 2**40
+_ADDRESSES, _OPEN_IN_HDF5 = range(2**45, 2**48), range(2**56, 2**57)
 _HANDLE = re.compile(
-    r"(^|_)(fd|fileno|descriptor|handle|ptr|pointer|[pt]?id|ident)$", re.IGNORECASE
+    r"(^|_)(fd|fileno|descriptor|handle|ptr|pointer|[pt]id|ident|(thread|process|file)_id)$"
+    r"|^(_(.*_)?)?id$",
+    re.IGNORECASE,
 )
+_ASKING_THE_PID = {"getpid", "pid"}
 _HOLDERS = dict, threading.local, contextvars.ContextVar, SimpleNamespace, ChainMap
 _OF_VALUES = {"datetime", "decimal", "fractions", "pathlib", "re", "zoneinfo"}
 _CODE = FunctionType, type, BuiltinFunctionType, ModuleType, np.ufunc
@@ -74,6 +77,12 @@ class _Digest(NamedTuple):
     """An array that is too large to go with each function."""
 
     digest: bytes
+
+
+class _Packaged(NamedTuple):
+    """A path within the installation, which a worker may have elsewhere."""
+
+    path: str
 
 
 class _Holder(NamedTuple):
@@ -192,6 +201,8 @@ class Survey:
         """None for what a worker keeps its own of."""
         kind = type(x)
         now = _copied(x)  # Another thread may be changing it.
+        if kind is str and is_installed(x):
+            return _Packaged(x)
         if is_plain(now) or (kind in (set, frozenset) and is_plain(tuple(now))):
             if not self._stays(key, now):
                 return _Value(now, False, is_exact, guards.process_in(now))
@@ -213,8 +224,19 @@ class Survey:
 
     def _stays(self, key: Any, x: Any) -> bool:
         """Whether some plain data is this process's own, or a credential that no code names."""
-        is_named = type(key) is str and key in self._reach.names and type(x) is not dict
-        return (is_secret(key, x) and not is_named) or _describes_process(x) or _is_handle(key, x)
+        is_named = type(key) is str and (key in self._reach.names or key in self._reach.words)
+        is_withheld = is_secret(key, x) and not (is_named and type(x) is not dict)
+        return is_withheld or self._describes_process(x) or _is_handle(key, x)
+
+    def _describes_process(self, x: Any) -> bool:
+        if type(x) in (tuple, list, set, dict):
+            return any(map(self._describes_process, x.items() if type(x) is dict else x))
+        if type(x) is not int:
+            return type(x) is str and is_installed(x)
+        if x == os.getpid():  # A setting may happen to be that number too.
+            return not _ASKING_THE_PID.isdisjoint(self._reach.names)
+        is_limit = not x & (x - 1) or not x & (x + 1) or not x % 10**6
+        return (x in _ADDRESSES or x in _OPEN_IN_HDF5) and not is_limit
 
     def _of_users(self, x: Any) -> _Value | None:
         if not self._can_send(x):
@@ -226,7 +248,7 @@ class Survey:
         kind, parts, length = type(x), parts_of(x), None
         if issubclass(kind, dict | list) or (kind is FunctionType and is_dispatcher(x)):
             states = self._items(parts, depth, is_exact)
-            length = len(x) if kind is list and is_exact and len(states) == len(x) else None
+            length = len(x) if kind is list and is_exact and _are_all_sent(states, x) else None
         else:
             owner = x if issubclass(kind, type | FunctionType) else kind
             if owner is x and kind is not FunctionType:
@@ -246,7 +268,7 @@ class Survey:
         states: dict[Any, Any] = {}
         for key, value in list(parts.items())[-_MOST_ITEMS:]:
             state = None
-            if is_plain(key) and not _describes_process(key):
+            if is_plain(key) and not self._describes_process(key):
                 state = self._state(key, value, depth - 1, is_exact, True)
             elif _is_users(key) or _is_users(value):  # as in a registry by type
                 state = self._of_users((key, value)) and _Value(value, True)
@@ -367,13 +389,8 @@ def _is_users(x: Any) -> bool:
     return home == "__main__" or is_users(home)
 
 
-def _describes_process(x: Any) -> bool:
-    if type(x) in (tuple, list, set, dict):
-        return any(map(_describes_process, x.items() if type(x) is dict else x))
-    if type(x) is int:  # A large power of two or of ten, or one less, is a limit.
-        is_round = not x & (x - 1) or not x & (x + 1) or not x % 10**6
-        return x == os.getpid() or (_LEAST_ADDRESS <= x < 2**57 and not is_round)
-    return type(x) is str and is_installed(x)
+def _are_all_sent(states: dict[Any, Any], items: list[Any]) -> bool:
+    return len(states) == len(items) and _Packaged not in map(type, states.values())
 
 
 def _is_handle(name: Any, x: Any) -> bool:
@@ -504,6 +521,9 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
         is_own = guards.are_made_apart(ours, state.value, path.rpartition(".")[0], state.process)
         if state.is_users or not (is_own or _is_same(ours, state.value)):
             yield from _replacing(holder, key, ours, state)
+    elif type(state) is _Packaged:
+        if (other := guards.other_packaged_file(ours, state.path)) is not None:
+            yield Change(holder, key, other)
     elif type(state) is _Digest:
         is_due = type(ours) is np.ndarray or (type(holder) is ModuleType and ours is None)
         if is_due and Digester(()).digest(ours) != state.digest:

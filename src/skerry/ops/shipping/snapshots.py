@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping import refusals
+from skerry.ops.shipping import refusals, transforms
 from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import Fingerprints, state_of
 from skerry.ops.shipping.holders import Change
@@ -52,6 +52,7 @@ class Closing(NamedTuple):
     uses_random: bool  # Python's module of that name
     float_errors: Any  # as `np.geterr` gives them. The user's code may catch the warning or error
     filters: list[Any]  # of warnings. An imported category is given by its module and its name
+    backends: Any  # see `transforms`
 
 
 class _Unpickler(pickle.Unpickler):
@@ -74,6 +75,7 @@ class Snapshot:
         self._attributes: list[Attribute] = []  # Nothing else may keep a subclass alive.
         self._float_errors: dict[str, Any] = {}
         self._filters: list[Any] = []
+        self._backends: Any = None
         with self.entered():
             importlib.invalidate_caches()
             if not opening.by_value:
@@ -84,7 +86,7 @@ class Snapshot:
             changes = changes_for(closing.settings)
             if not opening.by_value:
                 importer.remember()
-        self._changes = changes
+        self._changes, self._backends = changes, closing.backends
         self._patches += closing.patches
         errors = closing.float_errors.items()
         self._float_errors = {kind: how for kind, how in errors if how not in ("ignore", "print")}
@@ -141,6 +143,8 @@ class Snapshot:
         undo.callback(sys.meta_path.remove, self._importer)
         for change in self._changes:
             change.make(undo)
+        if self._backends:
+            transforms.use(self._backends, undo)
         for owner, name, value in self._patches:
             attributes = owner if owner is sys.modules else vars(owner)
             undo.callback(_put, owner, name, attributes.get(name, _MISSING))

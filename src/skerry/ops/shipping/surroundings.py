@@ -1,14 +1,16 @@
 """What a function may depend on without referring to it."""
 
 import contextlib
+import ctypes
 import decimal
 import functools
+import itertools
 import os
 import re
 import sys
 import time
 from collections.abc import Collection, Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from skerry.ops.shipping import options
 from skerry.ops.shipping.options import Options
@@ -27,6 +29,9 @@ _MACHINES_OWN = re.compile(
     r"(SLURMD?(?!_ARRAY)|SRUN|RAY|PMIX?|OMPI|UCX|XDG|SSH|LD|CONDA)_.*|PYTHON.*|PATH|VIRTUAL_ENV"
     r"|HOST(NAME)?|TE?MP(DIR)?|DISPLAY|CUDA_VISIBLE_DEVICES"
 )
+# OpenMP, MPI and readline note in these what they have found or done in one process.
+_OF_A_RUNTIME = re.compile(r"_|(KMP|OMPI|OPAL|PMIX?|PRTE|UCX|FI|HWLOC|I_MPI|PSM\d?)_|LINES|COLUMNS")
+_libc = ctypes.CDLL(None)
 _ever_set = set(_BOOT_VARIABLES)
 
 
@@ -35,6 +40,7 @@ class Surroundings(NamedTuple):
     path: tuple[str, ...]
     argv: tuple[str, ...]
     variables: dict[str, str | None]  # of the environment. None is for one that has been removed
+    unlisted: dict[str, str]  # those that only C and other programs see, as after `os.putenv`
     options: dict[str, Options]  # of well-known packages
     decimals: decimal.Context
     umask: int
@@ -46,7 +52,8 @@ class Surroundings(NamedTuple):
         folder = os.readlink("/proc/self/cwd")  # unlike `getcwd`, it works in a deleted folder
         path = tuple(os.path.normpath(os.path.join(folder, entry)) for entry in sys.path)
         variables, known = _variables(words), options.of_driver(names)
-        return cls(folder, path, tuple(sys.argv), variables, known, decimal.getcontext(), _umask())
+        argv, decimals = tuple(sys.argv), decimal.getcontext()
+        return cls(folder, path, argv, variables, _unlisted(), known, decimals, _umask())
 
     def enter(self, undo: contextlib.ExitStack) -> None:
         """The folder and the path stay until the worker calls another function."""
@@ -59,6 +66,8 @@ class Surroundings(NamedTuple):
             del changes["HOME"]
         undo.callback(_set_variables, {name: os.environ.get(name) for name in changes})
         _set_variables(changes)
+        undo.callback(_set_unlisted, {name: os.environ.get(name) for name in self.unlisted})
+        _set_unlisted(self.unlisted)
         undo.callback(os.umask, os.umask(self.umask))
         undo.enter_context(decimal.localcontext(self.decimals))
         for package in self.options:  # No worker imports a package just to set its options.
@@ -93,6 +102,22 @@ def _variables(words: Collection[str]) -> dict[str, str | None]:
         if not (is_as_at_boot and (is_secret or _MACHINES_OWN.fullmatch(name))):
             variables[name] = value
     return variables
+
+
+def _unlisted() -> dict[str, str]:
+    """`os.environ` is only Python's copy of the environment."""
+    table: Any = ctypes.POINTER(ctypes.c_char_p).in_dll(_libc, "environ")
+    entries = itertools.takewhile(bool, table) if table else ()
+    variables = dict(os.fsdecode(x).partition("=")[::2] for x in entries)
+    differing = (x for x in variables if x and variables[x] != os.environ.get(x))
+    return {
+        x: variables[x] for x in differing if not (_PINNED.fullmatch(x) or _OF_A_RUNTIME.match(x))
+    }
+
+
+def _set_unlisted(variables: Mapping[str, str | None]) -> None:
+    for name, value in variables.items():
+        os.unsetenv(name) if value is None else os.putenv(name, value)
 
 
 def _set_variables(variables: Mapping[str, str | None]) -> None:

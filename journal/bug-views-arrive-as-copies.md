@@ -1,0 +1,25 @@
+# A function's work array and its view are two arrays on a worker
+
+Kind: wrong. State: fixed.
+
+## How it showed
+
+With `inner = padded[1:-1]` outside it, a function that filled `inner` and then read `padded` gave zeros. `fill is np.nan` was false for a default of `np.nan`. An array lost its
+subclass's attributes and its hard mask. An object with `self.__dict__ = self`, and a module loaded from a path, did not see their own changes. All were so at 212931b too.
+
+## Cause
+
+A pickle keeps none of these.
+
+## Fix
+
+Arrays that the user's functions, classes, modules and objects hold, also in collections of up to 100, are sent as views of one buffer if they share an element (`ops/shipping/views.py`).
+Those inside an installed package's objects are not, as pandas shares memory only until a write. NumPy's NaN and `math`'s go by name, and the rest is put back as it is loaded.
+
+## Cost
+
+Such a function is pickled twice. A worker takes the pages that the views touch, which for a column of a table can be as many as the table has.
+
+## Tests
+
+`tests/api/test_patches_and_aliases.py`.

@@ -1,0 +1,73 @@
+"""Arrays of the user's that share memory, as a work array and its interior do.
+
+A pickle would make each a separate copy, so that a write to one no longer showed in the other.
+Arrays inside installed packages' objects are left alone, as pandas counts on copying those itself.
+"""
+
+import itertools
+import mmap
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+
+_MOST_SEARCHED, _DEEPEST = 100, 3  # items of a collection, and collections within one another
+_MOST_WORK = 10_000  # for NumPy, to tell whether two arrays have an element in common
+_ALIGNMENT = 64
+
+
+class Span(NamedTuple):
+    """The addresses that some arrays lie between."""
+
+    start: int
+    stop: int
+
+    def __reduce__(self) -> Any:
+        """Pages that none of them touches take no memory."""
+        return mmap.mmap, (-1, self.stop - self.start, mmap.MAP_PRIVATE)
+
+
+def arrays_among(values: Iterable[Any], depth: int = _DEEPEST) -> Iterator[np.ndarray]:
+    for x in values:
+        if type(x) is np.ndarray and x.size and not x.dtype.hasobject:
+            yield x
+        elif type(x) in (list, tuple, dict) and depth and len(x) <= _MOST_SEARCHED:
+            yield from arrays_among(list(x.values() if type(x) is dict else x), depth - 1)
+
+
+def spans_of(arrays: Iterable[np.ndarray]) -> dict[int, Span]:
+    """By the `id` of each array that must be sent as a view."""
+    groups: list[list[np.ndarray]] = []
+    end = 0
+    for x in sorted(arrays, key=byte_bounds):
+        start, stop = byte_bounds(x)
+        groups += [[]] if start >= end else []
+        groups[-1].append(x)
+        end = max(end, stop)
+    spans: dict[int, Span] = {}
+    for group in groups:
+        if any(itertools.starmap(_may_change_each_other, itertools.combinations(group, 2))):
+            start, stop = byte_bounds(group[0])[0], max(byte_bounds(x)[1] for x in group)
+            spans |= dict.fromkeys(map(id, group), Span(start - start % _ALIGNMENT, stop))
+    return spans
+
+
+def _may_change_each_other(first: np.ndarray, second: np.ndarray) -> bool:
+    if not (first.flags.writeable or second.flags.writeable):
+        return False
+    try:
+        return bool(np.shares_memory(first, second, max_work=_MOST_WORK))  # type: ignore[arg-type]
+    except np.exceptions.TooHardError:
+        return True
+
+
+def reduced(x: np.ndarray, span: Span) -> Any:
+    return _view, (span, x.ctypes.data - span.start, x.strides, x.copy(), x.flags.writeable)
+
+
+def _view(memory: Any, offset: int, strides: Any, values: np.ndarray, is_writable: bool) -> Any:
+    view = np.ndarray(values.shape, values.dtype, memory, offset, strides)
+    view[...] = values
+    view.flags.writeable = is_writable
+    return view

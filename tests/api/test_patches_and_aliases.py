@@ -1,0 +1,235 @@
+"""What a pickle or a fresh import would lose: patches, shared memory, and Numba's frozen values.
+
+Each kind is a module with a function `f`, which is applied again after `change`, if it has that.
+A group is one script, as most of them change their process for good.
+"""
+
+import subprocess
+import sys
+
+import pytest
+
+PATCHES = {
+    "in a submodule": """
+np.linalg.norm = lambda x: 7
+def f(a): return a * np.linalg.norm(a)
+""",
+    "of a class's data": """
+np.polynomial.Polynomial.maxpower = 3
+def f(a): return a * np.polynomial.Polynomial.maxpower
+""",
+    "with other defaults": """
+import functools, xarray as xr
+xr.DataArray.std = functools.partialmethod(xr.DataArray.std, ddof=1)
+def f(a): return a * float(xr.DataArray([1, 2]).std())
+""",
+    "by an old name": """
+import pandas as pd
+pd.DataFrame.iteritems = pd.DataFrame.items
+def f(a): return a * len(list(pd.DataFrame([[1, 2]]).iteritems()))
+""",
+    "by another package": """
+import pandas as pd, tqdm
+tqdm.tqdm.pandas(disable=True)
+def f(a): return a * pd.Series([1, 2]).groupby([0, 0]).progress_apply(len).iloc[0]
+""",
+    "of a class that is not named": """
+import xarray as xr
+type(xr.DataArray([1]).rolling(dim_0=1)).mean = lambda self: 5
+def f(a): return a * xr.DataArray([1, 2]).rolling(dim_0=2).mean()
+""",
+    "of a function that is not named": """
+import xarray as xr
+xr.Variable.reduce = lambda self, *_, **__: xr.Variable((), 9)
+def f(a): return a * float(xr.DataArray([1, 2]).median())
+""",
+    "of a cycle of colours": """
+import matplotlib
+matplotlib.rcParams["axes.prop_cycle"] = matplotlib.cycler(color=np.eye(3), lw=[1, 2, 3])
+matplotlib.rcParams["lines.solid_capstyle"] = "round"
+def f(a):
+    options = matplotlib.rcParams
+    return a * len(options["axes.prop_cycle"]) * len(options["lines.solid_capstyle"].name)
+""",
+    "of the environment in C": """
+import os, subprocess
+def f(a): return a * int(subprocess.check_output("echo ${GAIN:-1}", shell=True))
+def change(): os.putenv("GAIN", "3")
+""",
+    "of the backend of transforms": """
+import scipy.fft
+from concurrent.futures import ThreadPoolExecutor
+class Mine:
+    __ua_domain__ = "numpy.scipy.fft"
+    __ua_function__ = staticmethod(lambda *_: [7])
+def f(a):
+    with ThreadPoolExecutor(1) as pool:
+        return a * (scipy.fft.fft([1])[0] + pool.submit(scipy.fft.fft, [1]).result()[0]).real
+def change(): scipy.fft.set_global_backend(Mine)
+""",
+    "of that backend, taken back": """
+import scipy.fft
+scipy.fft.set_global_backend("scipy")
+class Mine:
+    __ua_domain__ = "numpy.scipy.fft"
+    __ua_function__ = staticmethod(lambda *_: [5])
+def f(a): return a * scipy.fft.fft([1])[0].real
+def change(): scipy.fft.set_backend(Mine).__enter__()
+""",
+}
+ALIASES = {
+    "interior": """
+padded = np.zeros(6)
+inner = padded[1:-1]
+def f(a):
+    inner[:] = a
+    return padded[2:] + padded[:-2]
+""",
+    "fields": """
+class Model:
+    def __init__(self):
+        self.state = np.zeros((4, 1000), "f4")
+        self.parts = {"first": self.state[::-1, 0]}
+    def __call__(self, a):
+        self.parts["first"][:] = a
+        return self.state.sum(1)
+f = Model()
+""",
+    "a frame and its column": """
+import pandas as pd
+frame = pd.DataFrame({"x": np.zeros(4)})
+column = frame["x"]
+def f(a):
+    column.iloc[0] = 5
+    return a + frame["x"].to_numpy()
+""",
+    "NaN": "def f(a, fill=np.nan): return a * (1 + (fill is np.nan))",
+    "items as attributes": """
+class Options(dict):
+    def __init__(self): self.__dict__ = self
+options = Options()
+def f(a):
+    options["gain"] = 5
+    return a * options.gain
+""",
+    "attributes of all instances": """
+class Options:
+    shared = {}
+    def __init__(self): self.__dict__ = self.shared
+options = Options()
+def f(a):
+    Options().gain = 5
+    return a * options.gain
+""",
+    "attribute of an array": """
+class Lengths(np.ndarray): unit = 1
+depths = np.ones(4).view(Lengths)
+depths.unit = 1000
+def f(a): return a * depths.unit
+""",
+    "hard mask": """
+land = np.ma.array(np.zeros(4), mask=[1, 0, 0, 0], fill_value=-7, hard_mask=True)
+def f(a):
+    (copy := land.copy())[:] = a
+    return copy.filled()
+""",
+    "module from a path": """
+import importlib.util, pathlib
+pathlib.Path("conf.py").write_text("K = 2\\ndef put(k):\\n    global K\\n    K = k")
+spec = importlib.util.spec_from_file_location("conf", "conf.py")
+spec.loader.exec_module(conf := importlib.util.module_from_spec(spec))
+del spec
+def f(a): return conf.put(4) or a * conf.K
+""",
+}
+NUMBA = {
+    "installed constant": """
+import numba, ocean
+def change(rho=2.0):
+    global f
+    ocean.RHO = rho
+    lazy = numba.njit(lambda a: a * ocean.RHO)
+    eager = numba.njit("f8()")(lambda: ocean.RHO)
+    f = lambda a: lazy(a) * eager()
+change(3.0)
+""",
+    "installed function": """
+import ocean
+ocean.GAIN = 3.0
+def f(a): return ocean.scaled(a)
+""",
+    "signature of a helper": """
+import numba
+def change(signature="i8(f8)"):
+    global f
+    helper = numba.njit(signature)(lambda x: x)
+    f = numba.njit(lambda a: a * helper(2.5))
+change("f8(f8)")
+""",
+    "enumeration of another module": """
+import enum, numba
+def change(value=7):
+    global f
+    Kind = enum.Enum("Kind", {"A": value}, module="module0")
+    f = numba.njit(lambda a: a * Kind.A.value)
+change(2)
+""",
+    "ufunc that gains loops": """
+import numba
+twice = numba.vectorize(lambda x: 2 * x)
+f = numba.njit(lambda a: twice(a))
+def change(): twice(np.ones(1, "c8"))
+""",
+}
+INSTALLED = """
+import numba
+RHO = GAIN = 1.0
+@numba.njit
+def scaled(a): return a * GAIN
+"""
+SCRIPT = """
+import importlib, sys, numpy as np, skerry as sk
+sys.path.append("site-packages")
+with sk.Mesh(1):
+    for k, name in enumerate(sys.argv[1:]):
+        module, line = importlib.import_module(f"module{k}"), np.arange(1.0, 5)
+        for change in filter(None, (int, vars(module).get("change"))):
+            change()
+            try:
+                y = sk.apply_gufunc(module.f, "(n)->(n)", sk.asarray(line), output_dtypes=float)
+                found = y.to_numpy()
+            except Exception as error:
+                found = repr(error)
+            if not np.array_equal(found, module.f(line.copy())):
+                print(name, "gave", found)
+"""
+
+
+def printed_by(script, modules, folder):
+    for package in ("matplotlib", "numba", "scipy", "tqdm", "xarray"):
+        pytest.importorskip(package)
+    (folder / "site-packages").mkdir()
+    (folder / "site-packages/ocean.py").write_text(INSTALLED)
+    for k, text in enumerate(modules.values()):
+        (folder / f"module{k}.py").write_text(f"import numpy as np\n{text}")
+    command = [sys.executable, "-c", script, *modules]
+    done = subprocess.run(command, capture_output=True, text=True, cwd=folder)
+    assert not done.returncode, done.stderr
+    return done.stdout
+
+
+@pytest.mark.parametrize("modules", [PATCHES, ALIASES, NUMBA], ids=["patches", "aliases", "numba"])
+def test_each_function_gives_what_it_gives_in_the_script(tmp_path, modules):
+    assert printed_by(SCRIPT, modules, tmp_path) == ""
+
+
+def test_the_script_may_choose_the_backend_of_transforms(tmp_path):
+    script = tmp_path / "script.py"
+    script.write_text(
+        "import scipy.fft, skerry as sk\n"
+        "scipy.fft.set_global_backend('scipy')\n"
+        "with sk.Mesh(1):\n"
+        "    y = sk.apply_gufunc(lambda a: scipy.fft.fft(a).real, '(n)->(n)', sk.ones(4))\n"
+        "    print(float(y[0]))"
+    )
+    assert subprocess.check_output([sys.executable, script], text=True) == "4.0\n"
