@@ -311,21 +311,18 @@ def a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing():
     assert os.path.exists("old.txt"), "the last output has gone"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_report_that_a_block_writes_replaces_the_last_one():
-    """Cause: nothing tells it from the job's output. Fix: a way for the user to say which it is."""
+    """It is written by the block's own lines, and not by the job."""
     Path("report.txt").write_text("old")
     with sk.Mesh(1, dry_run=True), open("report.txt", "w") as report:
         report.write("new")
     assert Path("report.txt").read_text() == "new", "the report is the last one"
 
 
-@known_bug
 @case("promise", seconds=60)
 def an_open_netcdf_file_has_its_own_class_in_a_look():
-    """Cause: `Dataset` is compiled, so its name must be given to a stand-in, and xarray asks
-    whether `type(x) is Dataset`. Fix: have the kernel watch this process too."""
+    """xarray asks whether `type(x) is Dataset`."""
     xr.Dataset({"sst": ("x", np.ones(4))}).to_netcdf("a.nc", group="ocean")
     with sk.Mesh(1, dry_run=True), Dataset("a.nc") as file:
         assert type(file) is Dataset, "its type is another"

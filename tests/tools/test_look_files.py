@@ -1,6 +1,7 @@
 """A look spares what was there from Python's own writers, and the job runs on as if it had not."""
 
 import bz2
+import contextlib
 import ctypes
 import functools
 import logging
@@ -20,6 +21,7 @@ from subprocess import PIPE
 
 import fsspec
 import h5py
+import joblib
 import netCDF4
 import numpy as np
 import pandas as pd
@@ -615,3 +617,152 @@ def test_a_pool_may_be_given_os_system_itself(unchanged, method):
     with multiprocessing.get_context(method).Pool(1) as pool, sk.Mesh(2, dry_run=True):
         assert pool.map(os.system, ["rm old.txt"]) == [0]
         assert pool.apply(functools.partial(os.system, "rm old.npy")) == 0
+
+
+def planned():
+    sk.to_zarr(sk.ones(4), "planned.zarr")
+
+
+def test_a_report_of_a_dry_runs_counts_replaces_the_last_one(folder, caplog):
+    for size in 2, 4:
+        with sk.Mesh(size, dry_run=True) as mesh:
+            shutil.rmtree("out")
+            planned()
+            with open("old.txt", "w") as report:
+                print(size, mesh.stats().bytes_moved, file=report)
+            pd.DataFrame({"size": [size]}).to_csv("old.png", index=False)
+        assert (Path("old.txt").read_text(), *pd.read_csv("old.png")["size"]) == (
+            f"{size} 0\n",
+            size,
+        )
+    assert "old.txt" not in caplog.text and os.path.exists("out/deeper/a.txt")
+
+
+def test_but_not_a_blocks_note_of_work_that_was_only_planned(unchanged, caplog):
+    with sk.Mesh(2, dry_run=True) as mesh:
+        planned()
+        Path("old.txt").write_text("1998 is done")
+        mesh.stats()
+    assert "old.txt was left as it is" in caplog.text
+
+
+def test_nor_a_file_that_it_has_not_finished(unchanged):
+    with sk.Mesh(2, dry_run=True), contextlib.suppress(sk.PlanError), open("old.txt", "w") as file:
+        print(float(sk.ones(4).sum()), file=file)
+    with pytest.raises(KeyboardInterrupt), sk.Mesh(2, dry_run=True), open("old.txt", "w"):
+        raise KeyboardInterrupt
+    with contextlib.ExitStack() as stack, sk.Mesh(2, dry_run=True):
+        stack.enter_context(open("old.txt", "w")).write("half")
+    with sk.Mesh(2, dry_run=True):
+        np.save("old.npy", np.zeros(4))  # a template
+
+
+def test_a_block_leaves_no_marker_of_work_that_was_only_planned(folder):
+    with sk.Mesh(2, dry_run=True):
+        Path("begun").touch()
+        planned()
+        Path("out/1998.done").touch()
+    assert os.path.exists("begun") and not os.path.exists("out/1998.done")
+
+
+def test_input_that_is_kept_for_the_real_run_is_kept_whole(mesh, folder):
+    def job():
+        if not os.path.exists("months"):
+            os.mkdir("months")
+            for month in range(12):
+                np.save(f"months/{month}.npy", np.ones(4))
+        return sum(float(sk.asarray(np.load(x)).sum()) for x in Path("months").iterdir())
+
+    assert sk.explain(job, show=False).stopped
+    assert job() == 48
+
+
+def total():
+    return float(sk.ones(4).sum())
+
+
+@pytest.mark.parametrize("name", [".cache", "out"])
+def test_no_cache_on_disk_keeps_zeros_for_the_real_run(mesh, folder, name):
+    explained(lambda: joblib.Memory(name, verbose=0).cache(total)())
+    assert joblib.Memory(name, verbose=0).cache(total)() == 4
+
+
+def test_nor_does_a_draft_that_is_renamed_into_place(mesh, unchanged):
+    def job():
+        result = total()
+        with tempfile.NamedTemporaryFile("w", dir=".", delete=False) as draft:
+            print(result, file=draft)
+        os.replace(draft.name, "total.txt")
+
+    explained(job)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("way", ["task", "thread", "fork"])
+def test_work_that_a_look_leaves_unfinished_changes_no_old_file(mesh, unchanged, look, way):
+    has_ended, waits = multiprocessing.Event(), []
+
+    def write():
+        has_ended.wait(60)
+        with contextlib.suppress(sk.PlanError):
+            np.save("old.npy", np.zeros(4))
+
+    def job():
+        if way == "task":
+            return waits.append(pool.submit(write).result)
+        kind = threading.Thread if way == "thread" else multiprocessing.get_context("fork").Process
+        (worker := kind(target=write)).start()
+        return waits.append(worker.join)
+
+    with ThreadPoolExecutor(1) as pool:
+        look(job)
+        has_ended.set()
+        waits[0]()
+
+
+def test_but_a_daemon_thread_and_a_pool_go_on_to_real_work(folder):
+    has_ended = threading.Event()
+    with sk.Mesh(2, dry_run=True):
+        (pool := ThreadPoolExecutor(1)).submit(int).result()
+        write = lambda: has_ended.wait(60) and Path("old.txt").write_text("real")  # noqa: E731
+        (thread := threading.Thread(target=write, daemon=True)).start()
+    has_ended.set()
+    thread.join()
+    with pool:
+        pool.submit(Path("old.npy").write_text, "real").result()
+    assert Path("old.txt").read_text() == Path("old.npy").read_text() == "real"
+
+
+def test_the_log_says_when_it_stops_naming_files(mesh, folder, caplog):
+    for path in (paths := [Path(str(k)) for k in range(20)]):
+        path.write_text("old")
+    explained(lambda: [path.unlink() for path in paths])
+    assert "Later ones will not be named" in caplog.messages[-1]
+
+
+def test_ctrl_c_as_a_block_begins_leaves_no_look_open(monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("skerry.driver.looks.import_module", interrupt)
+        in_a_block(int)
+    assert "SKERRY_LOOKING" not in os.environ and os.remove is remove
+
+
+def test_a_class_that_an_installed_package_has_kept_only_pretends(mesh, unchanged):
+    kept = {"netcdf": netCDF4.Dataset, "hdf5": h5py.File}
+    explained(lambda: [kind("old.nc", "w").close() for kind in kept.values()])
+
+
+def test_a_real_thread_copies_a_links_times_during_a_look(folder):
+    os.utime("link", (1, 1), follow_symlinks=False)
+    with ThreadPoolExecutor(1) as pool:
+        has_begun = threading.Event()
+        copy = lambda: has_begun.wait(60) and shutil.copy2("link", "copy", follow_symlinks=False)  # noqa: E731
+        real = pool.submit(copy)
+        with sk.Mesh(2, dry_run=True):
+            has_begun.set()
+            real.result()
+    assert os.lstat("copy").st_mtime == 1

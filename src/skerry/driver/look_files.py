@@ -4,6 +4,7 @@ Nothing that was there before the look is changed or removed. Python's audit eve
 but they can only refuse. So the usual functions are also wrapped, to pretend: `open` gives a
 private copy, and a removal is only noted. New files are really made, as other programs and C
 libraries may have to read them, and an explanation removes them as it ends, but for its input.
+The one exception is a block's `Reports`.
 """
 
 import _io
@@ -22,6 +23,7 @@ import traceback
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
+from types import FrameType
 from typing import Any, Literal
 
 from skerry.errors import PlanError
@@ -36,7 +38,7 @@ _IN_A_BLOCK = "is a dry run's block. To really change it, do so after the block"
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _NO_REPLACE, _EXCHANGE = 1, 2  # flags of `renameat2`
 _DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
-_CACHES = "/__pycache__/", "/.cache/", "/.config/", "/.ipython/"
+_SETTINGS = "/__pycache__/", "/.config/", "/.ipython/"
 _ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
 _CALLERS: dict[str, _Caller] = {"logging": "log", "tempfile": "exempt"}
 # These call the job's own functions, which may be the standard library's.
@@ -60,6 +62,43 @@ _log = logging.getLogger("skerry")
 _is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own work is not guarded.
 
 
+class Reports:
+    """The old files of text that a dry run's block writes over by its own lines, and not by those
+    of a function that it calls. They replace the last ones as the block ends, if they are known to
+    be true: the block has pretended nothing else, or it had asked for its counts by then."""
+
+    def __init__(self) -> None:
+        self.blocks: list[FrameType] = []  # the code that has each `with`
+        self.is_cut_short = False  # by a read or an error, so that they may be only half written
+        self._has_counts: dict[str, bool] = {}  # by path
+        self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+        self._is_counted = False
+
+    def add(self, path: str, mode: str) -> bool:
+        """Returns whether the file that the caller is opening is a report."""
+        if is_report := mode in ("w", "wt") and users_frame() in self.blocks:
+            self._has_counts[path] = self._is_counted
+        return is_report
+
+    def watch(self, handle: Any, path: str) -> None:
+        self._handles[handle] = path
+
+    def note_counts(self) -> None:
+        self._is_counted = True
+        self._has_counts.update(dict.fromkeys(self._unfinished(), True))
+
+    def _unfinished(self) -> set[str]:
+        return {path for handle, path in list(self._handles.items()) if not _is_closed(handle)}
+
+    def verdicts(self, is_all_true: bool) -> dict[str, bool]:
+        """Whether each is to replace the last one."""
+        unfinished = self._unfinished()
+        return {
+            path: (has_counts or is_all_true) and not (self.is_cut_short or path in unfinished)
+            for path, has_counts in self._has_counts.items()
+        }
+
+
 class Files:
     """One look's record. A path here is absolute, and has no link among its folders."""
 
@@ -70,7 +109,10 @@ class Files:
         self.removed: set[str] = set()  # in pretence
         self.has_pretended = False  # to write or read an array. What came before that is true.
         self._true: set[str] = set()  # files that it had finished by then
-        self.inputs: set[str] = set()  # those of them that it has read since
+        self.has_input = False  # It has since read one of those.
+        self.reports = Reports()
+        self._late: set[str] = set()  # what it has made after it began to pretend
+        self._drafts: set[str] = set()  # of those, what it stamps only if that is renamed
         self._temporary: set[str] = set()  # folders that nobody else knows of
         self._emptied: set[str] = set()  # files that were there already, but had nothing to lose
         self._linked: set[object] = set()  # old files, by inode, that a program has given new names
@@ -112,6 +154,8 @@ class Files:
         remove only if it is new, or if nobody else has changed or replaced it."""
         if not os.path.lexists(path):
             self.made[path] = None if _is_importing() else _EMPTY
+            if self.has_pretended:
+                self._late.add(path)
         elif path in self.made and not self._is_as_left(path):
             self.made[path] = None
 
@@ -123,14 +167,14 @@ class Files:
 
         is_true = path in self._true or self.made.get(path) == _EMPTY
         self._true.discard(path)
-        self.inputs.discard(path)
         return end_change
 
     def warn(self, place: object) -> None:
-        if str(place) not in self._warned and len(self._warned) < _MOST_WARNINGS:
+        if str(place) not in self._warned and len(self._warned) <= _MOST_WARNINGS:
             self._warned.add(str(place))
             why = "is only being explained" if self.explains else _IN_A_BLOCK
-            _log.warning("skerry: %s was left as it is, since this %s", place, why)
+            more = ". Later ones will not be named" * (len(self._warned) > _MOST_WARNINGS)
+            _log.warning("skerry: %s was left as it is, since this %s%s", place, why, more)
 
     def forget_own(self) -> None:
         """A real job may now put its output there."""
@@ -150,6 +194,9 @@ class Files:
             return
         roots = [x for x in list(self.made) if os.path.dirname(x) not in self.made]
         going = {x for x in roots if self.explains and not keeps_all} | self.unwanted
+        going |= set() if keeps_all else self._untrue()
+        self.reports.blocks.clear()
+        reports = self.reports.verdicts(not (self.has_pretended or self._warned or self.removed))
         with _unguarded():
             for handle, path in list(self._handles.items()):
                 if handle is sys.stdout or handle is sys.stderr:  # There is more to print.
@@ -157,19 +204,34 @@ class Files:
                 elif path in self._copies or not going.isdisjoint(_upwards(path)):
                     with contextlib.suppress(Exception):
                         handle.close()
-            for root in going:
+            for root in sorted(going):
                 with contextlib.suppress(OSError):
                     if all(map(self._is_as_left, _downwards(root))):
                         self._remove_own(root)
+            for path, is_true in reports.items():
+                if is_true and path in self._copies and not self.is_removed(path):
+                    shutil.copyfile(self._copies[path], path)
+                else:
+                    self.warn(path)
             if self._folder:
                 shutil.rmtree(self._folder, ignore_errors=True)
 
+    def _untrue(self) -> set[str]:
+        """The files that followed a pretence, which must go even if their folder stays. Of a
+        block's, that is only the empty ones, which tell the real job that its work is done."""
+        files = {x for x in list(self._late) if os.path.isfile(x) and not _is_in_zarr(x)}
+        in_use = {path for handle, path in list(self._handles.items()) if not _is_closed(handle)}
+        return files if self.explains else {x for x in files - in_use if _stamp(x) == _EMPTY}
+
     def _remove_own(self, root: str) -> None:
-        """One at a time, since a real job may be arriving. What is left keeps its folders."""
-        kept = set() if root in self.unwanted else self.inputs
+        """One at a time, since a real job may be arriving. What is left keeps its folders.
+
+        Input is kept whole, read or not, or the real job might take a part of it for all."""
+        keeps_input = self.has_input and root not in self.unwanted
         for path in reversed(list(_downwards(root))):
             with contextlib.suppress(OSError):
-                if path not in kept and self._is_as_left(path):
+                is_input = keeps_input and path in self._true and not _is_in_zarr(path)
+                if not is_input and self._is_as_left(path):
                     os.rmdir(path) if _is_folder(path) else os.remove(path)
         if not os.path.lexists(root):
             _log.info("skerry: %s was removed, since a look had made it", root)
@@ -177,16 +239,23 @@ class Files:
     def _note_read(self, path: str) -> None:
         """The job may remember where it has put a download, and need it in the real run."""
         if path in self._true and not _is_in_zarr(path):
-            self.inputs.add(path)
+            self.has_input = True
+
+    def _resolved(self, path: Any, folder: int | None = None, follow: bool = False) -> str | None:
+        """None also for a cache, which its package must keep in order, until the look has begun to
+        pretend. After that, the real job could be given the look's results."""
+        name = _resolved(path, folder, follow)
+        is_cache = name and "/.cache/" in f"{name}/" and name not in self._copies
+        return None if is_cache and not self.has_pretended else name
 
     def for_program(self, act: str, names: list[str], flags: int) -> str | bool:
         """Whether another program may really do this. If not, it is done in pretence, and for
         `open` this gives the private copy. It raises if the call is to fail. New files stay."""
         if act == "link" and names:
-            if (source := _resolved(names[0])) and self.is_spared(source):
+            if (source := self._resolved(names[0])) and self.is_spared(source):
                 self._linked.add(_inode(source))
             act, names = "create", names[1:]
-        paths = [_resolved(name, follow=act == "open") for name in names]
+        paths = [self._resolved(name, follow=act == "open") for name in names]
         if not (known := [path for path in paths if path]):
             return True
         path, exists = known[-1], os.path.lexists(known[-1])
@@ -236,7 +305,10 @@ class Files:
     def _moved(self, old: str, new: str) -> dict[str, object]:
         """The new names of the look's own files, with their stamps."""
         own = [x for x in _downwards(old) if self._is_own(x)]
-        return {new + x[len(old) :]: self.made.get(x) for x in own}
+        stamps = {x: self.made.get(x) for x in own}
+        if old in self._drafts and old in stamps:
+            stamps[old] = _stamp(old)
+        return {new + x[len(old) :]: stamp for x, stamp in stamps.items()}
 
     def _is_kept(self, path: str) -> bool:
         """As `is_spared`, for a removal. A folder's own files may have been removed in pretence."""
@@ -279,7 +351,7 @@ class Files:
         is_plain = not (self._copies or self.removed or self._true)
         if (is_read and is_plain) or kw.get("opener") or len(args) > 5:
             return call()
-        if not (path := _resolved(file, follow=True)) or (caller := _caller()) == "exempt":
+        if not (path := self._resolved(file, follow=True)) or (caller := _caller()) == "exempt":
             return call()
         if caller == "log":  # Its handler outlives the look, and so must write to the real file.
             with _unguarded():
@@ -297,10 +369,13 @@ class Files:
             return self._watched(call(), path, end_change)
         if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
             raise refusal(path)
+        is_old = not self.explains and os.path.isfile(path) and not self.is_removed(path)
+        is_report = is_old and os.access(path, os.W_OK) and self.reports.add(path, mode)
         with _unguarded():
-            copy = self._copy_for(path, file, mode)
+            copy = self._copy_for(path, file, mode, is_report)
             opener = lambda _, flags: os.open(copy, flags, 0o600)  # noqa: E731
             self._handles[handle := call(opener=opener)] = path
+        self.reports.watch(handle, path)
         return handle
 
     def open_in_c(self, original: Function, *args: Any, **kwargs: Any) -> Any:
@@ -308,7 +383,7 @@ class Files:
         names = [name for name in ("filename", "name") if name in kwargs]
         file = args[0] if args else kwargs[names[0]] if names else None
         mode = str(args[1] if len(args) > 1 else kwargs.get("mode", "r"))
-        path = _resolved(file, follow=True) if _caller() == "job" else None
+        path = self._resolved(file, follow=True) if _caller() == "job" else None
         is_read = mode in ("r", "rs")
         if not path or (path not in self._copies if is_read else self._may_write(path)):
             if path:
@@ -321,7 +396,7 @@ class Files:
             self._handles[handle := original(*[copy][: len(args)], *args[1:], **kwargs)] = path
         return handle
 
-    def _copy_for(self, path: str, file: Any, mode: str) -> str:
+    def _copy_for(self, path: str, file: Any, mode: str, is_report: bool = False) -> str:
         exists = self._exists(path)
         if ("x" in mode and exists) or ("r" in mode and not exists):
             raise _error(errno.EEXIST if exists else errno.ENOENT, file)
@@ -330,7 +405,7 @@ class Files:
         is_kept = exists and "w" not in mode
         if is_kept and os.path.getsize(path) > _MOST_COPIED:
             raise refusal(path)
-        if not self.is_removed(path):
+        if not (is_report or self.is_removed(path)):
             self.warn(path)
         copy = self._new_copy(path)
         return shutil.copyfile(path, copy) if is_kept else copy
@@ -356,7 +431,7 @@ class Files:
         return handle
 
     def remove(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
-        place = _resolved(path, kwargs.get("dir_fd"))
+        place = self._resolved(path, kwargs.get("dir_fd"))
         if not (place and (self.is_spared(place) or self._is_kept(place)) and _caller() == "job"):
             return original(path, *args, **kwargs)
         if place not in self._copies and not os.path.lexists(place):
@@ -388,7 +463,7 @@ class Files:
         place = self._spared(path, kwargs.get("dir_fd"), kwargs.get("follow_symlinks", True))
         if place and (place in self._copies or os.path.lexists(place)):
             return None
-        own = _resolved(path, kwargs.get("dir_fd"))
+        own = self._resolved(path, kwargs.get("dir_fd"))
         end_change = self.begin_change(own) if own and os.path.lexists(own) else bool
         original(path, *args, **kwargs)
         end_change()
@@ -406,8 +481,8 @@ class Files:
         """Or a link, which leaves its source where it is."""
         moves = original.__name__ != "link"
         old, new = (
-            _resolved(src, kwargs.get("src_dir_fd")),
-            _resolved(dst, kwargs.get("dst_dir_fd")),
+            self._resolved(src, kwargs.get("src_dir_fd")),
+            self._resolved(dst, kwargs.get("dst_dir_fd")),
         )
         if not (old and new) or _caller() != "job":
             return original(src, dst, **kwargs)
@@ -418,12 +493,15 @@ class Files:
             stamps = self._moved(old, new)
             with _unguarded():
                 original(src, dst, **kwargs)
-            for path in stamps:
-                is_true = old + path[len(new) :] in self._true and not self.has_pretended
-                (self._true.add if is_true else self._true.discard)(path)
-                self.inputs.discard(path)
-            return self.made.update(stamps)
+            return self._note_moved(old, new, stamps)
         return self._rename_in_pretence(old, new, moves, src, dst)
+
+    def _note_moved(self, old: str, new: str, stamps: dict[str, object]) -> None:
+        for path in stamps:
+            is_true = (was := old + path[len(new) :]) in self._true and not self.has_pretended
+            (self._true.add if is_true else self._true.discard)(path)
+            (self._late.add if was in self._late else self._late.discard)(path)
+        self.made.update(stamps)
 
     def _rename_in_pretence(self, old: str, new: str, moves: bool, src: Any, dst: Any) -> None:
         if not self._exists(old) or (self._exists(new) and not moves):
@@ -453,14 +531,14 @@ class Files:
         return None
 
     def _spared(self, path: Any, folder: int | None, follow: bool = False) -> str | None:
-        place = _resolved(path, folder, follow)
+        place = self._resolved(path, folder, follow)
         return place if place and self.is_spared(place) and _caller() == "job" else None
 
     def audit(self, event: str, arguments: Sequence[Any]) -> None:
         for name, folder in _EVENTS[event]:
             descriptor = None if folder is None else arguments[folder]
             follow = event in ("open", "os.truncate", "os.chmod")
-            if not (path := _resolved(arguments[name], descriptor, follow)):
+            if not (path := self._resolved(arguments[name], descriptor, follow)):
                 continue
             exists, caller = os.path.lexists(path), _caller()
             if caller in ("exempt", "log"):
@@ -468,12 +546,21 @@ class Files:
                     self.made.setdefault(path, None)  # With no stamp, it outlasts the look.
                     if event == "os.mkdir" and arguments[1] == 0o700:  # as `mkdtemp` does
                         self._temporary.add(path)
+                    elif self.has_pretended and caller == "exempt":
+                        self._drafts.add(path)
+                        self._late.add(path)
             elif exists and event in ("os.mkdir", "os.symlink", "os.link"):
                 pass  # It is about to fail.
             elif not (self._may_write(path) if event == "open" else not self.is_spared(path)):
                 raise refusal(path)
             elif not exists and event not in ("os.remove", "os.rmdir"):
+                if event == "open" and self.has_pretended and path not in self.made:
+                    self._drafts.add(path)
                 self.begin_change(path)
+        if event == "os.rename" and _caller() == "job":  # by a name that was imported before
+            old, new = (self._resolved(arguments[k], arguments[k + 2]) for k in (0, 1))
+            if old and new:
+                self._note_moved(old, new, self._moved(old, new))
 
 
 _EMPTY = "empty"  # the stamp of any folder, and of a file that has no bytes
@@ -500,6 +587,13 @@ class Wrapper:
             return self._method(files, self._original, *args, **kwargs)
         return self._original(*args, **kwargs)
 
+    def __eq__(self, other: object) -> bool:
+        """`shutil` looks for the functions of `os` in such sets as `os.supports_dir_fd`."""
+        return other is self or other is self._original
+
+    def __hash__(self) -> int:
+        return hash(self._original)
+
     def __reduce__(self) -> Any:
         return pkgutil.resolve_name, (self._name,)
 
@@ -520,6 +614,19 @@ class Wrapper:
 
     def __ror__(self, other: Any) -> Any:
         return other | self._original
+
+
+def initialise(
+    here: "_Here", original: Function, instance: Any, /, *args: Any, **kwargs: Any
+) -> None:
+    """For the `__init__` of a class that opens a file in C."""
+
+    def opened(*args: Any, **kwargs: Any) -> Any:
+        original(instance, *args, **kwargs)
+        return instance
+
+    files = None if _is_ours.get() else here()
+    files.open_in_c(opened, *args, **kwargs) if files else opened(*args, **kwargs)
 
 
 _Here = Callable[[], Files | None]
@@ -571,11 +678,29 @@ def _caller() -> _Caller:
         package = module.partition(".")[0]
         if package in _CALLERS:
             return _CALLERS[package]
+        if frame.f_code.co_qualname == "_wrap.<locals>.wrapped":
+            continue
         if module != __name__ and (package not in sys.stdlib_module_names or module == "__main__"):
             if frame.f_code.co_qualname == "memmap.__new__":
                 return "memmap"
             return "exempt" if package == "skerry" and not module.startswith(_RUN_JOBS) else "job"
     return "job"
+
+
+def users_frame() -> FrameType | None:
+    """The nearest caller that is not ours, the standard library's or an installed package's."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        is_library = package in (*sys.stdlib_module_names, "skerry") and package != "__main__"
+        if not (is_library or "-packages/" in frame.f_code.co_filename):
+            return frame
+    return None
+
+
+def _is_closed(handle: Any) -> bool:
+    with contextlib.suppress(Exception):
+        return handle.closed is True
+    return False
 
 
 def _is_importing() -> bool:
@@ -586,7 +711,7 @@ def _is_importing() -> bool:
 
 
 def _resolved(path: Any, folder: int | None = None, follow: bool = False) -> str | None:
-    """None for a descriptor, and for other packages' caches, which they must keep in order."""
+    """None for a descriptor, and for other packages' settings, which they must keep in order."""
     try:
         name = os.fsdecode(path)
         if name.startswith(_DESCRIPTORS):
@@ -598,7 +723,7 @@ def _resolved(path: Any, folder: int | None = None, follow: bool = False) -> str
         name = os.path.realpath(name) if is_whole else os.path.join(os.path.realpath(above), last)
     except (TypeError, ValueError, OSError):
         return None
-    return None if any(cache in f"{name}/" for cache in _CACHES) else name
+    return None if any(part in f"{name}/" for part in _SETTINGS) else name
 
 
 def _upwards(path: str) -> Iterator[str]:

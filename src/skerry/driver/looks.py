@@ -50,6 +50,7 @@ _POOLS = (
     ("joblib.externals.loky.process_executor", "ProcessPoolExecutor", "submit"),
     ("loky.process_executor", "ProcessPoolExecutor", "submit"),
 )
+_IMMUTABLE = 1 << 8  # among the flags of a class
 _LATECOMERS = "joblib", "loky", "netCDF4", "h5py", "zarr", "fsspec", "fsspec.asyn"
 
 
@@ -116,6 +117,9 @@ def _from_parent() -> Look | None:
 
 # This context's looks, innermost last. A real mesh's block within a dry run's is None.
 _entered: ContextVar[tuple[Look | None, ...]] = ContextVar("looks", default=())
+# Whether this code is still the look's work once that has ended: a pool's task, a forked process,
+# or a thread that is not a daemon. It may then change no old file.
+_is_errand: ContextVar[bool] = ContextVar("is_errand", default=False)
 _of_process = _from_parent()
 _open: list[Look] = []
 _originals: dict[tuple[Any, str], Any] = {}  # of the methods that are wrapped while any is open
@@ -133,9 +137,10 @@ def here() -> Look | None:
 
 
 def _files_here() -> look_files.Files | None:
-    if not ((look := here()) and (look.is_inherited or look.is_open)):
+    if not ((look := here()) and (look.is_inherited or look.is_open or _is_errand.get())):
         return None
-    look.files.pretends = look.is_open
+    if look.is_open or look.owns_files:  # or else an outer look shares them, and may be open
+        look.files.pretends = look.is_open
     return look.files
 
 
@@ -147,7 +152,13 @@ def enter(mesh: "Mesh") -> None:
     """A mesh's block begins."""
     look = explanation()
     if mesh.dry_run:
-        _begin(look := Look("block", mesh, here()))
+        look = Look("block", mesh, here())
+        try:
+            _begin(look)
+        except BaseException:  # such as Ctrl-C
+            _finish(look)
+            raise
+        look.files.reports.blocks += filter(None, [look_files.users_frame()])
     elif not look and (outer := here()):
         outer.made.clear()  # A real job may now put its output there.
         outer.files.forget_own()
@@ -160,7 +171,20 @@ def leave(mesh: "Mesh") -> None:
     if mesh.dry_run:  # a block may end in another context than it began in
         candidates = (*innermost, *reversed(_open))
         if look := next((x for x in candidates if x in _open and x and x.mesh is mesh), None):
+            look.files.reports.is_cut_short |= sys.exception() is not None
             _finish(look)
+
+
+def note_read() -> None:
+    """A dry run has been asked for values, so its block goes on otherwise than a real one would."""
+    if look := here():
+        look.files.reports.is_cut_short = True
+
+
+def note_counts() -> None:
+    """A dry run has been asked for its counts."""
+    if look := here():
+        look.files.reports.note_counts()
 
 
 @contextlib.contextmanager
@@ -272,6 +296,9 @@ def _guard_files_and_programs() -> None:
     unaudited = []
     for module, name, guard in look_files.WRAPPED:
         if hasattr(owner := sys.modules.get(module), name) and (owner, name) not in _originals:
+            if _can_be_changed(kind := getattr(owner, name)):
+                _wrap(kind, "__init__", functools.partial(look_files.initialise, _files_here))
+                continue
             _originals[owner, name] = getattr(owner, name)
             setattr(owner, name, look_files.Wrapper(owner, name, guard, _files_here))
             if guard is look_files.Files.open_in_c:
@@ -289,6 +316,11 @@ def _guard_files_and_programs() -> None:
         _wrap(os, name, _spawning)
     for name in ("spawnv", "spawnve", "spawnvp", "spawnvpe"):
         _wrap(os, name, _watching)
+
+
+def _can_be_changed(kind: object) -> bool:
+    """A class that cannot, as in older builds of netCDF4, must have a stand-in under its name."""
+    return isinstance(kind, type) and "__init__" in vars(kind) and not kind.__flags__ & _IMMUTABLE
 
 
 def _checking(check: Any, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -359,8 +391,9 @@ def _finish(look: Look, keeps_files: bool = False) -> None:
                 setattr(owner, name, original)
     if look.owns_files:
         look.launcher.end()
+        look.files.pretends = False
         if look.kind == "script":  # Nothing will remember them.
-            look.files.inputs.clear()
+            look.files.has_input = False
         look.files.end(keeps_files)
 
 
@@ -397,6 +430,7 @@ def _start(original: Callable[..., None], thread: threading.Thread) -> None:
 def _run_thread(look: Look, thread: threading.Thread, run: Callable[[], None]) -> None:
     del thread.run
     _entered.set((look,))
+    _is_errand.set(not thread.daemon)
     run()
 
 
@@ -481,8 +515,12 @@ def _run(
 ) -> Any:
     """A pool's task. In another process, it has a look of its own, whose new files are kept."""
     _guard(parents)
-    with _within(look) if isinstance(look, Look) else explaining(look, keeps_files=True):
-        return _guarded(task)(*args, **kwargs)
+    token = _is_errand.set(True)
+    try:
+        with _within(look) if isinstance(look, Look) else explaining(look, keeps_files=True):
+            return _guarded(task)(*args, **kwargs)
+    finally:
+        _is_errand.reset(token)
 
 
 def _guarded(task: Callable[..., Any]) -> Callable[..., Any]:
@@ -496,6 +534,7 @@ def _after_fork() -> None:
     """A child keeps only the look of the thread that forked it."""
     global _lock
     _lock = threading.RLock()
+    _is_errand.set(bool(look := here()) and (look in _open or _is_errand.get()))
     _open[:] = [look for look in _open if look is here()]
     _tell_children()
 
