@@ -300,15 +300,25 @@ def a_job_that_a_look_hands_to_a_running_server_writes_nothing():
     assert not os.path.exists("out.zarr"), "sk.explain has really written"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing():
-    """Cause: it is taken for a daemon, which may go on to serve real jobs. Fix: none is known."""
+    """As by `setsid`."""
     Path("old.txt").write_text("old")
     with sk.Mesh(1, dry_run=True):
         job = subprocess.Popen("sh", stdin=subprocess.PIPE, start_new_session=True)
     job.communicate(b"rm old.txt")
     assert os.path.exists("old.txt"), "the last output has gone"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_server_that_a_look_has_started_may_write_for_a_real_job():
+    """Cause: it makes the very calls that the case above forbids. Fix: none can serve both."""
+    Path("old.txt").write_text("old")
+    with sk.Mesh(1, dry_run=True):
+        server = subprocess.Popen("sh", stdin=subprocess.PIPE)
+    server.communicate(b"printf real > old.txt")
+    assert Path("old.txt").read_text() == "real", "it was refused"
 
 
 @case("promise", seconds=60)

@@ -8,10 +8,14 @@ import logging
 import multiprocessing
 import os
 import pickle
+import select
 import shutil
+import socket
+import sqlite3
 import subprocess
 import sys
 import tempfile
+import textwrap
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -443,13 +447,17 @@ def test_a_program_may_make_and_change_files_of_its_own(mesh, folder):
     assert not any(map(os.path.lexists, ["work", "done", "pipe"]))
 
 
-def test_a_daemon_may_write_once_the_command_that_started_it_has_ended(folder):
-    Path("job.py").write_text("import subprocess as s; s.Popen('sh', start_new_session=True)")
+@pytest.mark.parametrize(
+    "start", ["s.Popen('sh', start_new_session=True)", "os.fork() or os.execlp('sh', 'sh')"]
+)
+def test_a_daemon_that_outlives_the_command_is_told_why_it_may_change_no_old_file(folder, start):
+    Path("job.py").write_text(f"import os, subprocess as s; {start}")
     command = [sys.executable, "-m", "skerry", "explain", "--mesh", "2", "job.py"]
     with subprocess.Popen(command, stdin=PIPE, stderr=PIPE, text=True) as explaining:
         explaining.wait()
-        explaining.communicate("printf real > old.txt")
-    assert Path("old.txt").read_text() == "real"
+        _, said = explaining.communicate("printf real > new.txt; printf real > old.txt")
+    assert (Path("old.txt").read_text(), Path("new.txt").read_text()) == ("old", "real")
+    assert "old.txt may not be changed" in said and "Start it again" in said
 
 
 def test_a_look_that_started_programs_leaves_no_thread(mesh):
@@ -766,3 +774,78 @@ def test_a_real_thread_copies_a_links_times_during_a_look(folder):
             has_begun.set()
             real.result()
     assert os.lstat("copy").st_mtime == 1
+
+
+def explain_script(text, folder):
+    (script := folder / "job.py").write_text(textwrap.dedent(text))
+    command = [sys.executable, "-m", "skerry", "explain", "--mesh", "2", "--past-reads", script]
+    ended = subprocess.run(command, capture_output=True, text=True)
+    assert not ended.returncode, ended.stderr
+    return ended.stderr
+
+
+def test_the_command_spares_old_files_from_any_c_library(folder, tmp_path_factory):
+    with contextlib.closing(sqlite3.connect("old.db")) as database:
+        pd.DataFrame({"total": [4]}).to_sql("totals", database)
+    before = contents()
+    script = """
+        import ctypes, multiprocessing, os, sqlite3, threading, pandas as pd, skerry as sk
+        table = pd.DataFrame({"total": [float(sk.ones(4).sum())]})
+        table.to_feather("old.png")
+        (thread := threading.Thread(target=table.to_parquet, args=["old.npy"])).start()
+        thread.join()
+        table.to_sql("totals", sqlite3.connect("old.db"), if_exists="replace")
+        assert not ctypes.PyDLL(None).unlink(b"old.txt")  # It keeps the interpreter's lock.
+        assert not ctypes.CDLL(None).system(b"rm -r out")
+        with multiprocessing.get_context("fork").Pool(1, os.remove, ["old.nc"]) as pool:
+            pool.apply(int)
+    """
+    said = explain_script(script, tmp_path_factory.mktemp("job"))
+    assert contents() == before and "old.db was left as it is" in said
+
+
+def test_but_lets_the_script_use_files_of_its_own(folder, tmp_path_factory):
+    script = """
+        import logging, os, shutil, sqlite3, subprocess, netCDF4, pandas as pd
+        from pathlib import Path
+        logging.FileHandler("old.txt").emit(logging.makeLogRecord({"msg": "er"}))
+        pd.DataFrame({"a": [1]}).to_parquet("own.parquet")
+        assert pd.read_parquet("own.parquet").a.sum() == 1
+        subprocess.run("mkdir a; cp old.nc a; echo 1 > a/x; cp old.nc old.npy", shell=True)
+        for name in "a/old.nc", "old.npy":
+            with netCDF4.Dataset(name, "a") as file:
+                file.title = "new"
+            assert netCDF4.Dataset(name).title == "new"
+        Path("a/x").write_text("2")
+        os.rename("a", "b")
+        assert subprocess.getoutput("cat b/x") == "2"
+        shutil.rmtree("b")
+    """
+    before = contents()
+    explain_script(script, tmp_path_factory.mktemp("job"))
+    after = contents()
+    changed = {str(path) for path in {*before, *after} if before.get(path) != after.get(path)}
+    assert Path("old.txt").read_text() == "older\n"
+    assert changed - {"own.parquet"} == {"old.txt", "link"}
+
+
+@pytest.mark.parametrize("name", ["ssh", "sbatch", "aws", "curl"])
+def test_a_look_stops_the_clients_that_hand_work_to_another_machine(mesh, folder, name):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        os.symlink(shutil.which("bash"), name)
+        command = [f"./{name}", "-c", f"echo > /dev/tcp/127.0.0.1/{server.getsockname()[1]}"]
+        ends = []
+        explained(lambda: ends.append(subprocess.run(command, stderr=PIPE, text=True)))
+        is_reached = bool(select.select([server], [], [], 0)[0]) or not ends[0].returncode
+    assert is_reached == (name == "curl") == ("could change files elsewhere" not in ends[0].stderr)
+
+
+def test_a_spawn_that_would_open_a_file_is_refused_and_does_not_hang(unchanged):
+    script = """if True:
+        import os, skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            opening = os.POSIX_SPAWN_OPEN, 1, "old.txt", os.O_WRONLY | os.O_TRUNC, 0o600
+            os.posix_spawnp("true", ["true"], os.environ, file_actions=[opening])
+    """
+    ended = subprocess.run([sys.executable, "-c", script], stderr=PIPE, text=True, timeout=60)
+    assert "would really change" in ended.stderr

@@ -1,5 +1,6 @@
-"""A look refuses to change remote storage through zarr or fsspec."""
+"""A look refuses to change remote storage through any of the usual clients."""
 
+import io
 import subprocess
 import sys
 import urllib.request
@@ -50,6 +51,38 @@ def test_zarr_spares_an_array_on_s3(mesh, bucket):
     assert xr.load_dataset(bucket("new"), engine="zarr").equals(data)
     array[0] = 5
     assert array[...].sum() == 8
+
+
+def test_nor_do_obstore_and_boto3_change_an_object(mesh, bucket):
+    import boto3
+    import obstore
+
+    store = bucket("old").store
+    store.put("a", b"old")
+    keys = {"aws_access_key_id": "a", "aws_secret_access_key": "a", "region_name": "us-east-1"}
+    client = boto3.client("s3", endpoint_url=store.config["endpoint"], **keys)
+    place = {"Bucket": "ocean", "Key": "old/a"}
+    for job in (
+        lambda: store.put("a", b"new"),
+        lambda: store.rename("a", "b"),
+        lambda: obstore.open_writer(store, "a").close(),
+        lambda: client.delete_object(**place),
+        lambda: client.delete_objects(Bucket="ocean", Delete={"Objects": [{"Key": "old/a"}]}),
+        lambda: client.upload_fileobj(io.BytesIO(b"new"), *place.values()),
+    ):
+        assert sk.explain(job, show=False).refused
+    with sk.Mesh(2, dry_run=True):
+        assert client.get_object(**place)["Body"].read() == store.get("a").bytes() == b"old"
+    client.delete_object(**place)
+    assert not store.list().collect()
+
+
+def test_nor_does_obstore_change_a_local_file(mesh, tmp_path):
+    from obstore.store import LocalStore
+
+    array = zarr.create_array(ObjectStore(LocalStore(tmp_path)), data=np.ones(4))
+    assert sk.explain(lambda: array.__setitem__(..., 2), show=False).refused
+    assert array[...].sum() == 4
 
 
 class Remote(AsyncFileSystem):

@@ -9,6 +9,7 @@ The one exception is a block's `Reports`.
 
 import _io
 import contextlib
+import ctypes
 import errno
 import functools
 import itertools
@@ -34,8 +35,10 @@ _Caller = Literal["job", "log", "memmap", "exempt"]
 
 _MOST_COPIED = 256 * MiB
 _MOST_WARNINGS = 10  # for one look
+EXPLAINED = "is only being explained"
 _IN_A_BLOCK = "is a dry run's block. To really change it, do so after the block"
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_VOUCHING = os.O_PATH | os.O_WRONLY  # No program has a use for both.
 _NO_REPLACE, _EXCHANGE = 1, 2  # flags of `renameat2`
 _DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
 _SETTINGS = "/__pycache__/", "/.config/", "/.ipython/"
@@ -58,8 +61,10 @@ _EVENTS: dict[str, list[tuple[int, int | None]]] = {
     "os.truncate": [(0, None)],
     "os.utime": [(0, 3)],
 }
+_LOSSES = "open", "os.remove", "os.rename", "os.rmdir", "os.truncate"
 _log = logging.getLogger("skerry")
 _is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own work is not guarded.
+_vouchers: list[Function] = []  # libc's `open`, if another process is judging this one
 
 
 class Reports:
@@ -104,6 +109,7 @@ class Files:
 
     def __init__(self, explains: bool) -> None:
         self.explains, self.pretends = explains, True  # If it may not pretend, it refuses.
+        self.why = EXPLAINED if explains else _IN_A_BLOCK
         self.made: dict[str, object] = {}  # each with its stamp, as the look left it; None to keep
         self.unwanted: set[str] = set()  # of those, what even a block removes as it ends
         self.removed: set[str] = set()  # in pretence
@@ -172,9 +178,8 @@ class Files:
     def warn(self, place: object) -> None:
         if str(place) not in self._warned and len(self._warned) <= _MOST_WARNINGS:
             self._warned.add(str(place))
-            why = "is only being explained" if self.explains else _IN_A_BLOCK
             more = ". Later ones will not be named" * (len(self._warned) > _MOST_WARNINGS)
-            _log.warning("skerry: %s was left as it is, since this %s%s", place, why, more)
+            _log.warning("skerry: %s was left as it is, since this %s%s", place, self.why, more)
 
     def forget_own(self) -> None:
         """A real job may now put its output there."""
@@ -255,11 +260,16 @@ class Files:
             if (source := self._resolved(names[0])) and self.is_spared(source):
                 self._linked.add(_inode(source))
             act, names = "create", names[1:]
-        paths = [self._resolved(name, follow=act == "open") for name in names]
+        is_vouched = act == "open" and flags & _VOUCHING == _VOUCHING
+        paths = [self._resolved(x, follow=act == "open" and not is_vouched) for x in names]
         if not (known := [path for path in paths if path]):
             return True
         path, exists = known[-1], os.path.lexists(known[-1])
-        if act == "open":
+        if is_vouched:
+            self.made[path] = None
+            self.removed.difference_update(_upwards(path))
+            self._copies.pop(path, None)
+        elif act == "open":
             if copy := self._copy_for_program(path, flags):
                 return copy
         elif act == "create":
@@ -388,13 +398,24 @@ class Files:
         if not path or (path not in self._copies if is_read else self._may_write(path)):
             if path:
                 (self._note_read if is_read else self.begin_change)(path)
+            if not is_read:
+                _vouch(file)
             return original(*args, **kwargs)
         self._check_pretends(path)
         with _unguarded():
             copy = self._copy_for(path, file, "w" if mode[:1] in "wx" else "a")
+            _vouch(copy)
             kwargs |= dict.fromkeys(names, copy)
             self._handles[handle := original(*[copy][: len(args)], *args[1:], **kwargs)] = path
         return handle
+
+    def open_database(self, original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
+        """SQLite notices if the kernel gives it a copy, and will not write. So it is told."""
+        path = self._resolved(database, follow=True) if _vouchers else None
+        if path and os.path.isfile(path) and not self._may_write(path):
+            with _unguarded(), contextlib.suppress(PlanError):  # A large one can only be read.
+                _vouch(database := self._copy_for(path, database, "a"))
+        return original(database, *args, **kwargs)
 
     def _copy_for(self, path: str, file: Any, mode: str, is_report: bool = False) -> str:
         exists = self._exists(path)
@@ -639,6 +660,7 @@ WRAPPED: list[tuple[str, str, Function]] = [
     ("IPython.core.interactiveshell", "io_open", Files.open),
     ("netCDF4", "Dataset", Files.open_in_c),
     ("h5py", "File", Files.open_in_c),
+    *((name, "connect", Files.open_database) for name in ("sqlite3", "sqlite3.dbapi2")),
     ("os", "mkdir", Files.mkdir),
     ("os", "symlink", Files.symlink),
     *(("os", name, Files.remove) for name in ("remove", "unlink", "rmdir")),
@@ -656,9 +678,24 @@ def listen(here: _Here) -> None:
             files = None if _is_ours.get() else here()
             if files:
                 files.audit(event, arguments)
+            if _vouchers and event in _LOSSES and (files or _is_ours.get()):
+                for name, folder in _EVENTS[event]:
+                    _vouch(arguments[name], None if folder is None else arguments[folder], event)
 
     sys.addaudithook(hook)
     _io.open.__module__ = "_io"  # as in newer Pythons, so that it pickles while it is wrapped
+
+
+def begin_vouching() -> None:
+    _vouchers.append(ctypes.CDLL(None).open)
+
+
+def _vouch(path: Any, folder: int | None = None, event: str = "open") -> None:
+    """Tell the process that judges this one that the look's own record allows a change. The message
+    is a harmless call that the kernel shows it. A pipe would not do, as a job may close it."""
+    name = _vouchers and _resolved(path, folder, follow=event in ("open", "os.truncate"))
+    if name and (descriptor := _vouchers[0](os.fsencode(name), _VOUCHING | os.O_CLOEXEC)) >= 0:
+        os.close(descriptor)
 
 
 @contextlib.contextmanager
@@ -670,9 +707,9 @@ def _unguarded() -> Iterator[None]:
         _is_ours.reset(token)
 
 
-def _caller() -> _Caller:
+def _caller(frame: Any = None) -> _Caller:
     """Whose doing this is: the nearest code that is not the standard library's has the say."""
-    frame: Any = sys._getframe()
+    frame = frame or sys._getframe()
     while frame := frame.f_back:
         module = str(frame.f_globals.get("__name__"))
         package = module.partition(".")[0]
@@ -685,6 +722,11 @@ def _caller() -> _Caller:
                 return "memmap"
             return "exempt" if package == "skerry" and not module.startswith(_RUN_JOBS) else "job"
     return "job"
+
+
+def is_librarys_own() -> bool:
+    """Whether the caller of a wrapped function is ours. Our writers have their own guard."""
+    return _caller(sys._getframe(2)) == "exempt"
 
 
 def users_frame() -> FrameType | None:

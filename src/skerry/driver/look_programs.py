@@ -3,6 +3,9 @@
 They are started by threads that have a seccomp filter, which they inherit. The kernel then holds
 each of their calls that would change a file until the look's record has been asked. That takes
 Linux 5.9, and elsewhere they run unwatched.
+
+A filter cannot be lifted, so the thread that began a look has none. The exception is
+`skerry explain`, which has its process to itself, and so can also stop its C libraries.
 """
 
 import contextlib
@@ -13,6 +16,7 @@ import os
 import pickle
 import re
 import select
+import socket
 import subprocess
 import sys
 import threading
@@ -23,21 +27,31 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import Any
 
+from skerry.driver import look_files
 from skerry.driver.look_files import WRITING, Files
 from skerry.errors import PlanError
+from skerry.linux import allow_descendants_of
 from skerry.ops.shipping import rehearsals
 
 _PATIENCE = 100  # milliseconds
 # Older kernels cannot hand over a file, nor say when a filter's last process has ended.
 _IS_POSSIBLE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (5, 9)
-_SUCCESSOR = """
+_JUDGE = """
 import os, pickle, sys
 sys.path[:], *arguments = pickle.load(sys.stdin.buffer)
+from skerry.driver.look_programs import judge_apart
 if not os.fork():
     os.setsid()
-    from skerry.driver.look_programs import judge_the_rest
-    judge_the_rest(*arguments)
+    judge_apart(*arguments)
 """
+# These hand work or files to another machine, where nothing knows of the look.
+_CLIENTS = {
+    *("ssh", "sbatch", "srun", "salloc", "scancel", "qsub", "qdel", "bsub", "bkill"),
+    *("aws", "s3cmd", "s5cmd", "rclone", "gsutil"),
+}
+_TOO_LATE = "since this program was started during a dry run or sk.explain. Start it again outside"
+# In `skerry explain`, the one thread that has no filter starts these. A thread can have but one.
+_unconfined: dict[int, SimpleQueue[threading.Thread]] = {}  # by process
 
 
 class Launcher:
@@ -79,8 +93,10 @@ class Launcher:
 
     def _add_thread(self) -> None:
         listener, name = Future[int](), "skerry-look"
-        threading.Thread(None, self._serve, name, [listener], daemon=True).start()
-        (watcher := threading.Thread(None, self._watch, name, [listener], daemon=True)).start()
+        start = _unconfined[self._pid].put if self._pid in _unconfined else _start
+        start(watcher := threading.Thread(None, self._watch, name, [listener], daemon=True))
+        start(threading.Thread(None, self._serve, name, [listener], daemon=True))
+        listener.result()
         self._watchers.append(watcher)
 
     def _serve(self, listener: Future[int]) -> None:
@@ -111,36 +127,111 @@ class Launcher:
                         return
                     rehearsals.answer_change(listener, functools.partial(_judge, self._files))
             # Such calls fail once nobody listens, and a program may outlive this process.
-            with contextlib.suppress(OSError):
-                paths = [os.path.abspath(path) for path in sys.path]
-                subprocess.run(
-                    [sys.executable, "-I", "-c", _SUCCESSOR],
-                    input=pickle.dumps((paths, listener, os.getsid(0), self._files.for_later())),
-                    stdout=subprocess.DEVNULL,
-                    stderr=subprocess.DEVNULL,
-                    pass_fds=[listener],
-                    cwd="/",
-                )
+            _start_judge(self._files.for_later(), lambda: listener)
         finally:
             os.close(listener)
 
 
+def _start(thread: threading.Thread) -> None:
+    thread.start()
+
+
+def confine_this_thread() -> None:
+    """For good, and with all that it starts. Another process is the judge, since a C library may
+    hold the interpreter's lock as it waits. It lets through what the look's own record has."""
+    if not _IS_POSSIBLE or _unconfined:
+        return
+    threads = SimpleQueue[threading.Thread]()
+
+    def start_threads() -> None:
+        while True:
+            threads.get().start()
+
+    threading.Thread(target=start_threads, name="skerry-unconfined", daemon=True).start()
+    record = {"explains": False}  # So logs may be added to.
+    if (listener := _start_judge(record, lambda: rehearsals.hold_changes(WRITING), True)) >= 0:
+        os.close(listener)
+        _unconfined[os.getpid()] = threads
+        look_files.begin_vouching()
+
+
+def _start_judge(record: dict[str, Any], listen: Callable[[], int], pretends: bool = False) -> int:
+    """It is given the listener only once it is ready. Returns that, or else -1."""
+    ours, theirs = socket.socketpair()
+    with ours, contextlib.suppress(OSError):
+        paths, explainer = [os.path.abspath(path) for path in sys.path], os.getpid() * pretends
+        with theirs:
+            subprocess.run(
+                [sys.executable, "-I", "-c", _JUDGE],
+                input=pickle.dumps((paths, theirs.fileno(), record, explainer)),
+                stdout=subprocess.DEVNULL,
+                stderr=None if pretends else subprocess.DEVNULL,
+                pass_fds=[theirs.fileno()],
+                cwd="/",
+                env={k: x for k, x in os.environ.items() if not k.startswith("SKERRY_")},
+            )
+        if (pid := ours.recv(32)) and (listener := listen()) >= 0:
+            if pretends:
+                allow_descendants_of(int(pid))
+            socket.send_fds(ours, [b"."], [listener])
+            return listener
+    return -1
+
+
+def judge_apart(channel: int, record: dict[str, Any], explainer: int) -> None:
+    """It pretends only while `explainer` runs. After that, a program may change only its own files,
+    since nothing tells one that is finishing the look's work from one that serves real jobs."""
+    files, poller = Files(True), select.poll()
+    vars(files).update(record, why=look_files.EXPLAINED)
+    if explainer:
+        poller.register(has_ended := os.pidfd_open(explainer), select.POLLIN)
+    with socket.socket(fileno=channel) as parent:
+        parent.send(str(os.getpid()).encode())
+        if not (listeners := socket.recv_fds(parent, 1, 1)[1]):
+            return
+    poller.register(listener := listeners[0], select.POLLIN)
+    while (events := dict(poller.poll())).get(listener, select.POLLIN) & select.POLLIN:
+        if files.pretends and has_ended in events:
+            poller.unregister(has_ended)
+            files.pretends = False
+            os.dup2(sys.stdout.fileno(), sys.stderr.fileno())  # Its reader awaits its end.
+        if listener in events:
+            rehearsals.answer_change(listener, functools.partial(_judge, files))
+
+
 def _judge(files: Files, thread: int, act: str, paths: list[str], flags: int) -> str | bool:
+    if act == "connect":
+        if (name := _name_of(thread)) in _CLIENTS:
+            _tell(
+                thread, f"{name} could change files elsewhere, so a dry run or sk.explain stops it"
+            )
+            raise OSError(errno.EPERM, "refused")
+        return True
     try:
         return files.for_program(act, paths, flags)
     except PlanError:
-        files.warn(paths[0])
+        if files.pretends:
+            files.warn(paths[0])
+        else:
+            _tell(thread, f"{paths[0]} may not be changed, {_TOO_LATE}")
         raise OSError(errno.EROFS, "refused") from None
 
 
-def judge_the_rest(listener: int, session: int, record: dict[str, Any]) -> None:
-    """Once the look has ended, a daemon may be serving real jobs. A program that has not left our
-    session is taken to be finishing the look's work, and may change only files of its own."""
-    vars(files := Files(True)).update(record)
+def _name_of(thread: int) -> str:
+    with contextlib.suppress(OSError):
+        return os.fsdecode(Path(f"/proc/{thread}/comm").read_bytes()).strip()
+    return ""
 
-    def judge(thread: int, *call: Any) -> str | bool:
-        return os.getsid(thread) != session or _judge(files, thread, *call)
 
-    (poller := select.poll()).register(listener, select.POLLIN)
-    while poller.poll()[0][1] & select.POLLIN:
-        rehearsals.answer_change(listener, judge)
+def _tell(thread: int, why: str) -> None:
+    """The error's number would not say why, so this goes among the program's own errors."""
+    flags = os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK | os.O_NOCTTY
+    output, path = f"/proc/{thread}/fd/1", f"/proc/{thread}/fd/2"
+    with contextlib.suppress(OSError):
+        if os.path.isfile(path) and not os.path.samefile(path, output):
+            return  # A daemon may have given that number to a file of data.
+        errors = os.open(path, flags)
+        try:
+            os.write(errors, os.fsencode(f"skerry: {why}\n"))
+        finally:
+            os.close(errors)

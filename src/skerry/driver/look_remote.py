@@ -1,4 +1,4 @@
-"""A look may not write to remote storage through zarr or fsspec, as that could not be undone."""
+"""A look may not write to remote storage through the usual clients, as that could not be undone."""
 
 import contextlib
 from collections.abc import Callable, Iterator
@@ -13,6 +13,7 @@ _FILE_SYSTEMS_CHANGES = {
     *("_rm", "_rm_file", "_rmdir", "_mv_file", "_copy", "_cp_file", "_touch"),
     *("_pipe", "_pipe_file", "_put", "_put_file"),
 }
+_OBSTORES_CHANGES = "put", "delete", "copy", "rename", "open_writer"
 _is_allowed: ContextVar[bool] = ContextVar("is_allowed", default=False)
 
 
@@ -49,10 +50,30 @@ def _check_file(file: Any, fs: Any, path: Any, mode: str = "rb", *args: Any, **k
         _check(fs, path)
 
 
+def _check_obstore(store: Any, *args: Any, **kwargs: Any) -> None:
+    """It is written in Rust, so not even its changes to local files would be seen."""
+    if type(store).__name__ != "MemoryStore" and not _is_allowed.get():
+        raise refusal(str(store))
+
+
+def _check_boto(client: Any, operation_name: str, api_params: Any) -> None:
+    service = client.meta.service_model
+    is_read = operation_name.startswith(("Get", "Head", "List", "Select", "CreateSession"))
+    if service.service_name == "s3" and not (is_read or _is_allowed.get()):
+        raise refusal(f"s3://{api_params.get('Bucket', '')}/{api_params.get('Key', '')}")
+
+
 # By module, class and name, each with what is called before it, with the same arguments.
 CHECKED: list[tuple[str, str | None, str, Callable[..., None]]] = [
     *(("zarr.storage", "ObjectStore", name, _check_store) for name in _STORES_CHANGES),
     *(("zarr.storage", "FsspecStore", name, _check_store) for name in _STORES_CHANGES),
+    *(
+        ("obstore", None, x + end, _check_obstore)
+        for x in _OBSTORES_CHANGES
+        for end in ("", "_async")
+    ),
+    ("botocore.client", "BaseClient", "_make_api_call", _check_boto),
+    ("aiobotocore.client", "AioBaseClient", "_make_api_call", _check_boto),
     ("fsspec.asyn", None, "sync", _check_call),
     ("fsspec.spec", "AbstractBufferedFile", "__init__", _check_file),
 ]

@@ -51,7 +51,10 @@ _POOLS = (
     ("loky.process_executor", "ProcessPoolExecutor", "submit"),
 )
 _IMMUTABLE = 1 << 8  # among the flags of a class
-_LATECOMERS = "joblib", "loky", "netCDF4", "h5py", "zarr", "fsspec", "fsspec.asyn"
+_LATECOMERS = (
+    *("joblib", "loky", "netCDF4", "h5py", "sqlite3"),
+    *("zarr", "fsspec", "fsspec.asyn", "obstore", "botocore.client", "aiobotocore.client"),
+)
 
 
 class Look:
@@ -324,7 +327,7 @@ def _can_be_changed(kind: object) -> bool:
 
 
 def _checking(check: Any, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-    if _files_here():
+    if _files_here() and not look_files.is_librarys_own():
         check(*args, **kwargs)
     return original(*args, **kwargs)
 
@@ -446,6 +449,10 @@ def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) 
 
 
 def _spawning(original: Callable[..., int], /, *args: Any, **kwargs: Any) -> Any:
+    for action in kwargs.get("file_actions") or () if _files_here() else ():
+        # The child would wait for our answer while this thread held the interpreter's lock.
+        if action[0] == os.POSIX_SPAWN_OPEN and action[3] & look_files.WRITING:
+            raise look_files.refusal(os.fsdecode(action[2]))
     is_settled = sys._getframe(2).f_globals.get("__name__") == "subprocess"
     return (_marking if is_settled else _watching)(original, *args, **kwargs)
 

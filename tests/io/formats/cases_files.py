@@ -591,10 +591,9 @@ def a_hash_in_an_object_stores_path_is_part_of_the_name():
         assert found == 1, f"member 1 holds the values of member {found}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def another_client_of_s3_deletes_nothing_in_a_look():
-    """Cause: only zarr's and fsspec's writes are wrapped. Fix: wrap obstore's and boto3's too."""
+    """Here that client is obstore."""
     with s3_server(), sk.Mesh(1):
         from obstore.store import S3Store
 

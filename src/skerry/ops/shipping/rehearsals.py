@@ -112,6 +112,7 @@ _CHANGES = {
         _Syscall((88, None), Act.CREATE, ((None, 1),)),  # symlink
         _Syscall((266, 36), Act.CREATE, ((1, 2),)),  # symlinkat
     ],
+    "connect": [_Syscall(_SYSCALLS["connect"].numbers, Act.CONNECT, ())],
 }
 _FORBIDDEN = {
     "kill": (62, 129),
@@ -214,7 +215,8 @@ def _install(steps: list[tuple[int, int, int, int]]) -> int:
 
 def hold_changes(writing: int) -> int:
     """From now on this thread, and whatever it starts, waits for `answer_change` before it changes
-    a name, or opens a file with any of the flags `writing`. Returns the listener, or else -1."""
+    a name, connects, or opens a file with any of the flags `writing`. Returns the listener, or else
+    -1. The newer ways to open a file fail as on an older kernel, so that programs do without."""
     if _PROCESSOR is None:
         return -1
     allow, notify = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)
@@ -229,6 +231,8 @@ def hold_changes(writing: int) -> int:
         if syscall.flags:
             own = [(_LOAD, 0, 0, 16 + 8 * syscall.flags), (_IF_ANY_BIT, 0, 1, writing), *own, allow]
         steps += [] if number is None else [(_IF_EQUAL, 0, len(own), number), *own]
+    for name in "openat2", "io_uring_setup":
+        steps += (_IF_EQUAL, 0, 1, _FORBIDDEN[name][_PROCESSOR]), (_RETURN, 0, 0, _FAIL)
     return _install([*steps, allow])
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import click
 
 import skerry as sk
-from skerry.driver import looks
+from skerry.driver import look_programs, looks
 from skerry.tools.cli import _scripts
 from skerry.tools.cli._options import count, option
 
@@ -40,6 +40,7 @@ def main(script: str, arguments: list[str], top: int | None, why: int | None, **
             return end  # its frames hold the script's arrays
 
     for_explain = {name: given.pop(name) for name in ("costliest_first", "past_reads")}
+    look_programs.confine_this_thread()
     with (
         looks.explaining("script"),
         sk.Mesh(**given, dry_run=True),
