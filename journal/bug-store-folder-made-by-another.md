@@ -1,25 +1,27 @@
-# A store's folder that someone else made first counts as shared
+# A store's folder that someone else made first counted as shared
 
-Kind: security. State: open.
+Kind: security. State: fixed.
 
 ## How it showed
 
-Ann, whose umask is 077, names a new folder in a scratch area as her store. Bob has made it first, and left it open to all. He can read her saves.
+Ann, whose umask is 077, names a new folder in a scratch area as her store. Bob has made it first, and left it open to all. He could read her saves.
+So he could by opening it to a group or by an access list, by making a folder above it, or by making `.skerry` in a group's folder with the sticky bit.
 
 ## Cause
 
-A store is as open as its folder, whatever the umask, since that is how a group shares one.
+A store is as open as its folder, whatever the umask, since that is how a group shares one. Bob's folder is just what he would have made to share a store with her.
 
 ## Fix
 
-None. Bob's folder is just what he would have made to share a store with her: its owner, mode and place are the same. Refusing folders that anybody
-may write to would not help, as he can use a group that they are both in, and obeying the umask would break the stores that groups share today. It needs an option by
-which the user says that a store is shared. Until then, make a private store's folder yourself, with `mkdir -m 700`, which fails if it is there.
+Only Ann can tell the two apart, so she is asked. Once the store is founded, and before a save writes anything, `rights.overrider_of_umask` looks at the way
+to each disk. If it passes an entry that another person made in a folder with the sticky bit, where one of her own would have followed her umask, the save
+is refused. It goes ahead if her umask lets that person read anyway, if a closed folder of her own lies below that entry, or if she comes by a link of her own.
 
 ## Cost
 
-None.
+A new refusal, for saves and checkpoints, also where such a folder was shared on purpose: the error says to make a link, or to use the umask 022.
+Folders that root made, and those in a group's or a person's folder, are shared as before. Loads are not affected.
 
 ## Tests
 
-`tests/cluster/cases_security.py`: `store_folder_that_another_made_first_is_not_taken_for_shared`, which is expected to fail.
+`tests/cluster/cases_security.py`: `store_folder_that_another_made_first_is_not_taken_for_shared`, `no_folder_that_another_made_first_overrides_the_umask`.

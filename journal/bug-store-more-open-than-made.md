@@ -25,7 +25,7 @@ makes goes to the folder's owner.
 ## Cost
 
 A disk whose `--data` folder belongs to another account counts as absent, and its server will not start, even
-as root. In a folder like `/tmp`, a `.skerry` that another person made is not written to.
+as root. In a folder like `/tmp`, a `.skerry` that another person made is not written to, unless the umask lets anybody write.
 
 ## Tests
 

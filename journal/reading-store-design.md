@@ -10,7 +10,7 @@ and reused checkpoint names. For what a colleague can do, also `io/formats/{exch
 - [Links in a member leaked a closed store's attributes](bug-planted-group-reads-private-attributes.md).
 - Whoever could only read a store read all its chunks after every pass, once the daily reading was due.
 - A folder in the reminder's place cost a blank disk's server a descriptor at each request.
-- Open, and now with cases: [a folder that another made first](bug-store-folder-made-by-another.md), and [huge records](bug-huge-records-slow-repair.md).
+- Left for [the next reading](reading-store-again.md): [a folder that another made first](bug-store-folder-made-by-another.md), and [huge records](bug-huge-records-slow-repair.md).
 
 ## What held
 

@@ -326,7 +326,6 @@ def link_in_a_common_store_learns_nothing_of_a_private_one():
         assert not (said := lab.shell(BOB, f"grep -rls 'a secret' {group}")), said
 
 
-@known_bug
 @case("security", seconds=60)
 def store_folder_that_another_made_first_is_not_taken_for_shared():
     """Ann keeps her files closed, and means to make a store in the scratch area. Bob has made a
@@ -338,6 +337,53 @@ def store_folder_that_another_made_first_is_not_taken_for_shared():
         save = f"sk.Mesh(1, store='file://{lab.top}/scratch/anns-saves'); sk.save(sk.ones(3), 'x')"
         lab.python(ANN, save, umask=0o077)  # to refuse this is right
         assert not lab.shell(BOB, "find ../scratch -name 'c.*' -readable"), "Bob can read her save"
+
+
+@case("security", seconds=180)
+def no_folder_that_another_made_first_overrides_the_umask():
+    """Bob opens it to a group or by a list, or makes the folder above, or the store's own inside.
+    Ann can still share such a folder on purpose, and keep a private store in one that he made."""
+    with Lab() as lab:
+        for name, mode in ("scratch", 0o1777), ("team", 0o3770):
+            lab.group_folder(name).chmod(mode)
+        line = f"""cd ../scratch; mkdir -m 770 group listed ../team/.skerry; chgrp {LAB} group
+            mkdir -m 777 above disks strangers; mkdir -m 1777 common"""
+        assert not lab.shell(BOB, line)
+        set_acl(lab.top / "scratch/listed", ANN, 7, group=0)
+
+        def save(path, umask=0o077, machines=1):
+            code = f"sk.Mesh(2, machines={machines}, store={str(lab.top / path)!r})\n"
+            code = f"import warnings; warnings.simplefilter('ignore')\n{code}"
+            return lab.python(ANN, f"{code}sk.save(sk.ones(3), 'x')", umask=umask)
+
+        refusals = [save(f"scratch/{x}") for x in ("group", "listed", "above/ann/saves")]
+        refusals += save("team"), save("scratch/disks", machines=2)
+        refusals += [save("scratch/strangers", umask=0o027)]
+        for said in refusals:
+            assert "more open than your umask" in said, said
+        assert not (said := save("scratch/common/ann")), said
+        assert not lab.shell(BOB, "find ../scratch ../team -name 'c.*' -readable 2>/dev/null")
+        assert not lab.shell(ANN, "ln -s ../scratch/group shared")
+        for said in save("ann/shared"), save("scratch/group", 0o027), save("scratch/above", 0o022):
+            assert not said, said
+
+
+@case("promise", seconds=120)
+def folders_of_unusual_rights_take_saves_as_they_did():
+    """Ann is no longer in her store's group. And all share a folder like /tmp, with the umask 0."""
+    with Lab() as lab:
+        lab.group_folder("left"), lab.group_folder("common").chmod(0o1777)
+
+        def save(user, path, umask):
+            code = f"sk.Mesh(1, store='file://{lab.top}/{path}'); sk.save(sk.ones(3), 'x{user}')"
+            assert not (said := lab.python(user, code, umask=umask)), last(said)
+
+        save(ANN, "left", 0o022)
+        subprocess.run(["chgrp", "-R", str(LAB + 1), "left"], check=True)
+        for user in ANN, BOB:
+            save(ANN, "left", 0o022)
+            save(user, "common", 0)
+        assert len(os.listdir("left/.skerry/versions")) == 1
 
 
 @case("lost", seconds=90)

@@ -384,6 +384,7 @@ class Catalog:
         """A new version for the block to fill. It is committed if the block ends well."""
         doing, target = f"save {name!r}", self.person.parse(name)
         self.persist(doing, self.ready)
+        self.store.check_privacy(self.fleet)  # only now, or another could still make its folder
         is_new, sharing = self._claim(doing, target)["arrays"] is None, self._sharing(doing, target)
         if is_new and sharing and sharing.record.get("readers"):
             # The name was shared and then removed, and what is saved now begins as private.

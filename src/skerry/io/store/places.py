@@ -10,6 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import unquote
 
@@ -17,6 +18,7 @@ from skerry.cluster import helpers
 from skerry.errors import MeshError, StoreError
 from skerry.io.store import kinds
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
+from skerry.io.store.disks import rights
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.link import DiskAddress
@@ -104,6 +106,9 @@ class Store:
 
     def found(self, fleet: Fleet) -> None:
         """All the disks are blank, and are about to be made a store."""
+
+    def check_privacy(self, fleet: Fleet) -> None:
+        """The store has been founded. Raise if a save would be more open than its owner means."""
 
     def look_for_disks(self) -> None:
         """Learn of those that have come back or moved, for the sources that are made next."""
@@ -254,6 +259,22 @@ class InFolder(Store):
             attended(make, fleet.check)
         elif not self._is_bucket:
             attended(partial(_in_time, kinds.make_plain, self._root), fleet.check)
+
+    def check_privacy(self, fleet: Fleet) -> None:
+        if not self._is_bucket:
+            disks = [address.where for address in fleet.addresses.values()]
+            attended(partial(_in_time, _check_privacy, self._root, disks), fleet.check)
+
+
+def _check_privacy(root: str, disks: Sequence[str]) -> None:
+    for disk in filter(os.path.isdir, disks):
+        if entry := rights.overrider_of_umask(Path(disk)):
+            raise StoreError(
+                f"nothing was saved in {root}, as it could be more open than your umask allows: "
+                f"another person made {entry}, in a place where anybody may. Give the store a "
+                f"folder of your own. If you mean to share that one, give the path of a link of "
+                f"your own to it, or call os.umask(0o022) first"
+            )
 
 
 class Shared(InFolder):

@@ -113,6 +113,36 @@ def is_settled(entry: os.stat_result, folder: os.stat_result) -> bool:
     return not is_movable and {entry.st_uid, folder.st_uid} <= {0, os.geteuid()}
 
 
+def umask() -> int:
+    """`os.umask` could tell only by changing it, for every thread."""
+    with open("/proc/self/status", "rb") as lines:
+        return next((int(x.split()[1], 8) for x in lines if x.startswith(b"Umask:")), 0o022)
+
+
+def overrider_of_umask(folder: Path) -> Path | None:
+    """The entry on the way to a folder, if any, by which another person may have opened it further
+    than this account's umask would.
+
+    In a place such as /tmp a new folder is its maker's alone, but anybody may have come first. A
+    link of this account's own shows that it knew of the folder, so that is not looked behind.
+    """
+    if not (closed := umask()) & stat.S_IROTH:
+        return None
+    for entry in (folder, *folder.parents):
+        own, above = entry.lstat(), entry.parent.stat()
+        if own.st_uid == os.geteuid() and not own.st_mode & 0o077:
+            break
+        is_public = above.st_mode & stat.S_ISVTX and above.st_mode & 0o022
+        may_read = not closed & stat.S_IRGRP and _is_ours(own.st_gid)
+        if is_public and is_anothers(own) and own.st_uid != above.st_uid and not may_read:
+            return entry
+    return None
+
+
+def _is_ours(group: int) -> bool:
+    return group in (os.getegid(), *os.getgroups())
+
+
 def could_be_made_in(inner: int, outer: int) -> bool:
     """Whether a folder has the rights that the store would have given it there.
 
@@ -121,6 +151,9 @@ def could_be_made_in(inner: int, outer: int) -> bool:
     below, above = os.fstat(inner), os.fstat(outer)
     if not is_shared(above) and len({below.st_uid, above.st_uid} - {0}) <= 1:
         return True
+    are_ours = os.geteuid() == below.st_uid == above.st_uid != 0
+    if are_ours and not (above.st_mode & stat.S_ISGID or _is_ours(above.st_gid)):
+        return True  # An owner who is not in a folder's group cannot pass that group on.
     if not (is_shared(below) and above.st_mode & stat.S_IWGRP):
         return False
     if below.st_mode & stat.S_IWOTH:

@@ -336,9 +336,10 @@ class Folder:
         else:
             cursor.enter(name)
         is_public = not is_named_by_user and outer.st_mode & 0o1002 == 0o1002  # as /tmp is
+        is_anothers = entry.st_uid not in (0, os.geteuid(), outer.st_uid)
         if self._is_private:
             self._close_root(cursor.fd)
-        elif makes and is_public and entry.st_uid not in (0, os.geteuid(), outer.st_uid):
+        elif makes and is_public and is_anothers and rights.umask() & stat.S_IWOTH:
             raise PermissionError(
                 f"{self._root} was made by another person, in a folder where anybody may. "
                 f"Give the store a folder of its own, inside that one"
