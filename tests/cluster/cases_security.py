@@ -662,11 +662,9 @@ def made_up_dtype_neither_fills_a_server_nor_stops_repair():
         assert until(lambda: len(chunks()) > len(others), 30), "no copy was made in 30 s"
 
 
-@known_bug
 @case("security", seconds=180)
 def one_persons_huge_records_cost_the_others_nothing():
-    """Bob commits 75 MB of records. Each listing and repair reads them all on every voter, and
-    passes are spaced by their cost, so a lost copy of Ann's then waits for minutes."""
+    """Bob offers 75 MB of records that no listing would show. A repair costs what it did."""
 
     def cost_of_repair():
         before = sum(sum(psutil.Process(x.pid).cpu_times()[:2]) for x in lab.servers.values())
@@ -685,6 +683,50 @@ def one_persons_huge_records_cost_the_others_nothing():
             """
         assert not (said := lab.python(BOB, BOBS + textwrap.dedent(code))), said
         cost = cost_of_repair()
+        assert cost < 2 * usual + 1, f"it took the servers {cost:.1f} s, and before {usual:.1f} s"
+
+
+@case("security", seconds=90)
+def no_part_of_an_entry_can_be_padded():
+    """Bob offers a long stamp, name, ticket and list of readers, and the disks keep none."""
+    with Lab() as lab:
+        lab.with_disks()
+        code = """
+            long, record = "x" * 10**6, dict(name="a", owner="bob", version=stamp, arrays=None)
+            for place in key, version:
+                fleet.ask(disks, "reserve", roster, place, stamp + "-00000000" * 10**5)
+            fleet.ask(disks, "accept", roster, key, stamp + "-00000000" * 10**5, record)
+            for more in dict(name=long), dict(ticket=long), dict(readers=list(long)):
+                padded = record | more
+                fleet.ask(disks, "accept", roster, key_of(padded["name"], "bob"), stamp, padded)
+            """
+        assert not (said := lab.python(BOB, BOBS + textwrap.dedent(code))), said
+        assert max(path.stat().st_size for path in Path("scratch").glob("*/re*/*")) < 10**5
+
+
+@known_bug
+@case("security", seconds=180)
+def one_persons_dicts_of_many_arrays_cost_the_others_nothing():
+    """Bob commits what three saves of 600 arrays from 512 workers would. Ann's listing, like every
+    repair and change of voters, then reads all of those records on every voter."""
+
+    def cost_of_listing():
+        servers = [psutil.Process(server.pid) for server in lab.servers.values()]
+        before = sum(sum(server.cpu_times()[:2]) for server in servers)
+        assert "thesis" in lab.skerry(ANN, "store", "ls", URL)
+        return sum(sum(server.cpu_times()[:2]) for server in servers) - before
+
+    with Lab() as lab:
+        usual = lab.with_disks() and cost_of_listing()
+        code = """
+            for name in "abc":
+                key, fields = key_of(name, "bob"), ([512], "int8", 1, [1], [1], [disks[:2]] * 512)
+                arrays = [[str(k), [f"{key}-{stamp}/{k}", *fields]] for k in range(600)]
+                record = dict(name=name, owner="bob", version=stamp, arrays=arrays)
+                assert fleet.ask(disks, "accept", roster, key, stamp, record)
+            """
+        assert not (said := lab.python(BOB, BOBS + textwrap.dedent(code))), said
+        cost = cost_of_listing()
         assert cost < 2 * usual + 1, f"it took the servers {cost:.1f} s, and before {usual:.1f} s"
 
 

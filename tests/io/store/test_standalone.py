@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store import standalone
+from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.keys import key_of, pin_name, readers_key, split_version
@@ -439,3 +439,22 @@ def test_a_save_whose_record_the_servers_would_refuse_is_refused_before_it_write
         draft.begin(dict(list(specs.items())[:60]), {})
         version.arrays.update({k: x.with_blank_marks() for k, x in version.arrays.items()})
     assert len(store.find("x").arrays) == 60
+
+
+def test_nobody_waits_for_the_repair_of_one_who_has_far_more(servers, monkeypatch):
+    servers.start(0, 1, 2)
+    for person, names in ("ann", "abc"), ("bob", "d"):
+        with servers.mesh(person):
+            for name in names:
+                sk.save(sk.ones(3), name)
+    order, inspect = [], repair.inspect
+
+    def noting(catalog, version, **options):
+        order.append(version.name)
+        return inspect(catalog, version, **options)
+
+    servers.become(None)
+    monkeypatch.setattr(repair, "inspect", noting)
+    with standalone.Standalone(servers.url).catalog() as catalog:
+        repair.repair(catalog, deep=False)
+    assert order == ["~bob/d", "~ann/a", "~ann/b", "~ann/c"]

@@ -6,14 +6,14 @@ import logging
 import math
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
 from skerry.io.store.disks.disk import is_sound
-from skerry.io.store.disks.keys import split_version, version_folder
+from skerry.io.store.disks.keys import namespace_of, split_version, version_folder
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.membership import View
@@ -123,7 +123,7 @@ def repair(
     healths, current = {}, catalog.versions()
     catalog.persist("repair the store", lambda: _mend_pins(catalog, current))
     catalog.store.mend_links(catalog, current)
-    for version in (*current, *(old for old, _ in catalog.retired())):
+    for version in _in_fair_order([*current, *(old for old, _ in catalog.retired())]):
         try:
             healths[version.folder] = health = inspect(catalog, version, deep=deep, fix=True)
         except StoreError:
@@ -134,6 +134,15 @@ def repair(
         if health.copied:
             _log.info("made %d lost copies of %r again", health.copied, version.name)
     return healths
+
+
+def _in_fair_order(versions: Sequence[Version]) -> list[Version]:
+    """Those who have least go first, so that nobody waits for one person's costly repair."""
+    chunks = Counter[str]()
+    for version in versions:
+        counts = (1 + math.prod(saved.grid) for saved in version.arrays.values())
+        chunks[namespace_of(version.folder)] += sum(counts)
+    return sorted(versions, key=lambda version: chunks[namespace_of(version.folder)])
 
 
 def advice(view: View) -> str:

@@ -11,6 +11,8 @@ import re
 from collections.abc import Callable
 from typing import Any
 
+import msgspec
+
 from skerry.io.store.disks.keys import (
     is_made_by,
     is_owned_by,
@@ -23,8 +25,11 @@ from skerry.io.store.format.schema import Record
 from skerry.io.store.owners import EVERYONE
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import MOVED, Document
+from skerry.units import KiB
 
-_STAMP = re.compile(r"[0-9a-f]{16}(-[0-9a-f]{8})+")
+# Every listing reads every entry, so one must not be long but for its arrays, which `ls` shows.
+_LONGEST_HEAD = 64 * KiB
+_STAMP = re.compile(rf"[0-9a-f]{{16}}(-[0-9a-f]{{8}}){{1,{_LONGEST_HEAD // 9}}}")
 _OF_ONE_PATH = {"put", "repair", "fetch", "is_sound", "sizes", "finish", "renew", "drop"}
 
 
@@ -131,6 +136,8 @@ class Guard:
         """Repair acts on records with every right, so one must speak only of its own version."""
         proposed = Record.of(record)
         folder = version_folder(key, proposed.version)
+        if len(msgspec.msgpack.encode(record | {"arrays": None})) > _LONGEST_HEAD:
+            raise OSError(errno.E2BIG, "the name, or the list of its readers, is too long")
         return (
             proposed.owner == self._person
             and key == key_of(proposed.name, self._person)

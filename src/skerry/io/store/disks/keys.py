@@ -54,6 +54,11 @@ def kept_key(version: str) -> str:
     return key[:-32] + _hash(kept_name(stamp))
 
 
+def namespace_of(version: str) -> str:
+    """The hash of its owner's name, or "" if it is in the common one."""
+    return split_version(version)[0][:-32]
+
+
 def is_owned_by(path: str, person: str) -> bool:
     """Whether a key, or anything that begins with one, is in this person's namespace."""
     key = path.partition("-")[0]
