@@ -14,6 +14,8 @@
 | 32 idle connections lock the live page | Real, and fixed earlier | [The bug](bug-live-page-locked.md) |
 | `retry_often` before Linux 6.15 | Real, and open | [The bug](bug-short-cut-on-an-older-kernel.md) |
 | A power cut during a repair | Not real: cut before each sync, with an emptied disk and with a lost one | `test_a_power_cut_at_any_moment_of_a_repair` |
+| Two cases of power cuts failed beside other runs | The cases, and not the library. A mount namespace that another run makes keeps the dead file system alive, and the same image then mounts that again | Both passed alone, and both failed beside nothing but `unshare -m sleep 6` in a loop. `drive` in `cases_disks.py` mounts a copy |
+| A disk that has gone back in time, while those that know better are away | Real, and beyond one lost machine. Nothing that answers can tell | [Saving](../docs/saving.md#limits) says so |
 | A crash during a commit on a stuck store is reported late | No longer: the news is held back for 6 s | `test_a_death_during_a_stuck_commit_is_reported_in_time` |
 | The same, beside a hung record in `discard` | No longer: the whole test takes 7 s, at 650ea22 too | `test_a_death_is_reported_while_an_old_checkpoints_record_hangs` |
 | Two locks are not reset after a fork | Real, and fixed | [The bug](bug-fork-inherits-a-held-lock.md) |

@@ -234,3 +234,10 @@ def test_every_dtype_is_saved_and_a_removed_save_leaves_nothing(tmp_path):
         assert [x.dtype for x in saved.values()] == [x.dtype.name for x in arrays.values()]
         mesh._store.remove("x")
     assert not os.listdir(tmp_path / ".skerry/versions")
+
+
+def test_junk_in_the_place_of_a_names_link_does_not_fail_its_save(tmp_path):
+    (make(tmp_path / "x", 0o777) / "zarr.json").write_text("[" * 10**4)
+    with sk.Mesh(1, store=tmp_path.as_uri()):
+        sk.save(sk.ones(3), "x")
+        assert int(sk.load("x").sum()) == 3

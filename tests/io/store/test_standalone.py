@@ -458,3 +458,27 @@ def test_nobody_waits_for_the_repair_of_one_who_has_far_more(servers, monkeypatc
     with standalone.Standalone(servers.url).catalog() as catalog:
         repair.repair(catalog, deep=False)
     assert order == ["~bob/d", "~ann/a", "~ann/b", "~ann/c"]
+
+
+@pytest.mark.parametrize(
+    "name", ["[" * 10**5, r'"\ud800"', r'"\u001b[2J\n~ann/x"', '"x"'], ids=range(4)
+)
+def test_what_one_person_writes_neither_ends_nor_forges_a_listing(servers, capsys, name):
+    """Bob names chunks that have no record, and makes up a disk for a record that has no chunks."""
+    servers.start(0, 1, 2)
+    with servers.mesh("ann"):
+        sk.save(sk.ones(3), "x")
+    servers.become("bob")
+    with standalone.Standalone(servers.url).catalog() as catalog:
+        (roster, seats), stamp = catalog.view(), f"{1:016x}-{0:08x}"
+        text = f'{{"attributes": {{"skerry_name": {name}}}}}'
+        files = {f"{key_of('a', 'bob')}-{stamp}/zarr.json": text}
+        assert catalog.fleet.ask(list(seats), "begin", files)
+        key, homes = key_of("b", "bob"), [["\x1b[2J\n~ann/x"]]
+        arrays = [[None, [f"{key}-{stamp}/data", [1], "int8", 1, [1], [1], homes]]]
+        record = {"name": "b", "owner": "bob", "version": stamp, "arrays": arrays}
+        assert catalog.fleet.ask(list(seats), "accept", roster, key, stamp, record)
+    servers.become(None)
+    assert main(["store", "ls", servers.url]) == 0
+    names = [line.partition("\t")[0] for line in capsys.readouterr().out.splitlines()]
+    assert names == ["~ann/x", "~bob/b", key_of("a", "bob")]

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import json
 import logging
 import random
 import secrets
@@ -18,6 +17,7 @@ from skerry.io.store.disks.keys import (
     is_holder_alive,
     kept_key,
     kept_name,
+    key_of,
     pinned_version,
     readers_key,
     readers_name,
@@ -27,7 +27,7 @@ from skerry.io.store.disks.keys import (
 )
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
-from skerry.io.store.format.schema import Record
+from skerry.io.store.format.schema import Record, name_in_header
 from skerry.io.store.owners import VARIABLE, Name, Person
 from skerry.io.store.protocol import joining, membership, records
 from skerry.io.store.protocol.membership import View
@@ -273,12 +273,15 @@ class Catalog:
         return missing | self.unreadable
 
     def name_in_chunks(self, key: str) -> str | None:
-        """What a save was called, by the Zarr metadata beside its chunks."""
+        """What a save was called, by the Zarr metadata beside its chunks. Anybody may have written
+        that, so only a name which has this key is believed."""
         for disk, folders in self.fleet.ask(self.answering(), "versions").items():
             for folder in (x for x in folders if split_version(x)[0] == key):
-                with contextlib.suppress(OSError, LookupError, TypeError, ValueError):
-                    text = self.fleet.call(disk, "get", f"{folder}/zarr.json", "")
-                    return str(json.loads(bytes(text))["attributes"]["skerry_name"])
+                with contextlib.suppress(OSError, ValueError):
+                    name = name_in_header(self.fleet.call(disk, "get", f"{folder}/zarr.json", ""))
+                    parsed = self.person.parse(name)
+                    if key == parsed.key or (name == parsed.text and key.endswith(key_of(name))):
+                        return name
         return None
 
     def record_risk(self, version: Version) -> str:

@@ -1,7 +1,6 @@
 """What `store=` means: one shared folder or bucket, or a disk on each machine."""
 
 import contextlib
-import json
 import logging
 import os
 import secrets
@@ -25,6 +24,7 @@ from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.disks.server import ServerSettings, Started
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.volume import Folder
+from skerry.io.store.format.schema import name_in_header
 from skerry.io.store.kinds import INSIDE, STAND_IN, Kind
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
@@ -328,9 +328,9 @@ class Shared(InFolder):
 
 def _set_copy_aside(root: Folder, name: str) -> None:
     """`scp -r` turns a name's link into a folder, which would show that day's version for ever."""
-    with contextlib.suppress(OSError, ValueError, LookupError, TypeError):  # no link is followed
+    with contextlib.suppress(OSError, ValueError):  # no link is followed
         header = root.read(f"{name}/zarr.json", memoryview(bytearray(_LONGEST_HEADER)))
-        if json.loads(bytes(header))["attributes"]["skerry_name"] == name:
+        if name_in_header(header) == name:
             _log.warning(
                 "skerry: in this store, %r was a copy of a saved version, where a link belongs. It "
                 "is now called %r, and may be deleted",

@@ -196,7 +196,8 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, li
     for disk, index in copies:
         holders[index].append(disk)
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
-        unheard |= {disk for homes in saved.homes for disk in homes} - listings.keys()
+        unlisted = {disk for homes in saved.homes for disk in homes} - listings.keys()
+        unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
     return holders, unheard
 
 

@@ -1,5 +1,6 @@
 """What a name's record may hold. Anybody may have written it, so nothing reads it unchecked."""
 
+import json
 import math
 from typing import Annotated, Any
 
@@ -44,3 +45,11 @@ class Record(msgspec.Struct, forbid_unknown_fields=True):
             blocks = math.prod(-(-size // (chunk * block)) for size, chunk, block in sides)
             if blocks != len(saved.homes) or saved.file_size > _LARGEST_CHUNK:
                 raise ValueError("an array's chunks and blocks do not fit its shape")
+
+
+def name_in_header(header: Any) -> str:
+    """The name in a version's `zarr.json`. Raises `ValueError` if it has none."""
+    try:
+        return str(json.loads(bytes(header))["attributes"]["skerry_name"])
+    except (LookupError, TypeError, RecursionError) as error:
+        raise ValueError("it is not the metadata of a save") from error
