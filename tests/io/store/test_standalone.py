@@ -482,3 +482,27 @@ def test_what_one_person_writes_neither_ends_nor_forges_a_listing(servers, capsy
     assert main(["store", "ls", servers.url]) == 0
     names = [line.partition("\t")[0] for line in capsys.readouterr().out.splitlines()]
     assert names == ["~ann/x", "~bob/b", key_of("a", "bob")]
+
+
+@pytest.mark.parametrize(("owner", "mode"), [(62201, 0o755), (0, 0o1777)])
+def test_a_drive_that_is_no_longer_mounted_does_not_stop_its_disk(servers, owner, mode):
+    """What is left is its mount point, or a folder that somebody else has made in its place."""
+    servers.start(0, 1, 2, more=lambda k: [servers.root / f"drive-{k}"])
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(GRID), "before")
+    servers.stop(0)
+    shutil.rmtree(drive := servers.root / "drive-0")
+    drive.mkdir()
+    drive.chmod(mode)
+    try:
+        os.chown(drive, owner, -1)
+    except OSError:
+        pytest.skip("it needs root, to give a folder away")
+    servers.start(0)
+    servers.become(None)
+    assert main(["store", "repair", servers.url]) == 0
+    servers.stop(2)
+    with servers.mesh("ann"):
+        sk.save(sk.load("before") + 1, "after")
+        assert same_bits(sk.load("after"), GRID + 1)
+    assert not os.listdir(drive)

@@ -264,6 +264,14 @@ class Folder:
             self.remove(_BALLAST)
             write()
 
+    def _has_failed(self) -> bool:
+        """Whether its drive is broken, or has gone and left a folder of another's in its place."""
+        try:
+            with self._descending(()):
+                return False
+        except OSError as error:
+            return error.errno in (errno.EACCES, errno.EIO)
+
     def _nearest(self) -> Path:
         return next(path for path in (self._root, *self._root.parents) if path.exists())
 
@@ -500,7 +508,8 @@ class Folders(Folder):
         return sum({part._nearest().stat().st_dev: Folder.room(part) for part in parts}.values())
 
     def _parts(self, key: str) -> list[Folder]:
-        return self._all if key.startswith("versions") else [self]
+        first, *others = self._all if key.startswith("versions") else [self]
+        return [first, *(part for part in others if not part._has_failed())]
 
     @cached_property
     def _all(self) -> list[Folder]:
