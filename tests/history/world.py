@@ -339,9 +339,9 @@ class Rivals(Cluster):
         """That takes the head away too, so the machines are restarted with other heads listed."""
         self.head_count = self.machines
         self.configure()
-        for k in range(self.machines):
+        for k in (running := sorted(self._daemons)):  # The added one may be among them.
             self.power_off(k)
-        for k in range(self.machines):
+        for k in running:
             self.power_on(k)
 
 
