@@ -330,12 +330,15 @@ def drivers_survive(history):
 @rule
 def files_are_whole(history):
     """After a write: the new array. After one that failed: that, or whatever was there."""
-    allowed, writes = defaultdict(lambda: {None}), history.where("zarr")
+    allowed, writes, settled = defaultdict(lambda: {None}), history.where("zarr"), {}
     for x in sorted(writes + history.of["file"], key=lambda x: x["t"]):
         if x["event"] == "file":
             if x["got"] not in allowed[x["path"]]:
                 yield "P54", x, "neither the old array nor the new"
+            elif x.get("is_draft") and settled.get(x["path"]):
+                yield "P54", x, "the write returned, and its array is only in a draft"
         else:
+            settled[x["path"]] = x["event"] == "ok"
             old = set() if x["event"] == "ok" else allowed[x["path"]]
             allowed[x["path"]] = {x["digest"], *old}
 

@@ -93,11 +93,14 @@ def fits(rows, allowed):
 def is_explained(look, writes):
     """A replacement that failed may leave no array that opens, but then a whole hidden one.
 
+    That excuse ends once a later write has returned.
     If its script was killed, no error says where that is. So it must not be named as litter.
     """
     found, possible = look["found"], list(states(writes))
     if "sst" not in found:
-        has_failed = any(x["mode"] in REPLACING and x["event"] != "ok" for x in writes)
+        returned = [x["t"] for x in writes if x["event"] == "ok" and not x.get("dry")]
+        failed = [x["end"] for x in writes if x["mode"] in REPLACING and x["event"] != "ok"]
+        has_failed = any(end > max(returned, default=0) for end in failed)
         is_killed = any("is_killed" in x for x in writes)
         hidden = look["hidden"] + ([] if is_killed else look.get("litter", []))
         return has_failed and any(fits(x, y["sst"]) for x in hidden for y in possible)

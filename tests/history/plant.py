@@ -220,6 +220,20 @@ def a_half_written_file(f):
     f.history.of["file"][-1]["got"] = "0"
 
 
+@plants("P54")
+def a_write_that_returns_and_leaves_only_a_draft(f):
+    f.call("zarr", path="n.zarr", digest="1")
+    f.add("file", path="n.zarr", got="1", is_draft=True)
+
+
+@plants("P54")
+def the_same_after_a_replacement_that_failed(f):
+    f.write("create", 1)
+    f.write("w", 2, "error", kinds=["KeyboardInterrupt"])
+    f.write("w", 3)
+    f.look(litter=[rows(3)])
+
+
 @plants("P7")
 def a_tool_that_does_not_end(f):
     f.add("tool", tool="repair", began=f.now, status=None, output="")
