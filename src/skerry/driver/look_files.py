@@ -4,10 +4,12 @@ Nothing that was there before the look is changed or removed. Python's audit eve
 but they can only refuse. So the usual functions are also wrapped, to pretend: `open` gives a
 private copy, and a removal is only noted. New files are really made, as other programs and C
 libraries may have to read them, and an explanation removes them as it ends, but for its input.
+The one exception is a block's `Reports`.
 """
 
 import _io
 import contextlib
+import ctypes
 import errno
 import functools
 import itertools
@@ -22,6 +24,7 @@ import traceback
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
+from types import FrameType
 from typing import Any, Literal
 
 from skerry.errors import PlanError
@@ -32,11 +35,13 @@ _Caller = Literal["job", "log", "memmap", "exempt"]
 
 _MOST_COPIED = 256 * MiB
 _MOST_WARNINGS = 10  # for one look
+EXPLAINED = "is only being explained"
 _IN_A_BLOCK = "is a dry run's block. To really change it, do so after the block"
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_VOUCHING = os.O_PATH | os.O_WRONLY  # No program has a use for both.
 _NO_REPLACE, _EXCHANGE = 1, 2  # flags of `renameat2`
 _DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
-_CACHES = "/__pycache__/", "/.cache/", "/.config/", "/.ipython/"
+_SETTINGS = "/__pycache__/", "/.config/", "/.ipython/"
 _ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
 _CALLERS: dict[str, _Caller] = {"logging": "log", "tempfile": "exempt"}
 # These call the job's own functions, which may be the standard library's.
@@ -56,8 +61,47 @@ _EVENTS: dict[str, list[tuple[int, int | None]]] = {
     "os.truncate": [(0, None)],
     "os.utime": [(0, 3)],
 }
+_LOSSES = "open", "os.remove", "os.rename", "os.rmdir", "os.truncate"
 _log = logging.getLogger("skerry")
 _is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own work is not guarded.
+_vouchers: list[Function] = []  # libc's `open`, if another process is judging this one
+
+
+class Reports:
+    """The old files of text that a dry run's block writes over by its own lines, and not by those
+    of a function that it calls. They replace the last ones as the block ends, if they are known to
+    be true: the block has pretended nothing else, or it had asked for its counts by then."""
+
+    def __init__(self) -> None:
+        self.blocks: list[FrameType] = []  # the code that has each `with`
+        self.is_cut_short = False  # by a read or an error, so that they may be only half written
+        self._has_counts: dict[str, bool] = {}  # by path
+        self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+        self._is_counted = False
+
+    def add(self, path: str, mode: str) -> bool:
+        """Returns whether the file that the caller is opening is a report."""
+        if is_report := mode in ("w", "wt") and users_frame() in self.blocks:
+            self._has_counts[path] = self._is_counted
+        return is_report
+
+    def watch(self, handle: Any, path: str) -> None:
+        self._handles[handle] = path
+
+    def note_counts(self) -> None:
+        self._is_counted = True
+        self._has_counts.update(dict.fromkeys(self._unfinished(), True))
+
+    def _unfinished(self) -> set[str]:
+        return {path for handle, path in list(self._handles.items()) if not _is_closed(handle)}
+
+    def verdicts(self, is_all_true: bool) -> dict[str, bool]:
+        """Whether each is to replace the last one."""
+        unfinished = self._unfinished()
+        return {
+            path: (has_counts or is_all_true) and not (self.is_cut_short or path in unfinished)
+            for path, has_counts in self._has_counts.items()
+        }
 
 
 class Files:
@@ -65,12 +109,16 @@ class Files:
 
     def __init__(self, explains: bool) -> None:
         self.explains, self.pretends = explains, True  # If it may not pretend, it refuses.
+        self.why = EXPLAINED if explains else _IN_A_BLOCK
         self.made: dict[str, object] = {}  # each with its stamp, as the look left it; None to keep
         self.unwanted: set[str] = set()  # of those, what even a block removes as it ends
         self.removed: set[str] = set()  # in pretence
         self.has_pretended = False  # to write or read an array. What came before that is true.
         self._true: set[str] = set()  # files that it had finished by then
-        self.inputs: set[str] = set()  # those of them that it has read since
+        self.has_input = False  # It has since read one of those.
+        self.reports = Reports()
+        self._late: set[str] = set()  # what it has made after it began to pretend
+        self._drafts: set[str] = set()  # of those, what it stamps only if that is renamed
         self._temporary: set[str] = set()  # folders that nobody else knows of
         self._emptied: set[str] = set()  # files that were there already, but had nothing to lose
         self._linked: set[object] = set()  # old files, by inode, that a program has given new names
@@ -112,6 +160,8 @@ class Files:
         remove only if it is new, or if nobody else has changed or replaced it."""
         if not os.path.lexists(path):
             self.made[path] = None if _is_importing() else _EMPTY
+            if self.has_pretended:
+                self._late.add(path)
         elif path in self.made and not self._is_as_left(path):
             self.made[path] = None
 
@@ -123,14 +173,13 @@ class Files:
 
         is_true = path in self._true or self.made.get(path) == _EMPTY
         self._true.discard(path)
-        self.inputs.discard(path)
         return end_change
 
     def warn(self, place: object) -> None:
-        if str(place) not in self._warned and len(self._warned) < _MOST_WARNINGS:
+        if str(place) not in self._warned and len(self._warned) <= _MOST_WARNINGS:
             self._warned.add(str(place))
-            why = "is only being explained" if self.explains else _IN_A_BLOCK
-            _log.warning("skerry: %s was left as it is, since this %s", place, why)
+            more = ". Later ones will not be named" * (len(self._warned) > _MOST_WARNINGS)
+            _log.warning("skerry: %s was left as it is, since this %s%s", place, self.why, more)
 
     def forget_own(self) -> None:
         """A real job may now put its output there."""
@@ -150,6 +199,9 @@ class Files:
             return
         roots = [x for x in list(self.made) if os.path.dirname(x) not in self.made]
         going = {x for x in roots if self.explains and not keeps_all} | self.unwanted
+        going |= set() if keeps_all else self._untrue()
+        self.reports.blocks.clear()
+        reports = self.reports.verdicts(not (self.has_pretended or self._warned or self.removed))
         with _unguarded():
             for handle, path in list(self._handles.items()):
                 if handle is sys.stdout or handle is sys.stderr:  # There is more to print.
@@ -157,19 +209,34 @@ class Files:
                 elif path in self._copies or not going.isdisjoint(_upwards(path)):
                     with contextlib.suppress(Exception):
                         handle.close()
-            for root in going:
+            for root in sorted(going):
                 with contextlib.suppress(OSError):
                     if all(map(self._is_as_left, _downwards(root))):
                         self._remove_own(root)
+            for path, is_true in reports.items():
+                if is_true and path in self._copies and not self.is_removed(path):
+                    shutil.copyfile(self._copies[path], path)
+                else:
+                    self.warn(path)
             if self._folder:
                 shutil.rmtree(self._folder, ignore_errors=True)
 
+    def _untrue(self) -> set[str]:
+        """The files that followed a pretence, which must go even if their folder stays. Of a
+        block's, that is only the empty ones, which tell the real job that its work is done."""
+        files = {x for x in list(self._late) if os.path.isfile(x) and not _is_in_zarr(x)}
+        in_use = {path for handle, path in list(self._handles.items()) if not _is_closed(handle)}
+        return files if self.explains else {x for x in files - in_use if _stamp(x) == _EMPTY}
+
     def _remove_own(self, root: str) -> None:
-        """One at a time, since a real job may be arriving. What is left keeps its folders."""
-        kept = set() if root in self.unwanted else self.inputs
+        """One at a time, since a real job may be arriving. What is left keeps its folders.
+
+        Input is kept whole, read or not, or the real job might take a part of it for all."""
+        keeps_input = self.has_input and root not in self.unwanted
         for path in reversed(list(_downwards(root))):
             with contextlib.suppress(OSError):
-                if path not in kept and self._is_as_left(path):
+                is_input = keeps_input and path in self._true and not _is_in_zarr(path)
+                if not is_input and self._is_as_left(path):
                     os.rmdir(path) if _is_folder(path) else os.remove(path)
         if not os.path.lexists(root):
             _log.info("skerry: %s was removed, since a look had made it", root)
@@ -177,20 +244,32 @@ class Files:
     def _note_read(self, path: str) -> None:
         """The job may remember where it has put a download, and need it in the real run."""
         if path in self._true and not _is_in_zarr(path):
-            self.inputs.add(path)
+            self.has_input = True
+
+    def _resolved(self, path: Any, folder: int | None = None, follow: bool = False) -> str | None:
+        """None also for a cache, which its package must keep in order, until the look has begun to
+        pretend. After that, the real job could be given the look's results."""
+        name = _resolved(path, folder, follow)
+        is_cache = name and "/.cache/" in f"{name}/" and name not in self._copies
+        return None if is_cache and not self.has_pretended else name
 
     def for_program(self, act: str, names: list[str], flags: int) -> str | bool:
         """Whether another program may really do this. If not, it is done in pretence, and for
         `open` this gives the private copy. It raises if the call is to fail. New files stay."""
         if act == "link" and names:
-            if (source := _resolved(names[0])) and self.is_spared(source):
+            if (source := self._resolved(names[0])) and self.is_spared(source):
                 self._linked.add(_inode(source))
             act, names = "create", names[1:]
-        paths = [_resolved(name, follow=act == "open") for name in names]
+        is_vouched = act == "open" and flags & _VOUCHING == _VOUCHING
+        paths = [self._resolved(x, follow=act == "open" and not is_vouched) for x in names]
         if not (known := [path for path in paths if path]):
             return True
         path, exists = known[-1], os.path.lexists(known[-1])
-        if act == "open":
+        if is_vouched:
+            self.made[path] = None
+            self.removed.difference_update(_upwards(path))
+            self._copies.pop(path, None)
+        elif act == "open":
             if copy := self._copy_for_program(path, flags):
                 return copy
         elif act == "create":
@@ -236,7 +315,10 @@ class Files:
     def _moved(self, old: str, new: str) -> dict[str, object]:
         """The new names of the look's own files, with their stamps."""
         own = [x for x in _downwards(old) if self._is_own(x)]
-        return {new + x[len(old) :]: self.made.get(x) for x in own}
+        stamps = {x: self.made.get(x) for x in own}
+        if old in self._drafts and old in stamps:
+            stamps[old] = _stamp(old)
+        return {new + x[len(old) :]: stamp for x, stamp in stamps.items()}
 
     def _is_kept(self, path: str) -> bool:
         """As `is_spared`, for a removal. A folder's own files may have been removed in pretence."""
@@ -279,7 +361,7 @@ class Files:
         is_plain = not (self._copies or self.removed or self._true)
         if (is_read and is_plain) or kw.get("opener") or len(args) > 5:
             return call()
-        if not (path := _resolved(file, follow=True)) or (caller := _caller()) == "exempt":
+        if not (path := self._resolved(file, follow=True)) or (caller := _caller()) == "exempt":
             return call()
         if caller == "log":  # Its handler outlives the look, and so must write to the real file.
             with _unguarded():
@@ -297,10 +379,13 @@ class Files:
             return self._watched(call(), path, end_change)
         if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
             raise refusal(path)
+        is_old = not self.explains and os.path.isfile(path) and not self.is_removed(path)
+        is_report = is_old and os.access(path, os.W_OK) and self.reports.add(path, mode)
         with _unguarded():
-            copy = self._copy_for(path, file, mode)
+            copy = self._copy_for(path, file, mode, is_report)
             opener = lambda _, flags: os.open(copy, flags, 0o600)  # noqa: E731
             self._handles[handle := call(opener=opener)] = path
+        self.reports.watch(handle, path)
         return handle
 
     def open_in_c(self, original: Function, *args: Any, **kwargs: Any) -> Any:
@@ -308,20 +393,31 @@ class Files:
         names = [name for name in ("filename", "name") if name in kwargs]
         file = args[0] if args else kwargs[names[0]] if names else None
         mode = str(args[1] if len(args) > 1 else kwargs.get("mode", "r"))
-        path = _resolved(file, follow=True) if _caller() == "job" else None
+        path = self._resolved(file, follow=True) if _caller() == "job" else None
         is_read = mode in ("r", "rs")
         if not path or (path not in self._copies if is_read else self._may_write(path)):
             if path:
                 (self._note_read if is_read else self.begin_change)(path)
+            if not is_read:
+                _vouch(file)
             return original(*args, **kwargs)
         self._check_pretends(path)
         with _unguarded():
             copy = self._copy_for(path, file, "w" if mode[:1] in "wx" else "a")
+            _vouch(copy)
             kwargs |= dict.fromkeys(names, copy)
             self._handles[handle := original(*[copy][: len(args)], *args[1:], **kwargs)] = path
         return handle
 
-    def _copy_for(self, path: str, file: Any, mode: str) -> str:
+    def open_database(self, original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
+        """SQLite notices if the kernel gives it a copy, and will not write. So it is told."""
+        path = self._resolved(database, follow=True) if _vouchers else None
+        if path and os.path.isfile(path) and not self._may_write(path):
+            with _unguarded(), contextlib.suppress(PlanError):  # A large one can only be read.
+                _vouch(database := self._copy_for(path, database, "a"))
+        return original(database, *args, **kwargs)
+
+    def _copy_for(self, path: str, file: Any, mode: str, is_report: bool = False) -> str:
         exists = self._exists(path)
         if ("x" in mode and exists) or ("r" in mode and not exists):
             raise _error(errno.EEXIST if exists else errno.ENOENT, file)
@@ -330,7 +426,7 @@ class Files:
         is_kept = exists and "w" not in mode
         if is_kept and os.path.getsize(path) > _MOST_COPIED:
             raise refusal(path)
-        if not self.is_removed(path):
+        if not (is_report or self.is_removed(path)):
             self.warn(path)
         copy = self._new_copy(path)
         return shutil.copyfile(path, copy) if is_kept else copy
@@ -356,7 +452,7 @@ class Files:
         return handle
 
     def remove(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
-        place = _resolved(path, kwargs.get("dir_fd"))
+        place = self._resolved(path, kwargs.get("dir_fd"))
         if not (place and (self.is_spared(place) or self._is_kept(place)) and _caller() == "job"):
             return original(path, *args, **kwargs)
         if place not in self._copies and not os.path.lexists(place):
@@ -388,7 +484,7 @@ class Files:
         place = self._spared(path, kwargs.get("dir_fd"), kwargs.get("follow_symlinks", True))
         if place and (place in self._copies or os.path.lexists(place)):
             return None
-        own = _resolved(path, kwargs.get("dir_fd"))
+        own = self._resolved(path, kwargs.get("dir_fd"))
         end_change = self.begin_change(own) if own and os.path.lexists(own) else bool
         original(path, *args, **kwargs)
         end_change()
@@ -406,8 +502,8 @@ class Files:
         """Or a link, which leaves its source where it is."""
         moves = original.__name__ != "link"
         old, new = (
-            _resolved(src, kwargs.get("src_dir_fd")),
-            _resolved(dst, kwargs.get("dst_dir_fd")),
+            self._resolved(src, kwargs.get("src_dir_fd")),
+            self._resolved(dst, kwargs.get("dst_dir_fd")),
         )
         if not (old and new) or _caller() != "job":
             return original(src, dst, **kwargs)
@@ -418,12 +514,15 @@ class Files:
             stamps = self._moved(old, new)
             with _unguarded():
                 original(src, dst, **kwargs)
-            for path in stamps:
-                is_true = old + path[len(new) :] in self._true and not self.has_pretended
-                (self._true.add if is_true else self._true.discard)(path)
-                self.inputs.discard(path)
-            return self.made.update(stamps)
+            return self._note_moved(old, new, stamps)
         return self._rename_in_pretence(old, new, moves, src, dst)
+
+    def _note_moved(self, old: str, new: str, stamps: dict[str, object]) -> None:
+        for path in stamps:
+            is_true = (was := old + path[len(new) :]) in self._true and not self.has_pretended
+            (self._true.add if is_true else self._true.discard)(path)
+            (self._late.add if was in self._late else self._late.discard)(path)
+        self.made.update(stamps)
 
     def _rename_in_pretence(self, old: str, new: str, moves: bool, src: Any, dst: Any) -> None:
         if not self._exists(old) or (self._exists(new) and not moves):
@@ -453,14 +552,14 @@ class Files:
         return None
 
     def _spared(self, path: Any, folder: int | None, follow: bool = False) -> str | None:
-        place = _resolved(path, folder, follow)
+        place = self._resolved(path, folder, follow)
         return place if place and self.is_spared(place) and _caller() == "job" else None
 
     def audit(self, event: str, arguments: Sequence[Any]) -> None:
         for name, folder in _EVENTS[event]:
             descriptor = None if folder is None else arguments[folder]
             follow = event in ("open", "os.truncate", "os.chmod")
-            if not (path := _resolved(arguments[name], descriptor, follow)):
+            if not (path := self._resolved(arguments[name], descriptor, follow)):
                 continue
             exists, caller = os.path.lexists(path), _caller()
             if caller in ("exempt", "log"):
@@ -468,12 +567,21 @@ class Files:
                     self.made.setdefault(path, None)  # With no stamp, it outlasts the look.
                     if event == "os.mkdir" and arguments[1] == 0o700:  # as `mkdtemp` does
                         self._temporary.add(path)
+                    elif self.has_pretended and caller == "exempt":
+                        self._drafts.add(path)
+                        self._late.add(path)
             elif exists and event in ("os.mkdir", "os.symlink", "os.link"):
                 pass  # It is about to fail.
             elif not (self._may_write(path) if event == "open" else not self.is_spared(path)):
                 raise refusal(path)
             elif not exists and event not in ("os.remove", "os.rmdir"):
+                if event == "open" and self.has_pretended and path not in self.made:
+                    self._drafts.add(path)
                 self.begin_change(path)
+        if event == "os.rename" and _caller() == "job":  # by a name that was imported before
+            old, new = (self._resolved(arguments[k], arguments[k + 2]) for k in (0, 1))
+            if old and new:
+                self._note_moved(old, new, self._moved(old, new))
 
 
 _EMPTY = "empty"  # the stamp of any folder, and of a file that has no bytes
@@ -500,6 +608,13 @@ class Wrapper:
             return self._method(files, self._original, *args, **kwargs)
         return self._original(*args, **kwargs)
 
+    def __eq__(self, other: object) -> bool:
+        """`shutil` looks for the functions of `os` in such sets as `os.supports_dir_fd`."""
+        return other is self or other is self._original
+
+    def __hash__(self) -> int:
+        return hash(self._original)
+
     def __reduce__(self) -> Any:
         return pkgutil.resolve_name, (self._name,)
 
@@ -522,6 +637,19 @@ class Wrapper:
         return other | self._original
 
 
+def initialise(
+    here: "_Here", original: Function, instance: Any, /, *args: Any, **kwargs: Any
+) -> None:
+    """For the `__init__` of a class that opens a file in C."""
+
+    def opened(*args: Any, **kwargs: Any) -> Any:
+        original(instance, *args, **kwargs)
+        return instance
+
+    files = None if _is_ours.get() else here()
+    files.open_in_c(opened, *args, **kwargs) if files else opened(*args, **kwargs)
+
+
 _Here = Callable[[], Files | None]
 # By module and name. The last few of `open` are the copies that those modules have made of it.
 WRAPPED: list[tuple[str, str, Function]] = [
@@ -532,6 +660,7 @@ WRAPPED: list[tuple[str, str, Function]] = [
     ("IPython.core.interactiveshell", "io_open", Files.open),
     ("netCDF4", "Dataset", Files.open_in_c),
     ("h5py", "File", Files.open_in_c),
+    *((name, "connect", Files.open_database) for name in ("sqlite3", "sqlite3.dbapi2")),
     ("os", "mkdir", Files.mkdir),
     ("os", "symlink", Files.symlink),
     *(("os", name, Files.remove) for name in ("remove", "unlink", "rmdir")),
@@ -549,9 +678,24 @@ def listen(here: _Here) -> None:
             files = None if _is_ours.get() else here()
             if files:
                 files.audit(event, arguments)
+            if _vouchers and event in _LOSSES and (files or _is_ours.get()):
+                for name, folder in _EVENTS[event]:
+                    _vouch(arguments[name], None if folder is None else arguments[folder], event)
 
     sys.addaudithook(hook)
     _io.open.__module__ = "_io"  # as in newer Pythons, so that it pickles while it is wrapped
+
+
+def begin_vouching() -> None:
+    _vouchers.append(ctypes.CDLL(None).open)
+
+
+def _vouch(path: Any, folder: int | None = None, event: str = "open") -> None:
+    """Tell the process that judges this one that the look's own record allows a change. The message
+    is a harmless call that the kernel shows it. A pipe would not do, as a job may close it."""
+    name = _vouchers and _resolved(path, folder, follow=event in ("open", "os.truncate"))
+    if name and (descriptor := _vouchers[0](os.fsencode(name), _VOUCHING | os.O_CLOEXEC)) >= 0:
+        os.close(descriptor)
 
 
 @contextlib.contextmanager
@@ -563,19 +707,42 @@ def _unguarded() -> Iterator[None]:
         _is_ours.reset(token)
 
 
-def _caller() -> _Caller:
+def _caller(frame: Any = None) -> _Caller:
     """Whose doing this is: the nearest code that is not the standard library's has the say."""
-    frame: Any = sys._getframe()
+    frame = frame or sys._getframe()
     while frame := frame.f_back:
         module = str(frame.f_globals.get("__name__"))
         package = module.partition(".")[0]
         if package in _CALLERS:
             return _CALLERS[package]
+        if frame.f_code.co_qualname == "_wrap.<locals>.wrapped":
+            continue
         if module != __name__ and (package not in sys.stdlib_module_names or module == "__main__"):
             if frame.f_code.co_qualname == "memmap.__new__":
                 return "memmap"
             return "exempt" if package == "skerry" and not module.startswith(_RUN_JOBS) else "job"
     return "job"
+
+
+def is_librarys_own() -> bool:
+    """Whether the caller of a wrapped function is ours. Our writers have their own guard."""
+    return _caller(sys._getframe(2)) == "exempt"
+
+
+def users_frame() -> FrameType | None:
+    """The nearest caller that is not ours, the standard library's or an installed package's."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        is_library = package in (*sys.stdlib_module_names, "skerry") and package != "__main__"
+        if not (is_library or "-packages/" in frame.f_code.co_filename):
+            return frame
+    return None
+
+
+def _is_closed(handle: Any) -> bool:
+    with contextlib.suppress(Exception):
+        return handle.closed is True
+    return False
 
 
 def _is_importing() -> bool:
@@ -586,7 +753,7 @@ def _is_importing() -> bool:
 
 
 def _resolved(path: Any, folder: int | None = None, follow: bool = False) -> str | None:
-    """None for a descriptor, and for other packages' caches, which they must keep in order."""
+    """None for a descriptor, and for other packages' settings, which they must keep in order."""
     try:
         name = os.fsdecode(path)
         if name.startswith(_DESCRIPTORS):
@@ -598,7 +765,7 @@ def _resolved(path: Any, folder: int | None = None, follow: bool = False) -> str
         name = os.path.realpath(name) if is_whole else os.path.join(os.path.realpath(above), last)
     except (TypeError, ValueError, OSError):
         return None
-    return None if any(cache in f"{name}/" for cache in _CACHES) else name
+    return None if any(part in f"{name}/" for part in _SETTINGS) else name
 
 
 def _upwards(path: str) -> Iterator[str]:
