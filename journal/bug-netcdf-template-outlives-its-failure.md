@@ -27,7 +27,7 @@ to compute. To compute Dask's part on the script's own threads would fail for da
 
 ## Cost
 
-Dask's variables of a delayed NetCDF write are computed after ours, and share no tasks with other delayed calls. A descriptor stays open for each new template until it is filled.
+Dask's variables of a delayed write are computed after ours, and share no tasks with other delayed calls. A descriptor stays open for each new template until it is filled.
 A delayed write raises if its new file has been replaced or renamed, as one over an old file did.
 
 ## Tests

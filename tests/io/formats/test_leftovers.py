@@ -162,7 +162,7 @@ def test_a_delayed_write_does_not_fill_a_store_for_other_dates(mesh, anywhere, o
     year(2020, dataset, OLD).to_zarr(anywhere, **CHUNKS)
     later = year(2020, ours, OLD + 20).to_zarr(anywhere, compute=False, **how)
     year(2021, other, OLD + 21).to_zarr(anywhere, mode="w", **CHUNKS)
-    with pytest.raises(sk.StoreError, match="has been replaced"):
+    with pytest.raises(sk.StoreError, match="replaced the template"):
         later.compute()
     assert_array_equal(xr.open_zarr(anywhere, chunks=None).sst, OLD + 21)
 
@@ -171,7 +171,7 @@ def test_a_delayed_write_does_not_fill_a_store_for_other_dates(mesh, anywhere, o
 def test_a_delayed_write_does_not_fill_a_new_folder_with_the_same_dates(mesh, tmp_path, other):
     later = ours(OLD + 20).to_zarr(target := tmp_path / "out", mode="w", compute=False)
     other(OLD + 21).to_zarr(target, mode="w", **CHUNKS)
-    with pytest.raises(sk.StoreError, match="has been replaced"):
+    with pytest.raises(sk.StoreError, match="replaced the template"):
         later.compute()
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
 
@@ -251,3 +251,12 @@ def test_a_template_has_the_values_that_were_still_in_the_old_file(mesh, tmp_pat
         whole = source.assign(rain=ours(OLD).sst)
     whole.to_netcdf(path, engine=engine, compute=False).compute()
     xr.testing.assert_equal(xr.load_dataset(path), dataset(OLD).assign(rain=dataset(OLD).sst))
+
+
+def test_dask_does_not_fill_a_store_that_has_replaced_our_template(mesh, tmp_path):
+    mixed = ours(OLD + 20).assign(salt=dataset(OLD).salt.chunk(time=2, chunked_array_type="dask"))
+    later = mixed.to_zarr(target := tmp_path / "out", mode="w", compute=False)
+    dataset(OLD + 21).to_zarr(target, mode="w", **CHUNKS)
+    with dask.threaded.ContextAwareThreadPoolExecutor(8) as pool, pytest.raises(sk.StoreError):
+        later.compute(pool=pool)
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))

@@ -123,13 +123,13 @@ def dask_stopping_with_errand() -> dict[str, Any]:
 
 
 def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
-    """A call that fills Dask's variables of a NetCDF template. None of its tasks outlasts it, as a
-    late one would open the file by its name, where the old one may be back."""
+    """A call that fills Dask's variables of a template, once ours have shown that it is in place.
+    None of its tasks outlasts it, as a late one could find an old file back under that name."""
     import dask.base
     import dask.system
     import dask.threaded
 
-    scheduler = dask.base.get_scheduler() or "threads"
+    scheduler = dask.base.get_scheduler() or "threads"  # type: ignore[no-untyped-call]
 
     def fill() -> None:
         threads = dask.config.get("num_workers", None) or dask.system.CPU_COUNT

@@ -175,7 +175,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return manager.store(arrays, files, regions=regions, **kwargs | options)
 
         is_later = not kwargs.get("compute", True)
-        if is_later and xarray_files.path_behind(targets[0]) and get_dask_scheduler() == "threaded":
+        if is_later and get_dask_scheduler() == "threaded":
             return store_by(self, then=writing.dasks_part(functools.partial(store_by, dask)))
         return [
             store_by(self),

@@ -117,8 +117,8 @@ class MetadataLast(WrapperStore[Any]):
                 if all(old in (None, new) for pair in pairs for old, new in pair):
                     return
             raise StoreError(
-                f"the template in {self.tree.name_of('')} has been replaced, or has other "
-                f"coordinates now, so nothing was written. Write it anew"
+                f"another program has replaced the template in {self.tree.name_of('')}, or changed "
+                f"its coordinates, so nothing was written. Write it anew"
             )
 
     def _identify(self) -> list[list[object]]:
