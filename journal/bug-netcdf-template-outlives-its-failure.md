@@ -9,6 +9,7 @@ Kind: lost. State: partly fixed.
   and Dask's tasks went on to write in it.
 - When one of its files could not be filled, the rest stayed blank, and their old files were deleted.
 - A template took the place of a file or a Zarr store that a variable of Dask's, or one with no chunks, had yet to read. The write returned, with blanks.
+- In a folder that was also a Zarr group, a write to that group deleted the old file as the litter of a swap. Its folder is now named `skerry-old-file-…`.
 - A script that ended before it computed the write deleted the old file as it ended.
 - A template with no old file was never synced. It stayed if it could not be made, and its write returned though the file had been replaced.
 

@@ -260,3 +260,14 @@ def test_dask_does_not_fill_a_store_that_has_replaced_our_template(mesh, tmp_pat
     with dask.threaded.ContextAwareThreadPoolExecutor(8) as pool, pytest.raises(sk.StoreError):
         later.compute(pool=pool)
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
+
+
+def test_an_old_netcdf_file_in_a_zarr_group_is_not_taken_for_litter(mesh, tmp_path, monkeypatch):
+    sk.to_zarr(sk.ones(2), tmp_path, "a")
+    dataset(OLD).to_netcdf(path := tmp_path / "old.nc")
+    later = ours(-OLD).to_netcdf(path, compute=False)
+    sk.to_zarr(sk.ones(2), tmp_path, "b")
+    monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
+    with pytest.raises(TypeError):
+        later.compute()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))

@@ -74,7 +74,7 @@ def _readers_of(variable: Any) -> Iterator[Any]:
 
 def _locks_of(datasets: Any) -> Iterator[Any]:
     for variable in _variables_of(datasets):
-        for reader in () if is_dasks(variable._data) else _readers_of(variable):
+        for reader in _readers_of(variable):
             lock = getattr(getattr(reader, "datastore", reader), "lock", None)
             yield from getattr(lock, "locks", [lock])
 

@@ -20,7 +20,7 @@ from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats import errands, folders, working_folder
-from skerry.io.formats.folders import OLD, closing
+from skerry.io.formats.folders import OLD_FILE, closing
 from skerry.io.store.disks import rights
 from skerry.linux import allow_many_files, has_writers
 from skerry.net.watchdog import comes_true
@@ -93,7 +93,7 @@ class Template:
     def __init__(self, final: str, copy: bool) -> None:
         allow_many_files()
         above, self._name = os.path.split(final)
-        self._parent, aside = folders.reach_folder(above), OLD + secrets.token_hex(4)
+        self._parent, aside = folders.reach_folder(above), OLD_FILE + secrets.token_hex(4)
         self._kept = contextlib.ExitStack()
         self._kept.enter_context(closing(self._parent))
         self._release = weakref.finalize(self, self._kept.close)

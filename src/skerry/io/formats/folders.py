@@ -22,6 +22,7 @@ UNTOUCHED = f"{OURS}untouched"  # a file that goes with its draft, if another wr
 WHOLE = "whole"  # a file in a draft of chunks, which says that publishing has begun
 # These may be the only copy of some values, so they are not named as litter is.
 NEW, OLD, UNDO = "skerry-new-", "skerry-old-", "skerry-undo"
+OLD_FILE = f"{OLD}file-"  # has the file that a template replaced, and is no part of a swap
 PATIENCE = 20.0  # seconds that a store, or the holder of a claim, may be silent
 _FOLDER = os.O_RDONLY | os.O_DIRECTORY
 _WITHOUT_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP

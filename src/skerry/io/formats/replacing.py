@@ -25,7 +25,7 @@ from zarr.storage import StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats import errands, exchanging, folders, groups, metadata_last, trees, zarrs
-from skerry.io.formats.folders import CLAIM, DRAFT, NEW, OLD, UNTOUCHED, closing
+from skerry.io.formats.folders import CLAIM, DRAFT, NEW, OLD, OLD_FILE, UNTOUCHED, closing
 from skerry.io.formats.trees import LEASES, Disk, Tree, is_ours, join
 from skerry.io.formats.zarrs import metadata_in_order
 
@@ -383,7 +383,8 @@ def _put_back(top: int, token: str, before_the_rest: Callable[[], None] = lambda
 
 
 def _tokens_of_swaps(names: Sequence[str]) -> list[str]:
-    return [x.removeprefix(OLD).removesuffix(_LEAVING) for x in names if x.startswith(OLD)]
+    swaps = (x for x in names if x.startswith(OLD) and not x.startswith(OLD_FILE))
+    return [x.removeprefix(OLD).removesuffix(_LEAVING) for x in swaps]
 
 
 def _put_back_if_cut_off(top: int) -> list[str]:
