@@ -17,7 +17,7 @@ The write learnt which store it was in only when it was computed, and not when i
 `io/formats/identity.py`. Once a template is published, the driver notes each unfilled array's folder, and the values and units of its coordinates in the region to be filled.
 It compares them once the drafts are begun, which any later replacement takes away. An append, a new variable or a new attribute changes neither.
 
-Dask's variables are filled only after ours, unless a `Client` computes them; see [the templates of NetCDF](bug-netcdf-template-outlives-its-failure.md).
+Dask's variables are filled only after ours; see [the templates of NetCDF](bug-netcdf-template-outlives-its-failure.md).
 
 An object store has no folders. So there a replacement with the same coordinates, chunks and encoding is filled, as a write to a region of it would be.
 A mark in the store would tell them apart, but every template that is filled by regions would leave one for good.

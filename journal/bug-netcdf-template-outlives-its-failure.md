@@ -1,6 +1,6 @@
 # A delayed NetCDF write that failed left blanks, or spoilt the old file
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 ## How it showed
 
@@ -20,11 +20,8 @@ Each template was guarded alone, only if there was an old file, and only for the
 ## Fix
 
 Every template is a `Template`. If `save_mfdataset` raises, all that it made are taken back, and so are those still unfilled when one cannot be filled.
-A variable with no chunks is read before a template replaces its file. One of Dask's has the write refused, as ours do, if xarray's reader can be seen in its graph. Dask's variables are filled by the same task as ours, on threads that have all ended when it does.
+A variable with no chunks is read before a template replaces its file. One of Dask's has the write refused, as ours do, if xarray's reader can be seen in its graph. Dask's variables are filled by the same task as ours, and all of Dask's tasks have ended when it does, on threads or on a `Client`.
 The old file's folder is held by callbacks, which nothing calls at exit.
-
-That is not done under a Dask `Client` or its scheduler of processes. There we write while the client is pickling the graph and holds its own lock, so it cannot be asked
-to compute. To compute Dask's part on the script's own threads would fail for data that lies on Dask's workers.
 
 ## Cost
 
@@ -34,4 +31,4 @@ A delayed write raises if its new file has been replaced or renamed, as one over
 ## Tests
 
 `tests/io/formats/test_leftovers.py`, all with `template` or `dask` in their names. `tests/io/formats/cases_writes.py`:
-`the_old_file_comes_back_if_a_dask_clients_part_of_a_template_fails`, which is expected to fail.
+`the_old_file_comes_back_if_a_dask_clients_part_of_a_template_fails`.

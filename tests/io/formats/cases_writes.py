@@ -12,26 +12,49 @@ from unittest import mock
 
 import dask.array
 import numpy as np
+import pytest
 import xarray as xr
 
 import skerry as sk
+from skerry.api.adapters import writing
 from skerry.io.formats import errands, folders, leases, trees, zarrs
 from tests.io.formats.cases_files import dataset, noise, s3_server, stored
 from tests.support.cases import case, known_bug, main
 
 
-@known_bug
+@case("hang", seconds=90)
+def a_future_that_is_dropped_during_a_delayed_netcdf_write_does_not_hang_it():
+    """Any earlier result of the client's may be dropped just then."""
+    from distributed import Client
+
+    with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
+        futures, special = [client.submit(int)], writing._write_special
+        later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False)
+        with mock.patch.object(
+            writing, "_write_special", lambda *x: futures.clear() or special(*x)
+        ):
+            later.compute()
+    assert (xr.load_dataset("ocean.nc").sst == 1).all()
+
+
 @case("lost", seconds=120)
 def the_old_file_comes_back_if_a_dask_clients_part_of_a_template_fails():
-    """Cause: the client computes Dask's variables once we have written ours and let it go."""
+    """And a task that ends after that failure does not write in it."""
     from distributed import Client
 
     (old := dataset(sst=noise(4, 5))).to_netcdf("ocean.nc")
-    failing = dask.array.ones((4, 5)).map_blocks(lambda _: 1 / 0, meta=np.ones((0, 0)))
-    with Client(processes=False, dashboard_address=None), sk.Mesh(1):
-        later = dataset(sst=sk.ones((4, 5)), rain=failing).to_netcdf("ocean.nc", compute=False)
-        with contextlib.suppress(ZeroDivisionError):
+
+    def fail_or_be_late(block):
+        time.sleep(2 if block.any() else 0.5)
+        return block + 1 / int(block.any())
+
+    rows = dask.array.from_array(np.arange(4.0).repeat(5).reshape(4, 5) // 2, chunks=(2, 5))
+    failing = rows.map_blocks(fail_or_be_late, meta=np.ones((0, 0)))
+    with Client(processes=False, threads_per_worker=2, dashboard_address=None), sk.Mesh(1):
+        later = dataset(rain=sk.ones((4, 5)), sst=failing).to_netcdf("ocean.nc", compute=False)
+        with pytest.raises(ZeroDivisionError):
             later.compute()
+        time.sleep(2)
     assert xr.load_dataset("ocean.nc").equals(old), "the old file has gone"
 
 

@@ -5,7 +5,7 @@ import os
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from functools import partial
 from types import FrameType
@@ -128,13 +128,23 @@ def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
     import dask.base
     import dask.system
     import dask.threaded
+    from xarray.backends.locks import get_dask_scheduler
 
+    kind = get_dask_scheduler()
     scheduler = dask.base.get_scheduler() or "threads"  # type: ignore[no-untyped-call]
 
     def fill() -> None:
-        threads = dask.config.get("num_workers", None) or dask.system.CPU_COUNT
-        with dask.threaded.ContextAwareThreadPoolExecutor(threads) as pool:
-            store(compute=True, scheduler=scheduler, pool=pool, **dask_stopping_with_errand())
+        if kind == "distributed":
+            client, stored = scheduler.__self__, store(compute=False)
+            chunks = client.futures_of(client.persist(stored))
+            sys.modules["distributed"].wait(chunks)
+            client.gather([chunk for chunk in chunks if chunk.status != "finished"])
+        elif kind == "threaded":
+            threads = dask.config.get("num_workers", None) or dask.system.CPU_COUNT
+            with dask.threaded.ContextAwareThreadPoolExecutor(threads) as pool:
+                store(compute=True, scheduler=scheduler, pool=pool, **dask_stopping_with_errand())
+        else:  # which waits for its processes
+            store(compute=True, scheduler=scheduler)
 
     return fill
 
@@ -173,10 +183,22 @@ class DelayedWrite:
         if call is not self._submission:  # the client may pickle one graph several times
             self._submission, self._error = call, None
             try:
-                self._write()
+                with _let_go_of(call.f_locals["self"]._refcount_lock):
+                    self._write()
             except Exception as error:
                 self._error = error
         return _report, (self._error,)
+
+
+@contextlib.contextmanager
+def _let_go_of(lock: Any) -> Iterator[None]:
+    """A client's own thread needs its lock whenever a future is dropped, and until it has that
+    answers nothing. But xarray's lock on a NetCDF file is asked for through that thread."""
+    state = lock._release_save()
+    try:
+        yield
+    finally:
+        lock._acquire_restore(state)
 
 
 def _report(error: Exception | None) -> Callable[[], None]:

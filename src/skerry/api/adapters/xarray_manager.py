@@ -13,7 +13,6 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
-from xarray.backends.locks import get_dask_scheduler
 from xarray.namedarray.daskmanager import DaskManager
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
@@ -174,13 +173,9 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             arrays, files, regions = map(list, zip(*theirs))
             return manager.store(arrays, files, regions=regions, **kwargs | options)
 
-        is_later = not kwargs.get("compute", True)
-        if is_later and get_dask_scheduler() == "threaded":
+        if not kwargs.get("compute", True):
             return store_by(self, then=writing.dasks_part(functools.partial(store_by, dask)))
-        return [
-            store_by(self),
-            store_by(dask, **{} if is_later else writing.dask_stopping_with_errand()),
-        ]
+        return [store_by(self), store_by(dask, **writing.dask_stopping_with_errand())]
 
     def get_auto_chunk_size(self) -> int:
         return AUTO_BYTES
