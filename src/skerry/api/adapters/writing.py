@@ -131,7 +131,7 @@ def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
     from xarray.backends.locks import get_dask_scheduler
 
     kind = get_dask_scheduler()
-    scheduler = dask.base.get_scheduler() or "threads"  # type: ignore[no-untyped-call]
+    scheduler: Any = dask.base.get_scheduler() or "threads"  # type: ignore[no-untyped-call]
 
     def fill() -> None:
         if kind == "distributed":
