@@ -1,6 +1,6 @@
 # A write with `compute=False` fills a store that has replaced its template
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 ## How it showed
 
@@ -27,4 +27,5 @@ A delayed write reads its coordinates twice. It is refused if they have been cha
 ## Tests
 
 `tests/history/cases_found.py`: `delayed_write_does_not_fill_a_store_that_replaced_its_template`.
+Still failing there, as seed 6016 showed: `delayed_write_does_not_fill_a_bucket_that_replaced_its_template`.
 `tests/io/formats/test_leftovers.py`: `test_a_delayed_write_does_not_fill_*`, `test_a_template_may_be_added_to_before_it_is_filled`.
