@@ -141,7 +141,7 @@ The P50 of seed 4413 has the signs of `verify_does_not_call_lost_a_version_that_
 - The first forms of two faults missed their bugs. The paused writer was paused before it had written (seed 4404), and the long plan
   was never reached on so busy a computer (seeds 4402, 4407 and 4408). Both were sharpened, and then caught them.
 - Large moves of an array with no file that are cut short, an edited module, and a handler that cancels or closes the mesh broke no promise at 212931b (seed 5006).
-- **There are no requests for** a real write with `compute=False`, or for two stores that are joined on purpose. Damaged or full spill, faults of S3 itself
+- Real writes with `compute=False`, and two stores that are joined on purpose, came only with seeds 6007 and 6009. Damaged or full spill, faults of S3 itself
   and the loss of a Slurm node are left to the campaign.
 
 ## Changes to the rules
@@ -224,3 +224,65 @@ while voters were replaced eleven times.
 
 After [the fix](bug-late-recovery-taken-for-futile.md), its author ran the same command once: 11 calls, 4 faults, both plays of that episode, and no violation.
 How late Slurm ends a job is a matter of chance, so the test of the fix gives it 29 s. Nobody else has tried to break that fix.
+
+## The check at 8863be6, and of the fixes after it
+
+It was made by someone who wrote none of the library. Up to five runs at a time shared four cores, with no burners, and no run was repeated.
+*Trial* is a merge, which was not kept, of the fixes that were then under way; the commit is that of its fixes for writes.
+
+| Seed | Code | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 6001 | 8863be6 | `cluster` | 5 | 3, 66 | `recover`, `analyst` | 268 | 56 | None |
+| 6002 | 8863be6 | `bucket` | 5 | 3, 63 | Both analysts | 271 | 61 | None |
+| 6003 | 8863be6 | `slurm` | 8 | 3, 82 | The analyst that recovers | 12 | 8 | None |
+| 6004 | 8863be6 | `servers` | 4 | 66, 88 | `raise`, `tight` | 500 | 30 | None |
+| 6005 | 8863be6 | The campaign: `slurm`, `s3` | 6 | 63, 96 | Two in each | 853 | 26 | None |
+| 6006 | 8863be6 | `standins`, `pair` | 4 | 88, 82 | `recover` | 476 | 53 | None |
+| 6007 | 8863be6 | `folder` | 3 | 47, 65 | Both analysts, with delayed writes | 40 | 2 | P20: 16, the harness's |
+| 6008 | 8863be6 | `folder` | 4 | 65, 84 | The same | 279 | 55 | **P56: 13** |
+| 6009 | 8863be6 | `rivals` | 5 | 83, 97 | `recover` | 523 | 27 | P5: 38, P20: 97, P49: 1, the harness's |
+| 6010 | 8863be6 | The campaign: `files`, `mpi` | 5 | 94, 93 | Two in each | 990 | 40 | `unreached`: 1 |
+| 6011 | 8863be6 | `rivals` | 6 | 65, 108 | `raise`, `recover` | 880 | 46 | None, but it was stopped in its audit |
+| 6012 | 8863be6 | The campaign: `spill`, `local` | 5 | 93, 86 | Three in each | 854 | 22 | `unreached`: 1 |
+| 6013 | Trial, 91a18c2 | `folder` | 6 | 89, 92 | Both analysts, with every episode of writing | 300 | 47 | None |
+| 6014 | Trial, cae357a | `rivals` | 5 | 108, 111 | `raise`, the analyst that recovers | 533 | 56 | None |
+| 6015 | Trial, cae357a | The campaign: `cluster`, `cluster-mpi` | 5 | 86, 113 | Two in each | 610 | 26 | `unreached`: 2 |
+| 6016 | Trial, 8a8d361 | `bucket` | 6 | 91, 122 | Both analysts, with every episode of writing | 225 | 44 | **P56: 1, P76: 1** |
+
+- **Seed 6008 found [a delayed write that fills another program's store](bug-delayed-write-into-a-replaced-store.md).** The run itself printed no violation, since the first form of the rule
+  allowed that. The documents do not, so the rule was made stricter, and the count is that of the same record checked again. The P56 of seed 6016 is what was left of that bug in an object store.
+- **The P76 of seed 6016 is [a delayed write that goes on after a timeout](bug-delayed-write-goes-on.md).**
+- At seed 6007 the new episodes asked for the truth of a `Delayed`, which raises. At seed 6009 the harness loaded a set-aside save as if it had other arrays than it had.
+  Its audit also left the added machine with a list of heads that were all off, so two machines were away at once. Seed 6011 had that second flaw too, and was stopped as it
+  reached it, after four joins and the loading of every name.
+- **Each `unreached` comes of so short a campaign.** `release` was never drawn at seeds 6012 and 6015. The write of seed 6010 was drawn twice and that of seed 6015 once, and a machine was lost or cut off in each.
+- In seed 6005, nine time limits of Slurm's were outlived. In `pair`, only 4 saves were acknowledged and 37 refused, while voters were replaced seven times.
+
+### What was added
+
+- Real writes with `compute=False`, in every mode of Zarr and NetCDF. The template is looked at, and is then filled under a fault, filled by two programs, or replaced first.
+- The world `rivals`, in which a second store is founded, saved to and joined to the first, and in half the plays a machine loses its power meanwhile. One excuse came with it: while that store is apart,
+  a load may say that nothing is saved. [The documents](../docs/clusters.md) warn of that, but P4 as it is worded does not hold there.
+- Two rules are stricter. A draft no longer stands for an array once its write has returned, which the first form of this check had allowed too. And a `skerry explain` that crashes is a violation, where it used to pass for having written nothing.
+
+### A second reading of the check
+
+| What | Verdict |
+|---|---|
+| The list of promises | The sentences of all 68 first rows are unchanged, and no row's has changed since it was added |
+| `check.py`, from 650ea22 to 8863be6 | Stricter, by the rule for `read_kept`. The rest changes only how a violation is printed |
+| `analyst.py` and `writes.py` | They only add requests. The time spent listing a file counts as time away, rightly, as the mesh is not asked then. In a bucket the long files have 48 rows, and no script clears its target |
+| `world.py` | It only adds `bucket`. Its imitation of S3 takes one request at a time, so no race within the bucket is tried |
+| Against the first form of the check | No rule is weaker for the plain drivers, whose records of seeds 6004 and 6006 that form passes too. After a failed write the old array may lie in `skerry-old-…`, where only a draft was looked for |
+| Forged violations | All were caught in the record of seed 6004, and so were the four of the earlier audit of the campaign's checker |
+
+### The reproductions of earlier audits, at 8863be6
+
+None has regressed. Two fail as they do at 212931b, and are documented: `reduction_is_a_scalar` and `dask_compute_brings_results_to_the_driver`.
+Five more gave no verdict at first, and passed when each was run once more. `gaps_are_filled_from_the_day_before` had lacked Bottleneck. The others had run three at a time on the busy cores, and were
+then run singly. Three on clusters had passed their 150 s, and then took 36 to 85. `interrupted_load_leaves_no_pin` had not managed its 300 presses.
+
+### What it still cannot see
+
+A real loss of power, faults within S3, a join of three stores or under another head's name, removals beside a join, a Dask `Client`, and xarray's trees. With so few cores each lane met only 10 to 20 faults,
+so many of the campaign's harms were never dealt.
