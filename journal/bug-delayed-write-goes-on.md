@@ -1,6 +1,6 @@
 # A write with `compute=False` goes on after `compute()` has raised
 
-Kind: lost. State: open.
+Kind: lost. State: fixed.
 
 ## How it showed
 
@@ -13,11 +13,12 @@ Dask runs the write on a thread of its pool. A signal's handler unwinds only the
 
 ## Fix
 
-None yet.
+Dask's local schedulers call a hook before each task, on the thread that called `compute()`. The write is made there, so a signal stops it as it does any other write.
+If it fails, the NetCDF templates of the same graph that are still unfilled give way to their old files. Dask hides its hooks while another thread is computing, and the write is then made on the pool, as before.
 
 ## Cost
 
-None.
+Delayed writes of one graph are made one after another. Once a script has made one, each of its Dask tasks costs one more call.
 
 ## Tests
 

@@ -19,7 +19,7 @@ Each template was guarded alone, only if there was an old file, and only for the
 
 ## Fix
 
-Every template is a `Template`. If `save_mfdataset` raises, all that it made are taken back, and so are those still unfilled when one cannot be filled.
+Every template is a `Template`. If `save_mfdataset` raises, all that it made are taken back, and so are those of the same call or graph that are still unfilled when one cannot be filled.
 A variable with no chunks is read before a template replaces its file. One of Dask's has the write refused, as ours do, if xarray's reader can be seen in its graph. Dask's variables are filled by the same task as ours, and all of Dask's tasks have ended when it does, on threads or on a `Client`.
 The old file's folder is held by callbacks, which nothing calls at exit.
 

@@ -333,7 +333,6 @@ def time_out_a_delayed_write(write, **options):
         raise AssertionError("the case was not set up")
 
 
-@known_bug
 @case("lost", seconds=120)
 def delayed_write_does_not_go_on_once_a_timeout_has_been_raised():
     """P54: "A write that returns is all there".
@@ -350,7 +349,6 @@ def delayed_write_does_not_go_on_once_a_timeout_has_been_raised():
     assert (zarr.open_array("ocean.zarr/sst")[...] == 2).all(), "the write that raised came later"
 
 
-@known_bug
 @case("promise", seconds=120)
 def delayed_netcdf_write_that_times_out_brings_the_old_file_back():
     """data.md, of a template: "If filling it fails, the file that it replaced comes back"."""

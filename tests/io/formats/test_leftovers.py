@@ -222,10 +222,16 @@ def test_a_script_that_ends_before_it_fills_a_template_leaves_the_old_file(tmp_p
     xr.testing.assert_identical(xr.load_dataset(kept), dataset(OLD))
 
 
-def test_files_that_were_to_be_filled_with_one_that_failed_come_back(mesh, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_one_call", [True, False])
+def test_files_that_were_to_be_filled_with_one_that_failed_come_back(
+    mesh, tmp_path, monkeypatch, is_one_call
+):
     for path in (paths := [tmp_path / f"{k}.nc" for k in range(3)]):
         dataset(OLD).to_netcdf(path)
-    later = xr.save_mfdataset([ours(-OLD)] * 3, paths, compute=False)
+    if is_one_call:
+        later = xr.save_mfdataset([ours(-OLD)] * 3, paths, compute=False)
+    else:
+        later = dask.delayed([ours(-OLD).to_netcdf(path, compute=False) for path in paths])
     monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
     with pytest.raises(TypeError):
         later.compute(scheduler="synchronous")

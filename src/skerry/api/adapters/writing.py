@@ -1,6 +1,7 @@
 """`target[region] = x`, for other libraries' files. The workers write wherever they can."""
 
 import contextlib
+import importlib
 import os
 import sys
 import threading
@@ -11,7 +12,7 @@ from functools import partial
 from types import FrameType
 from typing import Any, TypeVar
 
-from skerry.api.adapters.without_dask import delayed
+from skerry.api.adapters.without_dask import HAS_DASK, delayed
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
@@ -54,10 +55,14 @@ def store(
 
     if kwargs.get("compute", True):
         return write_all()
-    write = _filling(targets[0], write_all) if targets else write_all
-    write = partial(as_errand, path_behind(targets[0]) if targets else None, sources, write)
+    path = path_behind(targets[0]) if targets else None
+    template = file_drafts.templates.pop(path or "", None)
+    write = _filling(template, targets[0], write_all) if template else write_all
+    write = partial(as_errand, path, sources, write)
     file = getattr(targets[0], "datastore", None) if targets else None
-    return delayed(DelayedWrite(write), file and file.close)
+    if HAS_DASK:
+        importlib.import_module("dask.callbacks").Callback.active.add(_ON_CALLERS_THREAD)
+    return delayed(DelayedWrite(write, template), file and file.close)
 
 
 def as_errand(
@@ -149,10 +154,10 @@ def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
     return fill
 
 
-def _filling(target: Any, write: Callable[[], None]) -> Callable[[], None]:
-    """If `target` is in a NetCDF template, a failure brings back any file that it replaced."""
-    if (template := file_drafts.templates.pop(path_behind(target) or "", None)) is None:
-        return write
+def _filling(
+    template: file_drafts.Template, target: Any, write: Callable[[], None]
+) -> Callable[[], None]:
+    """A failure brings back any file that the template replaced."""
     target.datastore.sync()  # as xarray is about to, which must not look like another's change
     template.note_version()
 
@@ -167,8 +172,8 @@ class DelayedWrite:
     """A task that writes. Only the driver can use its mesh, so it writes as a Dask `Client` sends
     it away, and what is sent only reports how that went."""
 
-    def __init__(self, write: Callable[[], None]) -> None:
-        self._write = write
+    def __init__(self, write: Callable[[], None], template: file_drafts.Template | None) -> None:
+        self._write, self.template = write, template
         self._submission: FrameType | None = None  # the client's call that last wrote
         self._error: Exception | None = None
 
@@ -188,6 +193,23 @@ class DelayedWrite:
             except Exception as error:
                 self._error = error
         return _report, (self._error,)
+
+
+def _write_before_task(key: Any, graph: Any, _: Any) -> None:
+    """Dask's local schedulers call this on the thread that computes, where a signal can stop it.
+    A task on one of their own threads would go on after `compute()` had raised, and land later."""
+    if isinstance(write := getattr(task := graph[key], "func", None), DelayedWrite):
+        try:
+            write()
+        except BaseException as error:
+            for other in (getattr(x, "func", None) for x in graph.values()):
+                if isinstance(other, DelayedWrite) and other.template:
+                    other.template.give_up(error)
+            raise
+        graph[key] = type(task)(key, _report(None))
+
+
+_ON_CALLERS_THREAD = None, None, _write_before_task, None, None
 
 
 @contextlib.contextmanager

@@ -102,7 +102,7 @@ class Template:
         self._version: tuple[int, ...] | None = None  # of the template, once xarray has made it
         self._folder: int | None = None  # which has the old file
         self.batch = weakref.WeakSet[Template]()  # those that one call has made with it
-        self._cause: Exception | None = None  # the failure of one of those
+        self._cause: Exception | None = None  # why it was given up
         if os.path.exists(final):
             self._keep_old_file(_closed_folder(self._kept, self._parent, aside), copy)
 
@@ -148,6 +148,13 @@ class Template:
             os.replace(self._name, self._name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
         self._release()
 
+    def give_up(self, cause: BaseException) -> None:
+        """It was to be filled after another write, which has failed."""
+        with contextlib.suppress(OSError):
+            if self._folder is not None and self._is_untouched():
+                self.put_back()
+                self._cause = cause if isinstance(cause, Exception) else None
+
     @contextlib.contextmanager
     def filled(self, close: Callable[[], None]) -> Iterator[None]:
         """For the block that fills it. `close` makes the library write all that it holds."""
@@ -166,11 +173,8 @@ class Template:
             with contextlib.suppress(PermissionError):
                 folders.sync_path(".", self._parent)
         except BaseException as error:
-            for other in [*self.batch]:  # the scheduler will not go on to fill them
-                with contextlib.suppress(OSError):
-                    if other is not self and other._folder is not None and other._is_untouched():
-                        other.put_back()
-                        other._cause = error if isinstance(error, Exception) else None
+            for other in set(self.batch) - {self}:
+                other.give_up(error)
             if self._folder is None:  # nothing was lost, and it may be filled again
                 raise
             with contextlib.suppress(Exception):
