@@ -20,7 +20,7 @@ It compares them once the drafts are begun, which any later replacement takes aw
 Dask's variables are filled only after ours; see [the templates of NetCDF](bug-netcdf-template-outlives-its-failure.md).
 
 An object store has no folders. So there a replacement with the same coordinates, chunks and encoding is filled, as a write to a region of it would be.
-A mark in the store would tell them apart, but every template that is filled by regions would leave one for good.
+A mark in the store would tell them apart, but every template that is filled by regions would leave one for good. An object's time has only whole seconds, and an append changes it too.
 
 ## Cost
 
