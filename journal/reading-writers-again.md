@@ -26,6 +26,9 @@ refused if its path is relative and the script has changed its folder.
 A script was really stopped for 35 s as it deleted, and for 200 s as it copied, and both writes then finished. Three scripts wrote their own columns of the same chunks in S3, with leases of 3 s,
 and were stopped at random as they held them. Of 43 writes 29 returned, and none of those was lost.
 
+Of the sweep's 70 combinations on S3, 69 have passed at every step, some before the changes to leases and all those that pause the script after them.
+The last, a template whose worker is paused, was run without the longer limit that `make thorough` gives it. It was cut off at 300 s, having passed 14 steps of 20 s each.
+
 ## Changed tests
 
 - `test_an_exchange_that_fails_is_undone` now sees that the new folder was in place, and that the old one is back. Its neighbour passed if no exchange was made, and now wants two.
