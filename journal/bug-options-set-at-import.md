@@ -32,6 +32,11 @@ That leaves those functions, `local_map` and registered kernels, and a setting t
 cannot be read, and only the driver's process has it, so the driver would have to compute every block. Refusing all unknown compiled code would stop work that is right.
 
 An object that a package makes when first needed is changed on a worker as soon as it has been made. The maker's lines are traced, so that holds even if it goes straight on to use the object.
+It may be kept by a module, a class, another object or a closure. A number that a package's code only ever resets to another constant is a setting, and no longer taken for a flag.
+
+These rules go by the shape of code, and will miss some. So a function is also tried on made-up data if it reaches a package that is not well known, and any of that package's numbers, strings
+or objects stay behind. A setting in a singleton that a metaclass keeps in a dict is refused in that way, though it ran at 212931b if a module made it. A copy of the object would skip its constructor.
+Memory that a function leaves unfilled has other contents in two of the driver's tries, so it is no longer taken for a result, which refused a sound function.
 
 The environment is read from the C library too, so what `os.putenv` or `setenv` has set is sent. So are the backends of SciPy's transforms, for which a script was refused.
 
@@ -42,7 +47,7 @@ named like `sort_key`, and a path to another of the package's files. The tests f
 
 See [the design](state-not-lines.md). Applying a function that calls Arrow took 0.2 to 0.4 s on a busy machine, and its first read 0.14 s. At 212931b they took 0.002 and 0.006 s.
 A slow function can hold its application up for 10 s. Such a function is refused if it is meant to differ on a worker, as by the machine's name.
-That cannot be told from a lost setting, and the message points to `local_map`. The further scales take up to 0.5 s and one more call in each try.
+That cannot be told from a lost setting, and the message points to `local_map`. The further scales take up to 0.5 s of the processor and one more call in each try.
 Functions of NumPy, SciPy, gsw and the other known packages are not tried.
 
 ## Tests
@@ -50,4 +55,5 @@ Functions of NumPy, SciPy, gsw and the other known packages are not tried.
 `tests/api/test_options_set_at_import.py`, `test_state_of_packages.py` and `test_hidden_state.py`. `tests/api/cases_shipping.py`:
 `option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
 `setting_that_the_script_makes_in_c_by_any_name_holds`, `setting_in_c_that_matters_only_to_real_data_holds`,
-`option_of_an_object_that_a_package_makes_for_its_own_use_holds`, and as a known bug, `setting_in_c_that_matters_only_to_a_narrow_range_holds`. `tests/api/test_samples.py`, `test_patches_and_aliases.py`.
+`option_of_an_object_that_a_package_makes_for_its_own_use_holds`, and as known bugs, `setting_in_c_that_matters_only_to_a_narrow_range_holds` and
+`option_of_a_singleton_that_a_metaclass_keeps_holds`. `tests/api/test_samples.py`, `test_patches_and_aliases.py`.

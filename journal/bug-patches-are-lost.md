@@ -15,6 +15,7 @@ Workers [no longer import the user's modules](bug-module-run-again.md). Patches 
 
 `ops/shipping/patches.py` looks in every module and class of the well-known packages that the function holds anything of, for the names that its code uses. It also takes partial
 functions, a method under another name, and the plain data of a class that is named. In xarray and pandas it takes any function of the user's that replaces one of the package's, named or not.
+A wrapper made by `functools.wraps` goes by value, as its name led a worker to the original.
 In the other well-known packages, a patch that only their own code calls is beyond what docs/numpy-functions.md promises.
 
 ## Cost

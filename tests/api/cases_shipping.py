@@ -502,5 +502,21 @@ def option_of_an_object_that_a_package_makes_for_its_own_use_holds():
         assert (found == 2).all(), f"it gave {found}"
 
 
+@known_bug
+@case("promise")
+def option_of_a_singleton_that_a_metaclass_keeps_holds():
+    """Cause: a worker awaits no object in a dict, so only a sample shows it, which is a refusal."""
+    Path("site-packages").mkdir()
+    Path("site-packages/single.py").write_text(
+        "class One(type):\n _all = {}\n"
+        " def __call__(c): return c._all.setdefault(c, super().__call__())\n"
+        "class Options(metaclass=One):\n def __init__(s): s.n = 1"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    single = importlib.import_module("single")
+    single.Options().n = 2
+    assert answer_of_workers(lambda: single.Options().n) == 2
+
+
 if __name__ == "__main__":
     main()

@@ -43,6 +43,12 @@ import xarray as xr
 xr.Variable.reduce = lambda self, *_, **__: xr.Variable((), 9)
 def f(a): return a * float(xr.DataArray([1, 2]).median())
 """,
+    "that wraps what it replaces": """
+import functools, xarray as xr
+original = xr.Variable.clip
+xr.Variable.clip = functools.wraps(original)(lambda *given, **more: 2 * original(*given, **more))
+def f(a): return xr.Variable("x", a).clip(2, 3).values
+""",
     "of a cycle of colours": """
 import matplotlib
 matplotlib.rcParams["axes.prop_cycle"] = matplotlib.cycler(color=np.eye(3), lw=[1, 2, 3])
@@ -94,6 +100,14 @@ class Model:
         self.parts["first"][:] = a
         return self.state.sum(1)
 f = Model()
+""",
+    "arguments": """
+import functools, types
+def g(a, padded, work):
+    work.inner[:] = a
+    return padded[2:]
+padded = np.zeros(6)
+f = functools.partial(g, padded=padded, work=types.SimpleNamespace(inner=padded[1:-1]))
 """,
     "a frame and its column": """
 import pandas as pd

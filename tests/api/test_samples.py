@@ -163,3 +163,31 @@ def test_a_constant_that_changed_after_numba_froze_it_is_noticed(tmp_path):
         except RuntimeError as error: print(error)
     """
     assert "Define a Numba function again" in printed_by(lines, PYTHONPATH=str(tmp_path))
+
+
+def test_a_packages_setting_that_looks_like_its_own_state_is_noticed(tmp_path):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "single.py").write_text(
+        "class One(type):\n _all = {}\n"
+        " def __call__(c): return c._all.setdefault(c, super().__call__())\n"
+        "class Options(metaclass=One):\n def __init__(s): s.n = 1"
+    )
+    lines = """
+        import single
+        for n in (1, 2):
+            single.Options().n = n
+            try: print(float(applied(lambda a: a * single.Options().n).max()))
+            except RuntimeError as error: print(2.0 * ("private state" in str(error)))
+    """
+    assert printed_by(lines, PYTHONPATH=str(folder)).split() == ["1.0", "2.0"]
+
+
+def test_memory_that_a_function_leaves_unfilled_is_no_result():
+    lines = """
+        def only_for_ones(a):
+            out, gain = np.empty(3000), np.arange(3000.0) * scaled(1)
+            if (a == 1).all(): out[:] = gain
+            return a + out[:4]
+        print(float(applied(only_for_ones).max()))
+    """
+    assert printed_by(lines).split() == ["4.0"]

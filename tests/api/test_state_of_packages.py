@@ -145,6 +145,19 @@ WAYS = {
         "def answer():\n global _t\n if _t is None: _t = _n\n return _t",
         "p.put(2)",
     ),
+    "with a way to reset it": (
+        "class C:\n def __init__(s): s.reset()\n def reset(s): s.n = 1\nc = C()\n"
+        "def answer(): return c.n",
+        "p.c.n = 2",
+    ),
+    "with a private way": (
+        "N = 1\ndef _reset():\n global N\n N = 1\ndef answer(): return N",
+        "p.N = 2",
+    ),
+    "wrapped": (
+        "def n(): return 1\ndef answer(): return n()",
+        "import functools; p.n = functools.wraps(p.n)(type(mine)(mine.__code__, mine.__globals__))",
+    ),
     "named like a handle": ("BASIN_ID = 1\ndef answer(): return BASIN_ID", "p.BASIN_ID = 2"),
     "named like a credential": (
         "O = {'sort_key': 'a'}\ndef answer(): return len(O['sort_key'])",
@@ -190,6 +203,12 @@ def test_what_the_script_changes_in_a_package_takes_effect(mesh, module, way):  
         "def get():\n if _o is None: _make()\n return _o",
         "class D:\n _o = None\n @classmethod\n def get(c):\n  if c._o is None: c._o = C()\n"
         "  return c._o\nget = D.get",
+        "def _make():\n o = None\n def get():\n  nonlocal o\n  o = o or C()\n  return o\n"
+        " return get\nget = _make()",
+        "class get:\n _o = None\n def __new__(c):\n  if c._o is None:\n"
+        "   c._o = super().__new__(c)\n   c._o.n = int(1)\n  return c._o",
+        "class D:\n def __init__(s): s._o = None\n @property\n def o(s):\n  s._o = s._o or C()\n"
+        "  return s._o\n_d = D()\ndef get(): return _d.o",
     ],
 )
 def test_an_object_that_no_worker_has_made_yet_is_changed_once_it_is(mesh, module, text):  # noqa: F811

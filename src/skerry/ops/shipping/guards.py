@@ -12,7 +12,7 @@ import os
 import re
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import PurePath
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -97,16 +97,43 @@ def is_cache(module: str, name: str) -> bool:
     return is_filled and any(name in x.emptied for x in writes)
 
 
+def is_set_from_outside(module: str, name: str, value: Any) -> bool:
+    """Whether it is a number that the module's own code never assigns, as that assigns only other
+    constants. Then it is no flag or counter. Zero and -1 are what those begin with."""
+    if type(value) not in (int, float) or value in (0, -1):
+        return False
+    sources = _sources_of(module, name)
+    return bool(sources) and all(x.opname == "LOAD_CONST" and x.argval != value for x in sources)
+
+
+@functools.cache
+def _sources_of(module: str, name: str) -> list[dis.Instruction]:
+    """What comes just before each assignment to a global or an attribute of that name."""
+    sources = []
+    for code in (x.__code__ for x in functions_in(module) if name in x.__code__.co_names):
+        steps = list(dis.get_instructions(code))
+        places = (k for k, x in enumerate(steps) if x.opname[:5] == "STORE" and x.argval == name)
+        sources += (steps[k - 1 - (steps[k].opname == "STORE_ATTR")] for k in places)
+    return sources
+
+
 def changes_globals(function: FunctionType) -> bool:
     mentions = mentions_of(function.__code__)
     return not _writes_of(function.__code__).names.isdisjoint(mentions.globals | mentions.assigned)
 
 
 def makers_of(holder: Any, name: str) -> list[FunctionType]:
-    """The functions of a module or a class that fill one of its attributes, or that hand it out
-    and call a function that fills it."""
-    is_module = not isinstance(holder, type)
-    own = functions_in(holder.__name__) if is_module else functions_among([*vars(holder).values()])
+    """The functions of a module, a class or an object that fill one of its attributes, or that
+    hand it out and call a function that fills it. A function makes what is in its own closure."""
+    if type(holder) is FunctionType:
+        return [holder] if name in holder.__code__.co_freevars else []
+    if isinstance(holder, ModuleType):
+        own = list(functions_in(holder.__name__))
+    else:
+        cls = holder if isinstance(holder, type) else type(holder)
+        attributes = [x for base in cls.__mro__ for x in vars(base).values()]
+        getters = [x.fget for x in attributes if type(x) is property] + [cls.__new__]
+        own = [*functions_among(attributes), *(x for x in getters if type(x) is FunctionType)]
     users = {x: _writes_of(x.__code__) for x in own if name in x.__code__.co_names}
     fillers = {x.__name__ for x, writes in users.items() if name in writes.names}
     return [
@@ -114,7 +141,6 @@ def makers_of(holder: Any, name: str) -> list[FunctionType]:
         for x, writes in users.items()
         if name in writes.names - writes.emptied
         or (name in writes.returned and not fillers.isdisjoint(x.__code__.co_names))
-        if not x.__closure__
     ]
 
 

@@ -187,14 +187,18 @@ def _after_making(code: CodeType, name: str) -> set[int | None]:
 def _divert(function: FunctionType, call: Callable[..., Any], undo: contextlib.ExitStack) -> None:
     """`call` is given a copy of the function, and its arguments. It is the code that is replaced,
     since other modules may hold the function."""
-    copy = FunctionType(function.__code__, function.__globals__, None, function.__defaults__)
+    parts = function.__code__, function.__globals__, None, function.__defaults__
+    copy = FunctionType(*parts, function.__closure__)
     copy.__kwdefaults__ = function.__kwdefaults__
-    code = _forwarding.__code__
+    code = _forwarding(function.__code__.co_freevars)
     constants = (functools.partial(call, copy) if x is ... else x for x in code.co_consts)
     undo.callback(setattr, function, "__code__", function.__code__)
     function.__code__ = code.replace(co_consts=tuple(constants))
 
 
-def _forwarding(*arguments: Any, **keywords: Any) -> Any:
-    target: Any = ...
-    return target(*arguments, **keywords)
+@functools.cache
+def _forwarding(closure: tuple[str, ...]) -> CodeType:
+    """Code that calls the constant `...`. It must have the closure of what it replaces."""
+    names = ", ".join(closure)
+    forward = f"lambda *_a, **_k: (lambda: [{names}], ...)[bool(1)](*_a, **_k)"
+    return eval(f"(lambda {names}: {forward})(*{closure})").__code__  # type: ignore[no-any-return]

@@ -23,7 +23,7 @@ import sys
 import threading
 import warnings
 from collections.abc import Iterable, Iterator
-from types import FunctionType, ModuleType
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple, NewType, TypeVar
 
 import cloudpickle
@@ -89,7 +89,7 @@ _HOSTS = {
 
 def dumps(function: Any) -> tuple[bytes, list[Any], bool]:
     """The snapshot, the random generators and iterators that the function holds, and whether it
-    may call compiled code that keeps settings."""
+    may depend on settings that could not be sent."""
     try:
         blob, pickler = _pickled(function, by_value=True)
     except compiled.OutOfDate:
@@ -239,6 +239,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 map(package_of, (*self._by_name, *reach.places, *homes))
             )
             survey = Survey(reach, self._can_be_sent)
+            self.has_hidden_state |= natives.may_keep_settings(survey.doubtful)
             survey.add_registries(self._reached, self._words)
             self._subclasses, self._registries = survey.subclasses, survey.registries
             known = len(self._names), len(self._by_name), len(self._functions), len(self._hosts)
@@ -308,7 +309,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._class(obj)
         if issubclass(kind, np.ndarray):
             return self._array(obj)
-        if is_drawn_from(obj):
+        if kind in (functools.partial, SimpleNamespace):
+            self._note_arrays([vars(obj), getattr(obj, "args", 0), getattr(obj, "keywords", 0)])
+        elif is_drawn_from(obj):
             self.sources.append(obj)
         elif issubclass(kind, ctypes.CDLL):
             raise pickle.PicklingError("a shared library is known by an address in this process")
@@ -427,7 +430,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.globals_ref[id(vars(home))] = _Call(vars, home)
         elif _is_loose(function.__globals__):
             self._loose_module(function.__globals__)
-        reduce = self._dynamic_function_reduce if self._sends(module) else super().reducer_override
+        # A wrapper has the name of what it wraps, which a worker would find in its place.
+        is_sent = self._sends(module) or self._sends(function.__globals__.get("__name__"))
+        reduce = self._dynamic_function_reduce if is_sent else super().reducer_override
         if (reduced := reduce(function)) is NotImplemented:
             self._by_name.add(module)
             self._functions.append(function)

@@ -182,7 +182,7 @@ class Reach:
                 self._note_definition(x)
                 inner = *parts_of(x).values(), vars(x).get("__wrapped__")
         elif issubclass(kind, type):
-            for cls in (y for y in x.__mro__ if self._follows(y.__module__)):
+            for cls in (y for y in (*x.__mro__, *kind.__mro__) if self._follows(y.__module__)):
                 self._note_definition(cls)
                 self.classes += [] if any(cls is y for y in self.classes) else [cls]
         elif kind in _WRAPPERS or kind in (MethodType, CACHED):

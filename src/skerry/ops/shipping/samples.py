@@ -1,11 +1,13 @@
-"""Noticing that a compiled library has been set up otherwise on a worker than on the driver.
+"""Noticing that a library has been set up otherwise on a worker than on the driver.
 
-What it keeps cannot be read, but shows in what a function returns. So both sides try the function
-on the same made-up operands. Each does so in a rehearsal, where it changes no file, reaches no
-server, may crash, and leaves nothing set. Whatever cannot be compared safely is let pass.
+What compiled code keeps cannot be read, and a package's setting may look like its own affair. Both
+show in what a function returns. So both sides try the function on the same made-up operands. Each
+does so in a rehearsal, where it changes no file, reaches no server, may crash, and leaves nothing
+set. Whatever cannot be compared safely is let pass.
 """
 
 import contextlib
+import ctypes
 import functools
 import math
 import os
@@ -31,6 +33,7 @@ _MOST_MEMORY = GiB
 _MOST_COMPARED = 500  # numbers, which fit in one note
 _ONLY_WAITING = {"skerry", "ipykernel", "IPython", "zmq", "ray"}  # in their own threads
 _MOST_FILES = 256
+_M_PERTURB, _FILLERS = -6, (0x41, 0xBE)  # for `mallopt`, and two bytes for unused memory
 _RESULT = "result:"
 _PATIENCE, _LONGEST, _FOR_FURTHER_SCALES = 1, 5, 0.5  # seconds
 # The operands lie between each of these and twice it. A setting may be a limit or a threshold.
@@ -57,7 +60,8 @@ def taken(
         return None
 
     def if_steady(scale: float) -> np.ndarray:
-        first, again, nudged = (_numbers_of(function, sample, scale, k) for k in (0, 0, _NUDGE))
+        tries = (0, _FILLERS[0]), (0, _FILLERS[1]), (_NUDGE, _FILLERS[0])
+        first, again, nudged = (_numbers_of(function, sample, scale, *x) for x in tries)
         is_steady = first.tobytes() == again.tobytes() and _are_close(
             first, nudged, _TOLERANCE / 10
         )
@@ -117,15 +121,15 @@ def _rehearsed(
 
     def run_and_tell() -> None:
         _limit_memory()
-        start = time.monotonic()
+        start = time.process_time()
         with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
             for k, scale in enumerate(scales):
                 with contextlib.suppress(Exception):
                     if (numbers := run(scale)).size:
                         rehearsals.note(f"{_RESULT} {scale} {numbers.tobytes().hex()}")
                 if not k:  # The first call may have compiled something.
-                    start = time.monotonic()
-                elif time.monotonic() > start + _FOR_FURTHER_SCALES:
+                    start = time.process_time()
+                elif time.process_time() > start + _FOR_FURTHER_SCALES:
                     return
 
     def judge(call: Call, _: set[str]) -> Verdict:
@@ -160,7 +164,11 @@ def _limit_memory() -> None:
 
 
 def _numbers_of(
-    function: Callable[..., Any], sample: Sample, scale: float, nudge: int = 0
+    function: Callable[..., Any],
+    sample: Sample,
+    scale: float,
+    nudge: int = 0,
+    filler: int = _FILLERS[0],
 ) -> np.ndarray:
     rng, operands = np.random.default_rng(0), []
     for shape, dtype in zip(sample.shapes, sample.dtypes, strict=True):
@@ -168,11 +176,20 @@ def _numbers_of(
         values = np.sort(1 + rng.random(math.prod(shape))).reshape(shape)
         step = np.finfo(dtype).eps if dtype.kind in "fc" else 0
         operands.append(_scaled(values + nudge * step * rng.normal(size=shape), scale, dtype))
+    _fill_unused_memory(filler)
     returned = function(*operands)
     results = [np.ravel(x) for x in (returned if isinstance(returned, tuple) else [returned])]
     parts = [y for x in results for y in ((x.real, x.imag) if x.dtype.kind == "c" else [x])]
     most = _MOST_COMPARED // len(parts)
     return np.concatenate([x[:: x.size // most + 1].astype(float) for x in parts])
+
+
+def _fill_unused_memory(byte: int) -> None:
+    """A function may leave a part of `np.empty` as it is, for data that it never expected. That
+    must not pass for a result. NumPy keeps a few small blocks of each size, and C has the rest."""
+    getattr(ctypes.CDLL(None), "mallopt", max)(_M_PERTURB, byte)
+    held = [np.full(size, byte, np.uint8) for size in range(4, 1024, 4) for _ in range(7)]
+    del held
 
 
 def _scaled(values: Any, scale: float, dtype: np.dtype) -> np.ndarray:

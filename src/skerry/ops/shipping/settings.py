@@ -110,6 +110,9 @@ class Survey:
     def __init__(self, reach: Reach, can_send: Callable[[Any], bool]) -> None:
         self._reach, self._can_send = reach, can_send
         self.registries: set[str] = set()  # the modules that hold any
+        # The packages with state that stays behind, or that a worker may have no place for.
+        self.doubtful: set[str] = set()
+        self._package = ""  # that is being surveyed
         self._within: dict[int, Any] = {}
         self.users: list[Any] = []  # the user's own objects that it has found
         stores = [
@@ -127,6 +130,7 @@ class Survey:
         self.subclasses = [x for x in below if _is_users(x) and self._of_users(x)]
         self.settings: Settings = {}
         for module, names in sorted(reach.places.items()):
+            self._package = package_of(module)
             if states := dict(self._globals(module, sorted(names))):
                 self.settings[module] = states
 
@@ -184,6 +188,7 @@ class Survey:
         """A flag may say that a collection beside it has been filled, so those go together."""
         names = [x for x in parts if type(x) is str and (x[:2] != "__" or x == "__version__")]
         kept = {x for x in names if x in own.kept or (module, x) in self._kept}
+        kept = {x for x in kept if not guards.is_set_from_outside(module, x, parts[x])}
         is_exact = is_exact and not any(type(parts[name]) is bool for name in kept)
         states = {}
         for name in (x for x in names if not self._notes.has(module, x, parts[x])):
@@ -195,6 +200,8 @@ class Survey:
             may_be_new = name not in kept and (name[0] != "_" or name in own.settable)
             if state := self._state(name, value, depth - 1, is_exact, may_be_new):
                 states[name] = state
+        if not all(_arrives(parts[name], states.get(name)) for name in names):
+            self.doubtful.add(self._package)
         return states
 
     def _state(self, key: Any, x: Any, depth: int, is_exact: bool, may_be_new: bool) -> Any:
@@ -273,7 +280,20 @@ class Survey:
             elif _is_users(key) or _is_users(value):  # as in a registry by type
                 state = self._of_users((key, value)) and _Value(value, True)
             states |= {key: state} if state else {}
+            self.doubtful |= set() if _arrives(value, state) else {self._package}
         return states
+
+
+def _arrives(x: Any, state: Any) -> bool:
+    """Whether a worker is sure to get it. A number or an object may be a setting, though it looks
+    like a package's own."""
+    if type(state) is _Holder:
+        return bool(state.pickled) or not _is_instance(x)
+    return state is not None or not (type(x) in (int, float, str) or _is_instance(x))
+
+
+def _is_instance(x: Any) -> bool:
+    return not issubclass(type(x), _CODE) and is_followed(type(x).__module__)
 
 
 def _without_cached_arrays(module: str, name: str, state: Any) -> Any:
@@ -550,7 +570,7 @@ def _of_holder(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> I
             f"{path} has been set to a {state.kind} on the driver, which cannot be sent to the "
             f"workers. Set it inside the function"
         )
-    elif ours is None and state.parts and isinstance(holder, ModuleType | type):
+    elif ours is None and state.parts and not isinstance(holder, dict | list):
         later = functools.partial(_once_made, holder, key, state, path)
         yield Awaited(holder, key, guards.makers_of(holder, key), later)
 
