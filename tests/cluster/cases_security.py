@@ -326,7 +326,6 @@ def link_in_a_common_store_learns_nothing_of_a_private_one():
         assert not (said := lab.shell(BOB, f"grep -rls 'a secret' {group}")), said
 
 
-@known_bug
 @case("security", seconds=60)
 def store_folder_that_another_made_first_is_not_taken_for_shared():
     """Ann keeps her files closed, and means to make a store in the scratch area. Bob has made a
@@ -338,6 +337,53 @@ def store_folder_that_another_made_first_is_not_taken_for_shared():
         save = f"sk.Mesh(1, store='file://{lab.top}/scratch/anns-saves'); sk.save(sk.ones(3), 'x')"
         lab.python(ANN, save, umask=0o077)  # to refuse this is right
         assert not lab.shell(BOB, "find ../scratch -name 'c.*' -readable"), "Bob can read her save"
+
+
+@case("security", seconds=180)
+def no_folder_that_another_made_first_overrides_the_umask():
+    """Bob opens it to a group or by a list, or makes the folder above, or the store's own inside.
+    Ann can still share such a folder on purpose, and keep a private store in one that he made."""
+    with Lab() as lab:
+        for name, mode in ("scratch", 0o1777), ("team", 0o3770):
+            lab.group_folder(name).chmod(mode)
+        line = f"""cd ../scratch; mkdir -m 770 group listed ../team/.skerry; chgrp {LAB} group
+            mkdir -m 777 above disks strangers; mkdir -m 1777 common"""
+        assert not lab.shell(BOB, line)
+        set_acl(lab.top / "scratch/listed", ANN, 7, group=0)
+
+        def save(path, umask=0o077, machines=1):
+            code = f"sk.Mesh(2, machines={machines}, store={str(lab.top / path)!r})\n"
+            code = f"import warnings; warnings.simplefilter('ignore')\n{code}"
+            return lab.python(ANN, f"{code}sk.save(sk.ones(3), 'x')", umask=umask)
+
+        refusals = [save(f"scratch/{x}") for x in ("group", "listed", "above/ann/saves")]
+        refusals += save("team"), save("scratch/disks", machines=2)
+        refusals += [save("scratch/strangers", umask=0o027)]
+        for said in refusals:
+            assert "more open than your umask" in said, said
+        assert not (said := save("scratch/common/ann")), said
+        assert not lab.shell(BOB, "find ../scratch ../team -name 'c.*' -readable 2>/dev/null")
+        assert not lab.shell(ANN, "ln -s ../scratch/group shared")
+        for said in save("ann/shared"), save("scratch/group", 0o027), save("scratch/above", 0o022):
+            assert not said, said
+
+
+@case("promise", seconds=120)
+def folders_of_unusual_rights_take_saves_as_they_did():
+    """Ann is no longer in her store's group. And all share a folder like /tmp, with the umask 0."""
+    with Lab() as lab:
+        lab.group_folder("left"), lab.group_folder("common").chmod(0o1777)
+
+        def save(user, path, umask):
+            code = f"sk.Mesh(1, store='file://{lab.top}/{path}'); sk.save(sk.ones(3), 'x{user}')"
+            assert not (said := lab.python(user, code, umask=umask)), last(said)
+
+        save(ANN, "left", 0o022)
+        subprocess.run(["chgrp", "-R", str(LAB + 1), "left"], check=True)
+        for user in ANN, BOB:
+            save(ANN, "left", 0o022)
+            save(user, "common", 0)
+        assert len(os.listdir("left/.skerry/versions")) == 1
 
 
 @case("lost", seconds=90)
@@ -616,11 +662,9 @@ def made_up_dtype_neither_fills_a_server_nor_stops_repair():
         assert until(lambda: len(chunks()) > len(others), 30), "no copy was made in 30 s"
 
 
-@known_bug
 @case("security", seconds=180)
 def one_persons_huge_records_cost_the_others_nothing():
-    """Bob commits 75 MB of records. Each listing and repair reads them all on every voter, and
-    passes are spaced by their cost, so a lost copy of Ann's then waits for minutes."""
+    """Bob offers 75 MB of records that no listing would show. A repair costs what it did."""
 
     def cost_of_repair():
         before = sum(sum(psutil.Process(x.pid).cpu_times()[:2]) for x in lab.servers.values())
@@ -639,6 +683,50 @@ def one_persons_huge_records_cost_the_others_nothing():
             """
         assert not (said := lab.python(BOB, BOBS + textwrap.dedent(code))), said
         cost = cost_of_repair()
+        assert cost < 2 * usual + 1, f"it took the servers {cost:.1f} s, and before {usual:.1f} s"
+
+
+@case("security", seconds=90)
+def no_part_of_an_entry_can_be_padded():
+    """Bob offers a long stamp, name, ticket and list of readers, and the disks keep none."""
+    with Lab() as lab:
+        lab.with_disks()
+        code = """
+            long, record = "x" * 10**6, dict(name="a", owner="bob", version=stamp, arrays=None)
+            for place in key, version:
+                fleet.ask(disks, "reserve", roster, place, stamp + "-00000000" * 10**5)
+            fleet.ask(disks, "accept", roster, key, stamp + "-00000000" * 10**5, record)
+            for more in dict(name=long), dict(ticket=long), dict(readers=list(long)):
+                padded = record | more
+                fleet.ask(disks, "accept", roster, key_of(padded["name"], "bob"), stamp, padded)
+            """
+        assert not (said := lab.python(BOB, BOBS + textwrap.dedent(code))), said
+        assert max(path.stat().st_size for path in Path("scratch").glob("*/re*/*")) < 10**5
+
+
+@known_bug
+@case("security", seconds=180)
+def one_persons_dicts_of_many_arrays_cost_the_others_nothing():
+    """Bob commits what three saves of 600 arrays from 512 workers would. Ann's listing, like every
+    repair and change of voters, then reads all of those records on every voter."""
+
+    def cost_of_listing():
+        servers = [psutil.Process(server.pid) for server in lab.servers.values()]
+        before = sum(sum(server.cpu_times()[:2]) for server in servers)
+        assert "thesis" in lab.skerry(ANN, "store", "ls", URL)
+        return sum(sum(server.cpu_times()[:2]) for server in servers) - before
+
+    with Lab() as lab:
+        usual = lab.with_disks() and cost_of_listing()
+        code = """
+            for name in "abc":
+                key, fields = key_of(name, "bob"), ([512], "int8", 1, [1], [1], [disks[:2]] * 512)
+                arrays = [[str(k), [f"{key}-{stamp}/{k}", *fields]] for k in range(600)]
+                record = dict(name=name, owner="bob", version=stamp, arrays=arrays)
+                assert fleet.ask(disks, "accept", roster, key, stamp, record)
+            """
+        assert not (said := lab.python(BOB, BOBS + textwrap.dedent(code))), said
+        cost = cost_of_listing()
         assert cost < 2 * usual + 1, f"it took the servers {cost:.1f} s, and before {usual:.1f} s"
 
 
