@@ -185,9 +185,10 @@ def test_a_packages_setting_that_looks_like_its_own_state_is_noticed(tmp_path):
 def test_memory_that_a_function_leaves_unfilled_is_no_result():
     lines = """
         def only_for_ones(a):
-            out, gain = np.empty(3000), np.arange(3000.0) * scaled(1)
-            if (a == 1).all(): out[:] = gain
-            return a + out[:4]
+            out = np.empty(3000)
+            if (a == 1).all(): out[:] = 3 * scaled(1)
+            return a + out[4:8]
+        ctypes.CDLL(None).mallopt(-6, 0xBF)  # Each new block of the script's now looks used.
         print(float(applied(only_for_ones).max()))
     """
     assert printed_by(lines).split() == ["4.0"]

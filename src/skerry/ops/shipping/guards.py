@@ -109,7 +109,7 @@ def is_set_from_outside(module: str, name: str, value: Any) -> bool:
 @functools.cache
 def _sources_of(module: str, name: str) -> list[dis.Instruction]:
     """What comes just before each assignment to a global or an attribute of that name."""
-    sources = []
+    sources: list[dis.Instruction] = []
     for code in (x.__code__ for x in functions_in(module) if name in x.__code__.co_names):
         steps = list(dis.get_instructions(code))
         places = (k for k, x in enumerate(steps) if x.opname[:5] == "STORE" and x.argval == name)

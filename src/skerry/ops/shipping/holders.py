@@ -157,14 +157,20 @@ class Awaited(Change):
                 nonlocal is_done
                 if frame.f_code is not maker.__code__ or is_done:
                     return None
-                is_done = event == "line" and frame.f_lineno in uses and changed()
+                if is_done := event == "line" and frame.f_lineno in uses and changed():
+                    stop_tracing()
                 return trace
 
+            def stop_tracing() -> None:
+                if sys.gettrace() is trace:  # A cancellation may have put its own there.
+                    sys.settrace(tracer)
+
+            vars(trace)["earlier"] = getattr(tracer, "earlier", tracer)  # for `net.catching`
             sys.settrace(trace)
             try:
                 result = maker(*arguments, **keywords)
             finally:
-                sys.settrace(tracer)
+                stop_tracing()
             if is_done or changed():
                 diverted.close()
             return result
@@ -201,4 +207,4 @@ def _forwarding(closure: tuple[str, ...]) -> CodeType:
     """Code that calls the constant `...`. It must have the closure of what it replaces."""
     names = ", ".join(closure)
     forward = f"lambda *_a, **_k: (lambda: [{names}], ...)[bool(1)](*_a, **_k)"
-    return eval(f"(lambda {names}: {forward})(*{closure})").__code__  # type: ignore[no-any-return]
+    return eval(f"(lambda {names}: {forward})(*{closure})").__code__

@@ -6,7 +6,7 @@ Arrays inside installed packages' objects are left alone, as pandas counts on co
 
 import itertools
 import mmap
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -36,8 +36,10 @@ def arrays_among(values: Iterable[Any], depth: int = _DEEPEST) -> Iterator[np.nd
             yield from arrays_among(list(x.values() if type(x) is dict else x), depth - 1)
 
 
-def spans_of(arrays: Iterable[np.ndarray]) -> dict[int, Span]:
+def spans_of(arrays: Collection[np.ndarray]) -> dict[int, Span]:
     """By the `id` of each array that must be sent as a view."""
+    if all(x.base is None for x in arrays):
+        return {}
     groups: list[list[np.ndarray]] = []
     end = 0
     for x in sorted(arrays, key=byte_bounds):
@@ -47,7 +49,8 @@ def spans_of(arrays: Iterable[np.ndarray]) -> dict[int, Span]:
         end = max(end, stop)
     spans: dict[int, Span] = {}
     for group in groups:
-        if any(itertools.starmap(_may_change_each_other, itertools.combinations(group, 2))):
+        pairs = itertools.combinations(group, 2)  # If they are many, views are quicker than asking.
+        if len(group) > _MOST_SEARCHED or any(itertools.starmap(_may_change_each_other, pairs)):
             start, stop = byte_bounds(group[0])[0], max(byte_bounds(x)[1] for x in group)
             spans |= dict.fromkeys(map(id, group), Span(start - start % _ALIGNMENT, stop))
     return spans
