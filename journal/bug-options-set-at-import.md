@@ -48,6 +48,7 @@ named like `sort_key`, and a path to another of the package's files. The tests f
 See [the design](state-not-lines.md). Applying a function that calls Arrow took 0.2 to 0.4 s on a busy machine, and its first read 0.14 s. At 212931b they took 0.002 and 0.006 s.
 A slow function can hold its application up for 10 s. Such a function is refused if it is meant to differ on a worker, as by the machine's name.
 That cannot be told from a lost setting, and the message points to `local_map`. The further scales take up to 0.5 s of the processor and one more call in each try.
+With them, applying a function that holds a DataFrame took 0.3 s where it took 0.15, and its first read 0.13 s where it took 0.06. One of a package that is newly tried gains 0.3 to 0.5 s.
 Functions of NumPy, SciPy, gsw and the other known packages are not tried.
 
 ## Tests

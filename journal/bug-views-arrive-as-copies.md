@@ -16,10 +16,13 @@ A pickle keeps none of these.
 Arrays that the user's functions, classes, modules and objects hold, also in collections of up to 100, are sent as views of one buffer if they share an element (`ops/shipping/views.py`).
 Those inside an installed package's objects are not, as pandas shares memory only until a write. NumPy's NaN and `math`'s go by name, and the rest is put back as it is loaded.
 
+Loading also runs a class's own `__new__`, `__setitem__` and the like a second time, so a subclass of `float` that converts units was converted twice. Skipping those would break classes
+that count on them, so such a function is [tried on made-up data](bug-options-set-at-import.md), with the gaps of that.
+
 ## Cost
 
 Such a function is pickled twice. A worker takes the pages that the views touch, which for a column of a table can be as many as the table has.
 
 ## Tests
 
-`tests/api/test_patches_and_aliases.py`.
+`tests/api/test_patches_and_aliases.py`. `tests/api/test_samples.py`: `test_an_object_that_loading_would_change_is_noticed`.

@@ -192,3 +192,21 @@ def test_memory_that_a_function_leaves_unfilled_is_no_result():
         print(float(applied(only_for_ones).max()))
     """
     assert printed_by(lines).split() == ["4.0"]
+
+
+def test_an_object_that_loading_would_change_is_noticed(tmp_path):
+    (tmp_path / "units.py").write_text(
+        "import collections\n"
+        "class Kilo(float):\n def __new__(c, x): return super().__new__(c, 1000 * x)\n"
+        "class Doubled(dict):\n def __setitem__(s, k, x): super().__setitem__(k, 2 * x)\n"
+        "class Table(collections.defaultdict): gain = 1"
+    )
+    lines = """
+        import units
+        length, doubled, table = units.Kilo(1), units.Doubled(x=1), units.Table()
+        table.gain = 2
+        for f in (lambda a: a * length, lambda a: a * doubled["x"], lambda a: a * table.gain):
+            try: print(float(applied(f).max()) == f(1))
+            except RuntimeError as error: print("another result" in str(error))
+    """
+    assert printed_by(lines, PYTHONPATH=str(tmp_path)).split() == ["True"] * 3

@@ -184,10 +184,11 @@ class Guarded:
             raise RuntimeError(
                 f"{self.function.name} gives another result on a worker than in your script, for "
                 f"the same data. The script has set or loaded something, in a compiled library or "
-                f"in a package's private state, that cannot be sent. Set it up inside the "
-                f"function, each time or in a function with `functools.cache`, and not behind a "
-                f"flag. Define a Numba function again if a module's constant has changed. If the "
-                f"function is meant to differ from one machine to another, use sk.local_map"
+                f"in a package's private state, that cannot be sent, or pickling changes one of "
+                f"its objects. Set it up inside the function, each time or in a function with "
+                f"`functools.cache`, and not behind a flag. Define a Numba function again if a "
+                f"module's constant has changed. If the function is meant to differ from one "
+                f"machine to another, use sk.local_map"
             )
         _agreed.append(self.application)
 

@@ -23,6 +23,7 @@ from skerry.ops.shipping.reach import Reach, is_followed, is_native
 
 # All that they keep in C, and that can change a result, is among the `options` and `transforms`.
 _WITHOUT_SETTINGS = {"scipy", "sklearn", "netCDF4", "cftime", "gsw", "numcodecs", "statsmodels"}
+_WITHOUT_SETTINGS |= {"numbagg", "numpy_groupies", "flox"}  # xarray calls these itself.
 _MOST_WRAPPERS = 6  # functions between a line and the compiled code that it is taken to act on
 _SETTER = re.compile(
     r"_*([Ss]et|[Ii]nit|initiali[sz]e|setup|configure|enable|disable|use)(_|[A-Z]|$)"

@@ -53,6 +53,7 @@ from skerry.ops.shipping.owners import (
     ANY_GLOBAL,
     SHARED,
     attributes_of,
+    is_installed,
     is_ordinary,
     is_users,
     is_users_file,
@@ -80,6 +81,8 @@ _IMPORTING = {"import_module", "__import__", "modules", "resolve_name", "locate"
 _FINDING_DATA = "importlib", "pkgutil", "pkg_resources"
 _UNPICKLING = {"pickle", "cloudpickle", "dill", "joblib", "torch", "shelve", "read_pickle"}
 _UNFORESEEABLE = _IMPORTING | _UNPICKLING | {"allow_pickle", "entry_points", "eval", "exec"}
+# Loading an object or a class calls these again, on what they have already worked on.
+_RUN_BY_LOADING = "__new__", "__setitem__", "__setattr__", "append", "__getstate__", "__reduce__"
 # The classes that take accessors. A function need not name them, as it is handed their instances.
 _HOSTS = {
     "xarray": ("DataArray", "Dataset", "DataTree"),
@@ -157,7 +160,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._functions: list[FunctionType] = []  # and functions
         self._reached: set[str] = set()  # the names and packages that it or what it calls uses
         self._natives: set[str] = set()  # the packages whose compiled code may be called
-        self._has_users_code = self._has_unseen_constants = False
+        self._has_users_code = False
+        self._is_doubtful = False  # A copy may differ from what it was made from.
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
         self._packages_met: set[str] = set()  # of the classes and functions that go by name
@@ -233,7 +237,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._natives |= reach.natives
             has_library = reach.has_library or "ctypes" in self._by_name
             self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
-            self.has_hidden_state |= self._has_unseen_constants
+            self.has_hidden_state |= self._is_doubtful
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
             self._reached = reach.names | set(
                 map(package_of, (*self._by_name, *reach.places, *homes))
@@ -372,6 +376,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NewType, (obj.__name__, obj.__supertype__)
         if isinstance(reduced := obj.__reduce_ex__(self.proto), str) and self._by_value:
             raise pickle.PicklingError("it is known only by its name, and must be imported")
+        has_state = not isinstance(reduced, str) and len(reduced) > 2 and reduced[2] is not None
+        if isinstance(obj, dict | collections.deque) and not has_state:
+            self._is_doubtful |= bool(getattr(obj, "__dict__", None))
         if isinstance(reduced, str) or len(reduced) < 3:
             return reduced
         self._note_arrays(reduced[1:3])
@@ -410,6 +417,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _stand_in(self, module: ModuleType) -> _Call:
         if module not in self._modules:
+            self._is_doubtful |= type(module) is not ModuleType
             attributes = vars(module)
             basics = {x: attributes[x] for x in _BASICS if is_plain(attributes.get(x, module))}
             basics |= {"__path__": list(module.__path__)} if "__path__" in attributes else {}
@@ -513,6 +521,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classes.setdefault(cls, [])
         self._note_arrays(attributes.values())
         attributes.pop(transforms.CACHE, None)
+        self._is_doubtful |= any(_is_handwritten(attributes.get(x)) for x in _RUN_BY_LOADING)
         hooks = ("__init_subclass__", *(("__new__", "__init__") if issubclass(cls, type) else ()))
         self._hooks += ((cls, name, attributes.pop(name)) for name in hooks if name in attributes)
         for base in (x for x in _ABSTRACT if issubclass(cls, x) and x not in cls.__mro__):
@@ -532,7 +541,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_importable = getattr(sys.modules.get(module), name, None) is obj
         if not (is_importable and module != "__main__" and not is_users(module)):
             (frozen := compiled.Frozen(obj, function)).require_current()
-            self._has_unseen_constants |= frozen.has_unseen_constants
+            self._is_doubtful |= frozen.has_unseen_constants
         if is_importable and not self._sends(module):
             self._functions += [] if is_users(module) else [function]
             return pkgutil.resolve_name, (f"{module}:{name}",)
@@ -627,6 +636,12 @@ def _finds_package_data(function: FunctionType) -> bool:
     held = (function.__globals__.get(name) for name in mentions.globals)
     homes = [str(patches.home_of(x)) for x in held if type(x) in (ModuleType, FunctionType)]
     return any(home.startswith(_FINDING_DATA) for home in (*homes, *mentions.imports))
+
+
+def _is_handwritten(method: Any) -> bool:
+    """By the user, and not for a dataclass, a named tuple or an enumeration."""
+    code = getattr(getattr(method, "__func__", method), "__code__", None)
+    return bool(code and not is_installed(code.co_filename) and code.co_filename[0] != "<")
 
 
 def _is_loose(attributes: dict[str, Any]) -> bool:

@@ -107,12 +107,12 @@ def _variables(words: Collection[str]) -> dict[str, str | None]:
 def _unlisted() -> dict[str, str]:
     """`os.environ` is only Python's copy of the environment."""
     table: Any = ctypes.POINTER(ctypes.c_char_p).in_dll(_libc, "environ")
-    entries = itertools.takewhile(bool, table) if table else ()
+    # It is read in one step, as another thread's change could move it.
+    entries = list(itertools.takewhile(bool, table)) if table else []
     variables = dict(os.fsdecode(x).partition("=")[::2] for x in entries)
     differing = (x for x in variables if x and variables[x] != os.environ.get(x))
-    return {
-        x: variables[x] for x in differing if not (_PINNED.fullmatch(x) or _OF_A_RUNTIME.match(x))
-    }
+    own = _PINNED.fullmatch, _MACHINES_OWN.fullmatch, _OF_A_RUNTIME.match
+    return {x: variables[x] for x in differing if not any(matches(x) for matches in own)}
 
 
 def _set_unlisted(variables: Mapping[str, str | None]) -> None:
