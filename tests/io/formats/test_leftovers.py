@@ -162,7 +162,7 @@ def test_a_delayed_write_does_not_fill_a_store_for_other_dates(mesh, anywhere, o
     year(2020, dataset, OLD).to_zarr(anywhere, **CHUNKS)
     later = year(2020, ours, OLD + 20).to_zarr(anywhere, compute=False, **how)
     year(2021, other, OLD + 21).to_zarr(anywhere, mode="w", **CHUNKS)
-    with pytest.raises(sk.StoreError, match="has been replaced"):
+    with pytest.raises(sk.StoreError, match="replaced the template"):
         later.compute()
     assert_array_equal(xr.open_zarr(anywhere, chunks=None).sst, OLD + 21)
 
@@ -171,7 +171,7 @@ def test_a_delayed_write_does_not_fill_a_store_for_other_dates(mesh, anywhere, o
 def test_a_delayed_write_does_not_fill_a_new_folder_with_the_same_dates(mesh, tmp_path, other):
     later = ours(OLD + 20).to_zarr(target := tmp_path / "out", mode="w", compute=False)
     other(OLD + 21).to_zarr(target, mode="w", **CHUNKS)
-    with pytest.raises(sk.StoreError, match="has been replaced"):
+    with pytest.raises(sk.StoreError, match="replaced the template"):
         later.compute()
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
 
@@ -220,3 +220,60 @@ def test_a_script_that_ends_before_it_fills_a_template_leaves_the_old_file(tmp_p
     assert b"Exception ignored in: <generator" not in ended.stderr
     (kept,) = tmp_path.glob("skerry-old-*/old.nc")
     xr.testing.assert_identical(xr.load_dataset(kept), dataset(OLD))
+
+
+@pytest.mark.parametrize("is_one_call", [True, False])
+def test_files_that_were_to_be_filled_with_one_that_failed_come_back(
+    mesh, tmp_path, monkeypatch, is_one_call
+):
+    for path in (paths := [tmp_path / f"{k}.nc" for k in range(3)]):
+        dataset(OLD).to_netcdf(path)
+    if is_one_call:
+        later = xr.save_mfdataset([ours(-OLD)] * 3, paths, compute=False)
+    else:
+        later = dask.delayed([ours(-OLD).to_netcdf(path, compute=False) for path in paths])
+    monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
+    with pytest.raises(TypeError):
+        later.compute(scheduler="synchronous")
+    for path in paths:
+        xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+def test_a_template_does_not_replace_what_dask_has_yet_to_read(mesh, tmp_path, engine):
+    write = xr.Dataset.to_zarr if engine == "zarr" else xr.Dataset.to_netcdf
+    write(dataset(OLD), path := tmp_path / "out")
+    with xr.open_dataset(path, engine=engine, chunks={}, chunked_array_type="dask") as source:
+        whole = (source + 1).assign(rain=ours(OLD).sst)
+    with pytest.raises(ValueError, match="may have yet to be read"):
+        write(whole, path, mode="w", compute=False)
+    xr.testing.assert_identical(xr.load_dataset(path, engine=engine), dataset(OLD))
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+def test_a_template_has_the_values_that_were_still_in_the_old_file(mesh, tmp_path, engine):
+    dataset(OLD).to_netcdf(path := tmp_path / "out.nc", engine=engine)
+    with xr.open_dataset(path, engine=engine) as source:
+        whole = source.assign(rain=ours(OLD).sst)
+    whole.to_netcdf(path, engine=engine, compute=False).compute()
+    xr.testing.assert_equal(xr.load_dataset(path), dataset(OLD).assign(rain=dataset(OLD).sst))
+
+
+def test_dask_does_not_fill_a_store_that_has_replaced_our_template(mesh, tmp_path):
+    mixed = ours(OLD + 20).assign(salt=dataset(OLD).salt.chunk(time=2, chunked_array_type="dask"))
+    later = mixed.to_zarr(target := tmp_path / "out", mode="w", compute=False)
+    dataset(OLD + 21).to_zarr(target, mode="w", **CHUNKS)
+    with dask.threaded.ContextAwareThreadPoolExecutor(8) as pool, pytest.raises(sk.StoreError):
+        later.compute(pool=pool)
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
+
+
+def test_an_old_netcdf_file_in_a_zarr_group_is_not_taken_for_litter(mesh, tmp_path, monkeypatch):
+    sk.to_zarr(sk.ones(2), tmp_path, "a")
+    dataset(OLD).to_netcdf(path := tmp_path / "old.nc")
+    later = ours(-OLD).to_netcdf(path, compute=False)
+    sk.to_zarr(sk.ones(2), tmp_path, "b")
+    monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
+    with pytest.raises(TypeError):
+        later.compute()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))

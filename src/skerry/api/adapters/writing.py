@@ -1,17 +1,18 @@
 """`target[region] = x`, for other libraries' files. The workers write wherever they can."""
 
 import contextlib
+import importlib
 import os
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from functools import partial
 from types import FrameType
 from typing import Any, TypeVar
 
-from skerry.api.adapters.without_dask import delayed
+from skerry.api.adapters.without_dask import HAS_DASK, delayed
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
@@ -54,10 +55,14 @@ def store(
 
     if kwargs.get("compute", True):
         return write_all()
-    write = _filling(targets[0], write_all) if targets else write_all
-    write = partial(as_errand, path_behind(targets[0]) if targets else None, sources, write)
+    path = path_behind(targets[0]) if targets else None
+    template = file_drafts.templates.pop(path or "", None)
+    write = _filling(template, targets[0], write_all) if template else write_all
+    write = partial(as_errand, path, sources, write)
     file = getattr(targets[0], "datastore", None) if targets else None
-    return delayed(DelayedWrite(write), file and file.close)
+    if HAS_DASK:
+        importlib.import_module("dask.callbacks").Callback.active.add(_ON_CALLERS_THREAD)
+    return delayed(DelayedWrite(write, template), file and file.close)
 
 
 def as_errand(
@@ -123,26 +128,36 @@ def dask_stopping_with_errand() -> dict[str, Any]:
 
 
 def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
-    """A call that fills Dask's variables of a NetCDF template. None of its tasks outlasts it, as a
-    late one would open the file by its name, where the old one may be back."""
+    """A call that fills Dask's variables of a template, once ours have shown that it is in place.
+    None of its tasks outlasts it, as a late one could find an old file back under that name."""
     import dask.base
     import dask.system
     import dask.threaded
+    from xarray.backends.locks import get_dask_scheduler
 
-    scheduler = dask.base.get_scheduler() or "threads"
+    kind = get_dask_scheduler()
+    scheduler: Any = dask.base.get_scheduler() or "threads"  # type: ignore[no-untyped-call]
 
     def fill() -> None:
-        threads = dask.config.get("num_workers", None) or dask.system.CPU_COUNT
-        with dask.threaded.ContextAwareThreadPoolExecutor(threads) as pool:
-            store(compute=True, scheduler=scheduler, pool=pool, **dask_stopping_with_errand())
+        if kind == "distributed":
+            client, stored = scheduler.__self__, store(compute=False)
+            chunks = client.futures_of(client.persist(stored))
+            sys.modules["distributed"].wait(chunks)
+            client.gather([chunk for chunk in chunks if chunk.status != "finished"])
+        elif kind == "threaded":
+            threads = dask.config.get("num_workers", None) or dask.system.CPU_COUNT
+            with dask.threaded.ContextAwareThreadPoolExecutor(threads) as pool:
+                store(compute=True, scheduler=scheduler, pool=pool, **dask_stopping_with_errand())
+        else:  # which waits for its processes
+            store(compute=True, scheduler=scheduler)
 
     return fill
 
 
-def _filling(target: Any, write: Callable[[], None]) -> Callable[[], None]:
-    """If `target` is in a NetCDF template, a failure brings back any file that it replaced."""
-    if (template := file_drafts.templates.pop(path_behind(target) or "", None)) is None:
-        return write
+def _filling(
+    template: file_drafts.Template, target: Any, write: Callable[[], None]
+) -> Callable[[], None]:
+    """A failure brings back any file that the template replaced."""
     target.datastore.sync()  # as xarray is about to, which must not look like another's change
     template.note_version()
 
@@ -157,8 +172,8 @@ class DelayedWrite:
     """A task that writes. Only the driver can use its mesh, so it writes as a Dask `Client` sends
     it away, and what is sent only reports how that went."""
 
-    def __init__(self, write: Callable[[], None]) -> None:
-        self._write = write
+    def __init__(self, write: Callable[[], None], template: file_drafts.Template | None) -> None:
+        self._write, self.template = write, template
         self._submission: FrameType | None = None  # the client's call that last wrote
         self._error: Exception | None = None
 
@@ -173,10 +188,39 @@ class DelayedWrite:
         if call is not self._submission:  # the client may pickle one graph several times
             self._submission, self._error = call, None
             try:
-                self._write()
+                with _let_go_of(call.f_locals["self"]._refcount_lock):
+                    self._write()
             except Exception as error:
                 self._error = error
         return _report, (self._error,)
+
+
+def _write_before_task(key: Any, graph: Any, _: Any) -> None:
+    """Dask's local schedulers call this on the thread that computes, where a signal can stop it.
+    A task on one of their own threads would go on after `compute()` had raised, and land later."""
+    if isinstance(write := getattr(task := graph[key], "func", None), DelayedWrite):
+        try:
+            write()
+        except BaseException as error:
+            for other in (getattr(x, "func", None) for x in graph.values()):
+                if isinstance(other, DelayedWrite) and other.template:
+                    other.template.give_up(error)
+            raise
+        graph[key] = type(task)(key, _report(None))
+
+
+_ON_CALLERS_THREAD = None, None, _write_before_task, None, None
+
+
+@contextlib.contextmanager
+def _let_go_of(lock: Any) -> Iterator[None]:
+    """A client's own thread needs its lock whenever a future is dropped, and until it has that
+    answers nothing. But xarray's lock on a NetCDF file is asked for through that thread."""
+    state = lock._release_save()
+    try:
+        yield
+    finally:
+        lock._acquire_restore(state)
 
 
 def _report(error: Exception | None) -> Callable[[], None]:

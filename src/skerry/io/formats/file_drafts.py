@@ -20,7 +20,7 @@ from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats import errands, folders, working_folder
-from skerry.io.formats.folders import OLD, closing
+from skerry.io.formats.folders import OLD_FILE, closing
 from skerry.io.store.disks import rights
 from skerry.linux import allow_many_files, has_writers
 from skerry.net.watchdog import comes_true
@@ -93,7 +93,7 @@ class Template:
     def __init__(self, final: str, copy: bool) -> None:
         allow_many_files()
         above, self._name = os.path.split(final)
-        self._parent, aside = folders.reach_folder(above), OLD + secrets.token_hex(4)
+        self._parent, aside = folders.reach_folder(above), OLD_FILE + secrets.token_hex(4)
         self._kept = contextlib.ExitStack()
         self._kept.enter_context(closing(self._parent))
         self._release = weakref.finalize(self, self._kept.close)
@@ -101,6 +101,8 @@ class Template:
         self._final, self._aside, self._has_failed = final, os.path.join(above, aside), False
         self._version: tuple[int, ...] | None = None  # of the template, once xarray has made it
         self._folder: int | None = None  # which has the old file
+        self.batch = weakref.WeakSet[Template]()  # those that one call has made with it
+        self._cause: Exception | None = None  # why it was given up
         if os.path.exists(final):
             self._keep_old_file(_closed_folder(self._kept, self._parent, aside), copy)
 
@@ -130,6 +132,9 @@ class Template:
         if self.is_unfilled:
             self._version = _version(self._parent, self._name)
 
+    def _is_untouched(self) -> bool:
+        return self.is_unfilled and _version(self._parent, self._name) == self._version
+
     def _is_in_place(self) -> bool:
         return bool(self._version and os.stat(self._final).st_ino == self._version[0])
 
@@ -143,15 +148,24 @@ class Template:
             os.replace(self._name, self._name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
         self._release()
 
+    def give_up(self, cause: BaseException) -> None:
+        """It was to be filled after another write, which has failed."""
+        with contextlib.suppress(OSError):
+            if self._folder is not None and self._is_untouched():
+                self.put_back()
+                self._cause = cause if isinstance(cause, Exception) else None
+
     @contextlib.contextmanager
     def filled(self, close: Callable[[], None]) -> Iterator[None]:
         """For the block that fills it. `close` makes the library write all that it holds."""
+        if self._cause:  # a scheduler reports whichever task ends first
+            raise self._cause
         if self._has_failed or not self._is_in_place():
             raise StoreError(f"the template at {self._final} has been replaced; write it anew")
         if not self.is_unfilled:
             yield
             return
-        is_alone = _version(self._parent, self._name) == self._version
+        is_alone = self._is_untouched()
         try:
             yield
             close()
@@ -159,6 +173,8 @@ class Template:
             with contextlib.suppress(PermissionError):
                 folders.sync_path(".", self._parent)
         except BaseException as error:
+            for other in set(self.batch) - {self}:
+                other.give_up(error)
             if self._folder is None:  # nothing was lost, and it may be filled again
                 raise
             with contextlib.suppress(Exception):
@@ -265,7 +281,8 @@ def templates_at(paths: Sequence[str]) -> Iterator[None]:
                     template.put_back()
                 templates.pop(path, None)
         raise
-    for template in filter(None, map(_unfilled.get, paths)):
+    for template in (batch := weakref.WeakSet(filter(None, map(_unfilled.get, paths)))):
+        template.batch = batch
         template.note_version()  # any change from now on is somebody else's
 
 
