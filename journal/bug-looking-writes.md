@@ -73,21 +73,42 @@ A fifth reading found more ways through that filter:
 - `mv file folder` lost the look's file, since a rename that must not replace anything was pretended to succeed.
 - A program that had asked to die with its parent, as Ray's do, died with the look's thread. That thread now waits for its children, and Ray's are not watched.
 
+A sixth reading [found these](reading-looking-again.md):
+
+- `skerry explain` now has the filter on its own thread, so it also stops C libraries, `os.exec*` and pools' initialisers. The judge is another
+  process, since a library may hold the interpreter's lock. What the record within has allowed, it tells that judge by a harmless `open` that the kernel holds.
+- A program in a session of its own was taken for a daemon, and let do anything after the look. Now none is, and each is told why on its standard error.
+- `ssh`, `sbatch`, `aws` and their like are refused a connection, by name. obstore's and boto3's writes raise.
+- A pool's task, a thread or a fork that the look had left unfinished went on to write for real, with made-up zeros. It is now refused old files.
+- A cache on disk, such as joblib's, kept zeros for the real run, in `.cache` or because its drafts were renamed unseen. A block left its empty "done" markers.
+- Only those files of a download that had been read were kept, so a real run that found the folder summed one month of twelve. Input is now kept whole.
+- `os.posix_spawn` with a file to open hung for ever, as it keeps the interpreter's lock. It is refused.
+
+It also mended work that had run at 212931b. A job may reopen, consolidate, annotate, rename or remove the store that it has only planned, and
+`os.path.exists` in the job's own functions agrees with what was pretended. `np.memmap` with its default mode maps an old file read-only.
+`Dataset` and `File` keep their classes, as only their `__init__` is wrapped; a build of netCDF4 whose class cannot be changed still gets a stand-in.
+A block's own report replaces the last one, under the conditions in docs/explain.md.
+
 Still open:
 
-- A job that is handed to a running server, as by `ssh`, inherits nothing from the look.
-- Other C libraries in this process raise no audit events. A filter cannot be lifted from the caller's thread, and a library that
-  holds the interpreter's lock would wait for ever for our answer. Other clients of remote storage are not seen either.
-- Programs are unwatched before Linux 5.9, or if `os.exec*`, Ray, a C library or a spawned child that has not imported Skerry starts them. Their changes of modes and times are real.
-- A program that outlasts the look in a session of its own, as by `setsid`, may then change anything.
-- New files of a block, of a child process, of a C library, of an import and of `tempfile` stay.
+- **C libraries in `sk.explain` and in a block.** A filter cannot be lifted, and would leave the user's process for ever without `sudo` and dependent on a judge.
+  A block has no other thread to run in. Running `sk.explain`'s function in one was tried: `signal.signal`, an open SQLite connection and thread-local
+  data all failed in it. Wrapping Arrow's `ParquetWriter` was tried too, and pandas went round it by `OSFile`. Each library has several such doors.
+- **A server that was already running.** All that the look does is send it bytes, and a job cannot be told from a question, such as a read of the job's input.
+  Refusing all would stop every read of a remote archive. Taking each Python that starts beneath a process with an open look to be within it would refuse real jobs
+  that run beside a notebook, and miss every server that is not our child. So only the usual clients are refused.
+- **A server that a look starts cannot change old files for a real job.** Its case and that of the job left under `setsid` make the same calls in the same
+  order, a shell that is given a command after the look, and ask for opposite outcomes. The one that loses no data was chosen. Pools of
+  `concurrent.futures`, `multiprocessing` and joblib are not affected, since the look goes with each task.
+- Programs are unwatched before Linux 5.9, and outside `skerry explain` if `os.exec*`, Ray, a C library or a spawned child that has not imported Skerry starts them.
+  Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. Changes of modes and times are real.
+- New files of a block, of a child process, of a C library, of an import and of `tempfile` stay. A file that was open for writing before the look is really written to.
 
 ## Cost
 
 New refusals: writing or changing a real array inside a dry run's block, and writing a dry run's
 array outside one. While a look is open, `Thread.start` and the pools' `submit` are wrapped, and
-`SKERRY_LOOKING` is set for child processes. A job can no longer open, in a dry run, the Zarr store
-that it has only pretended to write. xarray stays wrapped after a look. In a dry run's block, NumPy's
+`SKERRY_LOOKING` is set for child processes. xarray stays wrapped after a look. In a dry run's block, NumPy's
 data no longer replaces or changes a file through xarray: a table that an earlier block began is left
 as it is, with a line in the log. A process that was started during a look, even by another thread, is
 refused such a write, and loads the whole library at `import skerry`.
@@ -95,20 +116,20 @@ refused such a write, and loads the whole library at `import skerry`.
 `open`, those two classes and a dozen functions of `os` are wrapped while a look is open, and the audit hook stays for the life of the process. `os.open`,
 `os.truncate` and `np.memmap` may not write to an old file in a look, nor may a child process. A file that an explanation has opened
 for writing is closed as it ends, and what it has made is gone, unless that was its input.
-A report that a block writes over the last one is left out too, with a line in the log: nothing tells it from the job's output.
+A report that a function writes in a block is left out too, with a line in the log: nothing tells it from the job's output.
+A job that is written out in the block's own lines, and notes its progress in a file of text after `mesh.stats()`, really replaces that note.
 
-The stand-ins for `Dataset` and `File` are not classes, so `type(x) is Dataset` is false during a look, and xarray then refuses an open
-`Dataset` that comes with `group=`. What a C library or a pool has put in the look's folder is removed only in pretence.
+What a C library or a pool has put in the look's folder is removed only in pretence.
 
-A helper that a look starts, and that a real job goes on using, gets `EROFS` for old files unless it has a session of its own.
+A helper that a look starts, and that a real job goes on using, gets `EROFS` for old files. A look cannot fetch its input by `scp` or `aws`.
+`skerry explain` starts one more small process, and its script cannot use `sudo`.
 A program that a look starts cannot gain privileges, as `sudo` does, and waits for the driver at each change of a file. A look refuses
-even a new remote place to zarr and fsspec, unless xarray is writing it.
+even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is writing it.
 
 ## Tests
 
 `tests/tools/test_looks.py`, `test_look_files.py` and `test_look_remote.py`; the cases on looks in `tests/tools/cases_crossings.py`;
-`explaining_a_script_leaves_its_last_output_alone` and `a_dry_run_appends_nothing` in
+`explaining_a_script_leaves_its_last_output_alone`, `a_dry_run_appends_nothing` and `another_client_of_s3_deletes_nothing_in_a_look` in
 `tests/io/formats/cases_files.py`.
-Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look` and
-`a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing`,
-`a_report_that_a_block_writes_replaces_the_last_one` and `an_open_netcdf_file_has_its_own_class_in_a_look`; and in `cases_files.py`, `another_client_of_s3_deletes_nothing_in_a_look`.
+Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
+`a_job_that_a_look_hands_to_a_running_server_writes_nothing` and `a_server_that_a_look_has_started_may_write_for_a_real_job`.

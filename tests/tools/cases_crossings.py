@@ -266,7 +266,7 @@ _WRITE = "import skerry as sk; sk.to_zarr(sk.ones(4), 'out.zarr')"
 @case("lost", seconds=60)
 def a_c_library_that_is_not_wrapped_changes_nothing_in_a_look():
     """Cause: one such as Arrow raises no audit event, and a seccomp filter cannot be lifted from
-    the caller's thread. Fix: run the job in a thread that has one, judged by another process."""
+    the caller's thread. Fix: only `skerry explain` has one. Another thread broke ordinary jobs."""
     Path("old.txt").write_text("old")
     with sk.Mesh(1), contextlib.suppress(*REFUSALS):
         sk.explain(lambda: ctypes.CDLL(None).unlink(b"old.txt"), show=False)
@@ -291,9 +291,9 @@ def a_c_library_and_a_shell_change_nothing_in_a_look():
 @known_bug
 @case("lost", seconds=60)
 def a_job_that_a_look_hands_to_a_running_server_writes_nothing():
-    """Here that is a shell, which stands for `sshd` and for Slurm with `--export=NONE`.
+    """Here that is a shell, which was running before the look.
 
-    Cause: the job inherits nothing from the look. Fix: none is known.
+    Cause: the job inherits nothing from the look. Fix: none, as its bytes might be any question.
     """
     with subprocess.Popen("sh", stdin=subprocess.PIPE, text=True) as server, sk.Mesh(1):
         sk.explain(lambda: server.communicate(f'{sys.executable} -c "{_WRITE}"'), show=False)

@@ -849,3 +849,87 @@ def test_a_spawn_that_would_open_a_file_is_refused_and_does_not_hang(unchanged):
     """
     ended = subprocess.run([sys.executable, "-c", script], stderr=PIPE, text=True, timeout=60)
     assert "would really change" in ended.stderr
+
+
+def ours():
+    return DATASET.assign(sst=("x", sk.ones(4)))
+
+
+def reopened(path):
+    opened = xr.open_zarr(path, chunked_array_type="skerry")
+    assert opened.x.equals(DATASET.x) and (opened.sst + 1).shape == (4,)
+    assert sk.open_zarr(path, "sst").shape == (4,)
+
+
+def annotated():
+    ours().to_zarr("new/stage.zarr", consolidated=False)
+    zarr.open_group("new/stage.zarr", mode="r+").attrs["is_done"] = True
+    zarr.consolidate_metadata("new/stage.zarr")
+    Path("new/stage.zarr/DONE").touch()
+    reopened("new/stage.zarr")
+
+
+def renamed_into_place():
+    shutil.rmtree("out/old.zarr")
+    for name in "out/old.zarr", "1998.zarr", "1999.zarr":
+        ours().to_zarr("draft.zarr")
+        os.rename("draft.zarr", name)
+        reopened(name)
+
+
+def used_and_removed():
+    for _ in range(2):
+        ours().to_zarr("stage.zarr")
+        reopened("stage.zarr")
+        shutil.rmtree("stage.zarr")
+        assert not os.path.exists("stage.zarr")
+
+
+def appended_if_it_exists():
+    shutil.rmtree("out/old.zarr")
+    for path in Path("out/old.zarr"), Path("new.zarr"):
+        for year in range(3):
+            assert path.exists() == os.path.isdir(path) == bool(year)
+            ours().to_zarr(path, append_dim="x" if year else None)
+
+
+def moved_by_a_program():
+    ours().to_zarr("draft.zarr")
+    subprocess.run(["mv", "draft.zarr", "new.zarr"], check=True)
+    reopened("new.zarr")
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize(
+    "job",
+    [annotated, renamed_into_place, used_and_removed, appended_if_it_exists, moved_by_a_program],
+)
+def test_a_job_may_go_on_with_a_store_that_it_has_only_planned(mesh, unchanged, look, job):
+    look(job)
+
+
+def test_or_with_a_netcdf_file(mesh, unchanged):
+    def job():
+        for name in "old.nc", "new.nc":
+            ours().to_netcdf("draft.nc")
+            os.replace("draft.nc", name)
+
+    explained(job)
+
+
+def test_but_reads_no_values_from_it_then_or_later(mesh, unchanged):
+    with sk.Mesh(2, dry_run=True):
+        ours().to_zarr("stage.zarr")
+        kept = zarr.open_group("stage.zarr")["sst"]
+        with pytest.raises(sk.PlanError, match="no values"):
+            kept[0]
+    with pytest.raises(sk.PlanError, match="dry run that has ended"):
+        kept[0]
+
+
+def test_an_old_file_is_mapped_for_reading_whatever_the_default(unchanged):
+    with sk.Mesh(2, dry_run=True):
+        arrays = np.memmap("old.npy"), np.memmap("old.npy", "u1", "r+", 1)
+    assert [x.tobytes() for x in arrays] == [b"old", b"ld"]
+    with pytest.raises(ValueError, match="read-only"):
+        arrays[0][0] = 1

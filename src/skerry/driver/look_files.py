@@ -117,11 +117,14 @@ class Files:
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
         self.reports = Reports()
+        self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
         self._drafts: set[str] = set()  # of those, what it stamps only if that is renamed
         self._temporary: set[str] = set()  # folders that nobody else knows of
         self._emptied: set[str] = set()  # files that were there already, but had nothing to lose
         self._linked: set[object] = set()  # old files, by inode, that a program has given new names
+        self._parents: set[str] = set()  # folders that were made only to hold an imagined store
+        self._remade: set[str] = set()  # folders that were removed and made again in pretence
         self._copies: dict[str, str] = {}
         self._folder: str | None = None  # that has those
         self._numbers = itertools.count()
@@ -140,6 +143,36 @@ class Files:
             beneath = [x for x in list(self.removed) if x.startswith(f"{path}/")]
             self.removed.difference_update(_upwards(path), beneath)
         return was_removed
+
+    def imagined_at(self, path: Any) -> Any:
+        """The store that the job is to find there. A block is left to find its last output."""
+        if not (self.written and (place := _resolved(path, follow=True))):
+            return None
+        is_new = not os.path.lexists(place) or place in self.unwanted
+        return self.written.get(f"{place}/") if self.explains or is_new else None
+
+    def make_folders(self, within: str | None = None) -> None:
+        """A job may rename or remove a new store that it has only pretended to write, or put a note
+        in it. For that it gets an empty folder, until the look ends."""
+        for root in [x for x in list(self.written) if x.startswith("/") and self.pretends]:
+            if within is None or f"{within}/".startswith(root):
+                for path in reversed(list(_upwards(root[:-1]))):
+                    if not os.path.lexists(path) and not _is_in_zarr(path):
+                        with _unguarded(), contextlib.suppress(OSError):
+                            os.mkdir(path)
+                            self.made[path] = _EMPTY
+                            (self.unwanted if f"{path}/" == root else self._parents).add(path)
+
+    def imagine(self, path: str) -> None:
+        """A file that was only planned is an empty private copy, to be renamed or removed."""
+        if not self._exists(path):
+            with _unguarded():
+                os.close(os.open(self._new_copy(path), os.O_CREAT, 0o600))
+
+    def _move_imagined(self, old: str, new: str | None) -> None:
+        for root in [x for x in list(self.written) if x.startswith(f"{old}/")]:
+            if (store := self.written.pop(root, None)) and new:
+                self.written[new + root[len(old) :]] = store
 
     def _is_own(self, path: str) -> bool:
         """A real job may have put files of its own in the look's folder."""
@@ -184,6 +217,7 @@ class Files:
     def forget_own(self) -> None:
         """A real job may now put its output there."""
         self.made.clear()
+        self.written.clear()
         self._emptied.clear()
         self._temporary.clear()
 
@@ -213,6 +247,9 @@ class Files:
                 with contextlib.suppress(OSError):
                     if all(map(self._is_as_left, _downwards(root))):
                         self._remove_own(root)
+            for path in sorted(self._parents & self.made.keys(), reverse=True):
+                with contextlib.suppress(OSError):
+                    os.rmdir(path)
             for path, is_true in reports.items():
                 if is_true and path in self._copies and not self.is_removed(path):
                     shutil.copyfile(self._copies[path], path)
@@ -250,6 +287,8 @@ class Files:
         """None also for a cache, which its package must keep in order, until the look has begun to
         pretend. After that, the real job could be given the look's results."""
         name = _resolved(path, folder, follow)
+        if name and self.written:
+            self.make_folders(name)
         is_cache = name and "/.cache/" in f"{name}/" and name not in self._copies
         return None if is_cache and not self.has_pretended else name
 
@@ -260,16 +299,13 @@ class Files:
             if (source := self._resolved(names[0])) and self.is_spared(source):
                 self._linked.add(_inode(source))
             act, names = "create", names[1:]
-        is_vouched = act == "open" and flags & _VOUCHING == _VOUCHING
-        paths = [self._resolved(x, follow=act == "open" and not is_vouched) for x in names]
+        if act == "open" and flags & _VOUCHING == _VOUCHING:
+            return self._accept(names)
+        paths = [self._resolved(name, follow=act == "open") for name in names]
         if not (known := [path for path in paths if path]):
             return True
         path, exists = known[-1], os.path.lexists(known[-1])
-        if is_vouched:
-            self.made[path] = None
-            self.removed.difference_update(_upwards(path))
-            self._copies.pop(path, None)
-        elif act == "open":
+        if act == "open":
             if copy := self._copy_for_program(path, flags):
                 return copy
         elif act == "create":
@@ -281,10 +317,22 @@ class Files:
         elif any(map(self._is_kept, known)):
             return self._spare_from_program(act, known, flags)
         if len(known) == 2:
-            self.made.update(dict.fromkeys(self._moved(*known)))
+            self._note_moved_by_program(*known)
         elif act != "remove" and not exists:
             self.made[path] = None
         return True
+
+    def _accept(self, paths: list[str]) -> bool:
+        """The record within the process that has these files has vouched for them."""
+        for path in paths:
+            self.made[path] = None
+            self.removed.difference_update(_upwards(path))
+            self._copies.pop(path, None)
+        return True
+
+    def _note_moved_by_program(self, old: str, new: str) -> None:
+        self._note_moved(old, new, stamps := self._moved(old, new))
+        self.made.update(dict.fromkeys(stamps.keys() - self.unwanted))
 
     def _copy_for_program(self, path: str, flags: int) -> str | None:
         """None if it may open the file itself."""
@@ -351,6 +399,9 @@ class Files:
             weakref.finalize(self, _remove_folder, self._folder, os.getpid())
         self._copies[path] = os.path.join(self._folder, str(next(self._numbers)))
         return self._copies[path]
+
+    def has_gone(self, path: str) -> bool:
+        return self.is_removed(path) and path not in self._copies and path not in self._remade
 
     def _exists(self, path: str) -> bool:
         return path in self._copies or (os.path.lexists(path) and not self.is_removed(path))
@@ -454,7 +505,8 @@ class Files:
     def remove(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
         place = self._resolved(path, kwargs.get("dir_fd"))
         if not (place and (self.is_spared(place) or self._is_kept(place)) and _caller() == "job"):
-            return original(path, *args, **kwargs)
+            original(path, *args, **kwargs)
+            return self._move_imagined(place, None) if place else None
         if place not in self._copies and not os.path.lexists(place):
             raise _error(errno.ENOENT, path)
         if _is_folder(place) != (original.__name__ == "rmdir"):
@@ -471,6 +523,8 @@ class Files:
             raise _error(errno.ENOTEMPTY, path)
 
     def _note_removed(self, place: str) -> None:
+        self._move_imagined(place, None)
+        self._remade.discard(place)
         if os.path.lexists(place):
             self.removed.add(place)
             self.made.pop(place, None)
@@ -493,7 +547,7 @@ class Files:
     def mkdir(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
         if not (place := self._spared(path, kwargs.get("dir_fd"))) or self._exists(place):
             return original(path, *args, **kwargs)
-        return None
+        return self._remade.add(place)
 
     def symlink(self, original: Function, src: Any, dst: Any, *args: Any, **kwargs: Any) -> Any:
         return self.mkdir(functools.partial(original, src), dst, *args, **kwargs)
@@ -522,6 +576,8 @@ class Files:
             is_true = (was := old + path[len(new) :]) in self._true and not self.has_pretended
             (self._true.add if is_true else self._true.discard)(path)
             (self._late.add if was in self._late else self._late.discard)(path)
+            (self.unwanted.add if was in self.unwanted else self.unwanted.discard)(path)
+        self._move_imagined(old, new)
         self.made.update(stamps)
 
     def _rename_in_pretence(self, old: str, new: str, moves: bool, src: Any, dst: Any) -> None:
@@ -535,6 +591,7 @@ class Files:
                 shutil.copyfile(source, self._new_copy(new))
             else:
                 self.restore(new)
+                self._move_imagined(old, new)
             if moves and self.is_spared(old):
                 self._note_removed(old)
                 moves = False
@@ -650,6 +707,32 @@ def initialise(
     files.open_in_c(opened, *args, **kwargs) if files else opened(*args, **kwargs)
 
 
+def map_file(here: "_Here", original: Function, kind: type, /, *args: Any, **kwargs: Any) -> Any:
+    """`np.memmap` opens for writing unless told not to. An old file gives a read-only array."""
+    call = dict(zip(("filename", "dtype", "mode"), args, strict=False)) | kwargs
+    if call.get("mode", "r+") in ("r+", "readwrite") and (files := here()):
+        path = _resolved(call.get("filename"), follow=True)
+        if path and files.is_spared(path):
+            if len(args) > 2:
+                args = *args[:2], "r", *args[3:]
+            else:
+                kwargs["mode"] = "r"
+    return original(kind, *args, **kwargs)
+
+
+def find(here: "_Here", original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
+    """A job that asks whether its output exists is told what it has pretended, so that it goes the
+    way that it really would. Libraries, and a block's own lines, are told the truth."""
+    files = here()
+    if files and files.pretends and (files.written or files.removed) and not _is_ours.get():
+        asker = sys._getframe(2)
+        if asker is users_frame() and asker not in files.reports.blocks:
+            place = _resolved(path, follow=True) or ""
+            if (is_planned := f"{place}/" in files.written) or files.has_gone(place):
+                return is_planned
+    return original(path, *args, **kwargs)
+
+
 _Here = Callable[[], Files | None]
 # By module and name. The last few of `open` are the copies that those modules have made of it.
 WRAPPED: list[tuple[str, str, Function]] = [
@@ -674,7 +757,9 @@ def listen(here: _Here) -> None:
     """Python cannot take such a hook away again, so it must be quick."""
 
     def hook(event: str, arguments: Sequence[Any]) -> None:
-        if event in _EVENTS and (event != "open" or arguments[2] & WRITING):
+        if event == "shutil.rmtree" and not _is_ours.get() and (files := here()):
+            files.make_folders(_resolved(arguments[0]) or "")
+        elif event in _EVENTS and (event != "open" or arguments[2] & WRITING):
             files = None if _is_ours.get() else here()
             if files:
                 files.audit(event, arguments)

@@ -19,6 +19,7 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar, copy_context
 from importlib import import_module
 from importlib.machinery import SourceFileLoader
+from pathlib import Path
 from types import ModuleType
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -65,13 +66,14 @@ class Look:
         within = outer if kind == "block" and outer and outer.explains else None
         self.meshes: list[Mesh] = within.meshes if within else []  # made while explaining
         self.made_up: list[bool] = outer.made_up if outer else []  # has an item if zeros were read
-        self.written: dict[str, Any] = outer.written if outer else {}  # imagined stores, by place
         self.made: dict[str, Any] = outer.made if outer else {}  # new places that it really wrote
         # A block's files outlast an explanation within it, which has a record of its own.
         self.owns_files = not (outer and outer.is_open and (outer.explains or kind == "block"))
         self.files: look_files.Files = (
             outer.files if outer and not self.owns_files else look_files.Files(self.explains)
         )
+        if outer and outer.is_open and self.owns_files:
+            self.files.written.update(outer.files.written)
         self.launcher: Launcher = (
             outer.launcher if outer and not self.owns_files else Launcher(self.files)
         )
@@ -296,6 +298,14 @@ def _guard_files_and_programs() -> None:
                 _wrap(pool, method, _submit)
     if openers := getattr(sys.modules.get("numpy.lib._datasource"), "_FileOpeners", None):
         _wrap(openers, "__getitem__", _numpys_opener)
+    if hasattr(stores := sys.modules.get("zarr.storage._common"), "make_store"):
+        _wrap(stores, "make_store", _zarrs_store)
+    if memmap := getattr(sys.modules.get("numpy"), "memmap", None):
+        _wrap(memmap, "__new__", functools.partial(look_files.map_file, _files_here))
+    owner: Any
+    for owner, name in (os.path, "exists"), (os.path, "isdir"), (Path, "exists"), (Path, "is_dir"):
+        if name in vars(owner):
+            _wrap(owner, name, functools.partial(look_files.find, _files_here))
     unaudited = []
     for module, name, guard in look_files.WRAPPED:
         if hasattr(owner := sys.modules.get(module), name) and (owner, name) not in _originals:
@@ -356,6 +366,14 @@ def _may_be_users(name: str) -> bool:
 def _numpys_opener(original: Callable[..., Any], openers: Any, extension: str | None) -> Any:
     """`savetxt` keeps its own reference to `open`."""
     return original(openers, extension) if extension else open
+
+
+def _zarrs_store(original: Callable[..., Any], store_like: Any, *args: Any, **kwargs: Any) -> Any:
+    path = store_like.root if type(store_like).__name__ == "LocalStore" else store_like
+    files = _files_here()
+    if files and files.pretends and (imagined := files.imagined_at(path)):
+        return imagined.reopened()
+    return original(store_like, *args, **kwargs)
 
 
 class _Latecomers:
@@ -459,7 +477,10 @@ def _spawning(original: Callable[..., int], /, *args: Any, **kwargs: Any) -> Any
 
 def _watching(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     call = functools.partial(copy_context().run, _marking, start, *args, **kwargs)
-    return look.launcher.run(call) if (look := here()) and _files_here() else call()
+    if not ((look := here()) and (files := _files_here())):
+        return call()
+    files.make_folders()
+    return look.launcher.run(call)
 
 
 def _marking(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:

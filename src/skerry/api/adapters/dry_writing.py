@@ -20,7 +20,7 @@ from skerry.driver import look_remote, looks
 from skerry.errors import PlanError
 from skerry.io.formats import zarrs
 
-_TOO_LATE = "this write comes from a dry run, so nothing would be written"
+_TOO_LATE = "this comes from a dry run that has ended, so nothing would be written, or read"
 
 
 def unless_looking(wrapper: Function) -> Function:
@@ -111,19 +111,20 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
 
     place = read_only_place(call["store"], call["storage_options"])
     root = zarrs.location(type(place)(place.store))
-    store = look.written.get(root) or Imagined(place.store)
+    store = look.files.written.get(root) or Imagined(place.store)
     # The script may go on to read a new store of its own data, and that destroys nothing.
     path = zarrs.location(place).rstrip("/")
     if is_removed := look.files.restore(path):
         zarrs.sync(store.delete_dir(place.path))
-    is_planned = arrays or look.made_up or root in look.written or is_removed
+    is_planned = arrays or look.made_up or root in look.files.written or is_removed
     if not is_planned and _may_write_store(look, call, place, store):
         with look_remote.allowed():
             return original(**call)
     _begin_pretending(look, arrays, place)
     if arrays and path in look.files.made and not are_read_from(arrays, f"{path}/"):
         look.files.unwanted.add(path)  # It was the job's template.
-    look.written[root], store.check = store, functools.partial(_check_is_planned, look)
+    look.files.written[root], store.check = store, functools.partial(_check_is_planned, look)
+    store.lacks_values |= bool(arrays)
     if call["mode"] == "w":
         refuse_to_clear_a_source(arrays, place / (call["group"] or ""))
     target = type(place)(store, place.path) if place.path else store
@@ -145,6 +146,8 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
             end_change()
     _begin_pretending(look, arrays, path)
     look.files.restore(real)
+    if is_named:
+        look.files.imagine(real)
     if arrays and real in look.files.made and not are_read_from(arrays, f"{real}/"):
         look.files.unwanted.add(real)
 
