@@ -82,6 +82,9 @@ A sixth reading [found these](reading-looking-again.md):
 - A pool's task, a thread or a fork that the look had left unfinished went on to write for real, with made-up zeros. It is now refused old files.
 - A cache on disk, such as joblib's, kept zeros for the real run, in `.cache` or because its drafts were renamed unseen. A block left its empty "done" markers.
 - Only those files of a download that had been read were kept, so a real run that found the folder summed one month of twelve. Input is now kept whole.
+- A forked child that left the block, as by `sys.exit`, ended it for its parent too, whose removals were then real.
+- Real writes were swallowed after a look: what was printed, if it had pointed `sys.stdout` at an old file, and what went to a descriptor or a
+  `memmap` whose new file it had removed. Printing now goes on in the real file, and a file that is still open for writing stays.
 - `os.posix_spawn` with a file to open hung for ever, as it keeps the interpreter's lock. It is refused.
 
 It also mended work that had run at 212931b. A job may reopen, consolidate, annotate, rename or remove the store that it has only planned, and

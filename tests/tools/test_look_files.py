@@ -933,3 +933,56 @@ def test_an_old_file_is_mapped_for_reading_whatever_the_default(unchanged):
     assert [x.tobytes() for x in arrays] == [b"old", b"ld"]
     with pytest.raises(ValueError, match="read-only"):
         arrays[0][0] = 1
+
+
+def test_a_report_does_not_replace_what_a_real_job_has_written_since(folder):
+    with subprocess.Popen("sh", stdin=PIPE) as real, sk.Mesh(2, dry_run=True):
+        Path("old.txt").write_text("report")
+        real.communicate(b"printf real > old.txt")
+    assert Path("old.txt").read_text() == "real"
+
+
+def test_what_is_printed_after_a_look_reaches_the_file_that_it_opened(mesh, folder, monkeypatch):
+    explained(lambda: monkeypatch.setattr(sys, "stdout", open("old.txt", "w")))  # noqa: SIM115
+    with sys.stdout:
+        print("er")
+    monkeypatch.setattr(sys, "stdout", sys.__stdout__)
+    assert Path("old.txt").read_text() == "older\n"
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_new_file_that_is_still_being_written_is_not_removed(mesh, folder, look):
+    kept = []
+
+    def job():
+        planned()
+        kept.extend(
+            [os.open("raw", os.O_WRONLY | os.O_CREAT), np.memmap("map", mode="w+", shape=1)]
+        )
+
+    look(job)
+    with open(kept[0], "w") as file:
+        file.write("real")
+    kept[1][0] = 7
+    assert (Path("raw").read_text(), Path("map").read_bytes()) == ("real", b"\7")
+
+
+def test_a_forked_child_that_leaves_the_block_does_not_end_it(unchanged):
+    script = """if True:
+        import os, sys, skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            os.fork() or sys.exit()
+            os.wait()
+            os.remove("old.txt")
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_a_block_that_is_never_left_still_delivers_its_report(folder):
+    script = """if True:
+        import pathlib, skerry as sk
+        sk.Mesh(2, dry_run=True).__enter__()
+        pathlib.Path("old.txt").write_text("new")
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert Path("old.txt").read_text() == "new"

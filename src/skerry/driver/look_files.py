@@ -76,13 +76,14 @@ class Reports:
         self.blocks: list[FrameType] = []  # the code that has each `with`
         self.is_cut_short = False  # by a read or an error, so that they may be only half written
         self._has_counts: dict[str, bool] = {}  # by path
+        self._last: dict[str, object] = {}  # the stamps of the last ones, as the block found them
         self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
         self._is_counted = False
 
     def add(self, path: str, mode: str) -> bool:
         """Returns whether the file that the caller is opening is a report."""
         if is_report := mode in ("w", "wt") and users_frame() in self.blocks:
-            self._has_counts[path] = self._is_counted
+            self._has_counts[path], self._last[path] = self._is_counted, _stamp(path)
         return is_report
 
     def watch(self, handle: Any, path: str) -> None:
@@ -96,10 +97,10 @@ class Reports:
         return {path for handle, path in list(self._handles.items()) if not _is_closed(handle)}
 
     def verdicts(self, is_all_true: bool) -> dict[str, bool]:
-        """Whether each is to replace the last one."""
-        unfinished = self._unfinished()
+        """Whether each is to replace the last one. It never replaces what has come there since."""
+        barred = self._unfinished() | {x for x, last in self._last.items() if _stamp(x) != last}
         return {
-            path: (has_counts or is_all_true) and not (self.is_cut_short or path in unfinished)
+            path: (has_counts or is_all_true) and not (self.is_cut_short or path in barred)
             for path, has_counts in self._has_counts.items()
         }
 
@@ -237,12 +238,9 @@ class Files:
         self.reports.blocks.clear()
         reports = self.reports.verdicts(not (self.has_pretended or self._warned or self.removed))
         with _unguarded():
-            for handle, path in list(self._handles.items()):
-                if handle is sys.stdout or handle is sys.stderr:  # There is more to print.
-                    going.difference_update(_upwards(path))
-                elif path in self._copies or not going.isdisjoint(_upwards(path)):
-                    with contextlib.suppress(Exception):
-                        handle.close()
+            self._close_handles(going)
+            for path in _being_written() if going else ():
+                going.difference_update(_upwards(path))
             for root in sorted(going):
                 with contextlib.suppress(OSError):
                     if all(map(self._is_as_left, _downwards(root))):
@@ -258,12 +256,24 @@ class Files:
             if self._folder:
                 shutil.rmtree(self._folder, ignore_errors=True)
 
+    def _close_handles(self, going: set[str]) -> None:
+        """Those of private copies, and of files that are `going`, which it may yet spare."""
+        for handle, path in list(self._handles.items()):
+            if handle is sys.stdout or handle is sys.stderr:  # There is more to print.
+                going.difference_update(_upwards(path))
+                if path in self._copies:
+                    _go_on_in(path, handle)
+            elif path in self._copies or not going.isdisjoint(_upwards(path)):
+                with contextlib.suppress(Exception):
+                    handle.close()
+
     def _untrue(self) -> set[str]:
         """The files that followed a pretence, which must go even if their folder stays. Of a
         block's, that is only the empty ones, which tell the real job that its work is done."""
         files = {x for x in list(self._late) if os.path.isfile(x) and not _is_in_zarr(x)}
-        in_use = {path for handle, path in list(self._handles.items()) if not _is_closed(handle)}
-        return files if self.explains else {x for x in files - in_use if _stamp(x) == _EMPTY}
+        if self.explains or not files:
+            return files
+        return {x for x in files - _being_written() if _stamp(x) == _EMPTY}
 
     def _remove_own(self, root: str) -> None:
         """One at a time, since a real job may be arriving. What is left keeps its folders.
@@ -822,6 +832,23 @@ def users_frame() -> FrameType | None:
         if not (is_library or "-packages/" in frame.f_code.co_filename):
             return frame
     return None
+
+
+def _being_written() -> set[str]:
+    """The files that this process has open for writing, however it has opened them."""
+    paths = set()
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if os.lstat(link := f"/proc/self/fd/{name}").st_mode & stat.S_IWUSR:
+                paths.add(os.readlink(link))
+    return paths
+
+
+def _go_on_in(path: str, handle: Any) -> None:
+    """What is printed after the look is added to the real file, as a log's lines are."""
+    with contextlib.suppress(OSError, ValueError), open(path, "ab") as real:
+        handle.flush()
+        os.dup2(real.fileno(), handle.fileno(), os.get_inheritable(handle.fileno()))
 
 
 def _is_closed(handle: Any) -> bool:

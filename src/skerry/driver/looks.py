@@ -15,6 +15,7 @@ import os
 import subprocess
 import sys
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar, copy_context
 from importlib import import_module
@@ -80,6 +81,7 @@ class Look:
         self.is_inherited = False  # from a parent process, in which it may still be open
         self.began = next_serial()
         self._ended = mmap.mmap(-1, 1)  # which forked processes share
+        self._pid = os.getpid()
 
     @property
     def explains(self) -> bool:
@@ -95,6 +97,8 @@ class Look:
         return self.kind == "script" or not self._ended[0]
 
     def end(self) -> None:
+        if os.getpid() != self._pid:  # A forked process leaves the block only for itself.
+            self._ended = mmap.mmap(-1, 1)
         self._ended[0] = 1
 
 
@@ -567,6 +571,15 @@ def _after_fork() -> None:
     _tell_children()
 
 
+def _finish_blocks() -> None:
+    """One that was entered and never left would say nothing of its reports."""
+    for look in reversed([look for look in _open if look.kind == "block"]):
+        _finish(look)
+
+
+# Python calls the last first, and the private copies must not have been removed by then.
+weakref.finalize(Look, int)
+atexit.register(_finish_blocks)
 os.register_at_fork(after_in_child=_after_fork)
 if _of_process:
     _guard_files_and_programs()
