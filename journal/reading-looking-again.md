@@ -13,3 +13,18 @@ asyncio's subprocesses, h5netcdf, gsw and a new Icechunk repository.
 
 A script that writes NumPy's data over an old NetCDF file through xarray, and opens it again, finds the old file, after a warning. So does a block that
 reopens an old Zarr store that it has planned to replace.
+An empty folder that an explained function has made is removed, so a real run that has cached its name fails, with `FileNotFoundError`.
+
+## Whether the tests can fail
+
+28 guards were broken, one at a time, and the test of each was run. 22 failed. Three more passed only because a later guard does the same work, and fail on
+the source from before their fix: those on `atexit`, on a zip file, and on a program's own environment. The other three pass there too:
+
+- `test_but_not_change_what_a_real_job_has_put_there_since` and `test_a_program_that_starts_after_a_look_is_not_marked` show that a fix does not go too far.
+- `test_zarrs_own_thread_serves_a_real_job_though_a_look_started_it` holds with or without its guard, since each of zarr's tasks has its caller's context.
+
+## Changed tests
+
+`test_a_daemon_may_write_once_the_command_that_started_it_has_ended` asked for the very write that
+`a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing` forbids. It now asks that the daemon may make a new file, and is told why it may change no old one.
+What it used to ask is the case `a_server_that_a_look_has_started_may_write_for_a_real_job`.

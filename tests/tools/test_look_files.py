@@ -840,6 +840,20 @@ def test_a_look_stops_the_clients_that_hand_work_to_another_machine(mesh, folder
     assert is_reached == (name == "curl") == ("could change files elsewhere" not in ends[0].stderr)
 
 
+def test_but_not_those_that_serve_a_real_mesh(folder):
+    """Slurm's launcher says `subprocess.run`. So does this, in a module of ours."""
+    os.symlink(shutil.which("bash"), "sbatch")
+    with socket.create_server(("127.0.0.1", 0)) as server, sk.Mesh(2, dry_run=True):
+        command = ["./sbatch", "-c", f"echo > /dev/tcp/127.0.0.1/{server.getsockname()[1]}"]
+        names = {"__name__": "skerry.cluster.remote.slurm.job", "run": subprocess.run}
+        exec(f"run({command}, check=True)", names)
+
+
+def test_a_pool_may_be_given_popen_itself(unchanged):
+    with ThreadPoolExecutor(1) as pool, sk.Mesh(2, dry_run=True):
+        assert pool.submit(subprocess.Popen, ["rm", "old.txt"]).result().wait() == 0
+
+
 def test_a_spawn_that_would_open_a_file_is_refused_and_does_not_hang(unchanged):
     script = """if True:
         import os, skerry as sk
@@ -878,10 +892,10 @@ def renamed_into_place():
 
 
 def used_and_removed():
-    for _ in range(2):
+    for clear in shutil.rmtree, lambda path: os.system(f"rm -r {path}"), shutil.rmtree:
         ours().to_zarr("stage.zarr")
         reopened("stage.zarr")
-        shutil.rmtree("stage.zarr")
+        clear("stage.zarr")
         assert not os.path.exists("stage.zarr")
 
 

@@ -328,7 +328,9 @@ class Files:
             return self._spare_from_program(act, known, flags)
         if len(known) == 2:
             self._note_moved_by_program(*known)
-        elif act != "remove" and not exists:
+        elif act == "remove":
+            self._move_imagined(path, None)
+        elif not exists:
             self.made[path] = None
         return True
 

@@ -203,7 +203,8 @@ def _judge(files: Files, thread: int, act: str, paths: list[str], flags: int) ->
     if act == "connect":
         if (name := _name_of(thread)) in _CLIENTS:
             _tell(
-                thread, f"{name} could change files elsewhere, so a dry run or sk.explain stops it"
+                thread,
+                f"{name} could change files elsewhere. Run it outside the dry run or explain",
             )
             raise OSError(errno.EPERM, "refused")
         return True

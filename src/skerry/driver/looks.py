@@ -464,9 +464,10 @@ def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) 
     if (look := here()) and look.is_open and len(args) < 12:  # or `env` is among `args`
         given = kwargs.get("env")
         kwargs["env"] = {**(os.environ if given is None else given), _VARIABLE: look.kind}
-    if (starter := sys._getframe(2).f_globals.get("__name__", "")).startswith("skerry."):
+    if look_files.is_librarys_own():  # such as `sbatch`, for a real mesh that a block opens
         return original(*args, **kwargs)
     # Ray's own processes will go on to run real meshes.
+    starter = sys._getframe(2).f_globals.get("__name__", "")
     return (_marking if starter.startswith("ray.") else _watching)(original, *args, **kwargs)
 
 
