@@ -85,10 +85,11 @@ A sixth reading [found these](reading-looking-again.md):
 - A forked child that left the block, as by `sys.exit`, ended it for its parent too, whose removals were then real.
 - Real writes were swallowed after a look: what was printed, if it had pointed `sys.stdout` at an old file, and what went to a descriptor or a
   `memmap` whose new file it had removed. Printing now goes on in the real file, and a file that is still open for writing stays.
+- A NetCDF file that the look had closed kept its number, so a later write through it went to the next file to be opened. It now raises.
 - `os.posix_spawn` with a file to open hung for ever, as it keeps the interpreter's lock. It is refused.
 
 It also mended work that had run at 212931b. A job may reopen, consolidate, annotate, rename or remove the store that it has only planned, and
-`os.path.exists` in the job's own functions agrees with what was pretended. `np.memmap` with its default mode maps an old file read-only.
+`os.path.exists` in the job's own functions agrees with what was pretended. A small NetCDF input that it makes again goes to a private copy, which it then reads. `np.memmap` with its default mode maps an old file read-only.
 `Dataset` and `File` keep their classes, as only their `__init__` is wrapped; a build of netCDF4 whose class cannot be changed still gets a stand-in.
 A block's own report replaces the last one, under the conditions in docs/explain.md.
 
@@ -105,7 +106,11 @@ Still open:
   `concurrent.futures`, `multiprocessing` and joblib are not affected, since the look goes with each task.
 - Programs are unwatched before Linux 5.9, and outside `skerry explain` if `os.exec*`, Ray, a C library or a spawned child that has not imported Skerry starts them.
   Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. Changes of modes and times are real.
-- New files of a block, of a child process, of a C library, of an import and of `tempfile` stay. A file that was open for writing before the look is really written to.
+- New files of a block, of a child process, of a C library, of an import and of `tempfile` stay.
+- **A file that was open for writing before the look** is really written to, with zeros under `past_reads`. A write to a mapping makes no call that could be held, and
+  swapping descriptors for copies would swallow the writes of real threads and logs, as descriptors belong to the whole process.
+- A real run that has cached the name of a folder that its explanation made finds it gone. Keeping it would break the promise that an explanation leaves nothing.
+- A block that reopens an old store that it has planned to replace finds the old one, since its own code may want the last output's values. An explanation finds the planned one.
 
 ## Cost
 
@@ -135,4 +140,6 @@ even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is wri
 `explaining_a_script_leaves_its_last_output_alone`, `a_dry_run_appends_nothing` and `another_client_of_s3_deletes_nothing_in_a_look` in
 `tests/io/formats/cases_files.py`.
 Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
-`a_job_that_a_look_hands_to_a_running_server_writes_nothing` and `a_server_that_a_look_has_started_may_write_for_a_real_job`.
+`a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
+`a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
+`a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

@@ -9,12 +9,6 @@ Thirty ordinary scripts were run under `skerry explain` at 212931b, and now unde
 `copytree`, tar and zip archives, file locks, `shelve`, shared memory, managers, a Dask client, Numba's cache, matplotlib, signal handlers, git, gcc,
 asyncio's subprocesses, h5netcdf, gsw and a new Icechunk repository.
 
-## What still differs from 212931b
-
-A script that writes NumPy's data over an old NetCDF file through xarray, and opens it again, finds the old file, after a warning. So does a block that
-reopens an old Zarr store that it has planned to replace.
-An empty folder that an explained function has made is removed, so a real run that has cached its name fails, with `FileNotFoundError`.
-
 ## Whether the tests can fail
 
 28 guards were broken, one at a time, and the test of each was run. 22 failed. Three more passed only because a later guard does the same work, and fail on

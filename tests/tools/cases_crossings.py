@@ -321,6 +321,38 @@ def a_server_that_a_look_has_started_may_write_for_a_real_job():
     assert Path("old.txt").read_text() == "real", "it was refused"
 
 
+@known_bug
+@case("lost", seconds=60)
+def a_file_that_was_open_before_a_look_gets_no_zeros():
+    """Cause: only openings are judged. Fix: none, as a real thread may be writing to it too."""
+    np.save("totals.npy", np.ones(4))
+    totals = np.load("totals.npy", mmap_mode="r+")
+    with sk.Mesh(1), contextlib.suppress(*REFUSALS):
+        sk.explain(lambda: np.copyto(totals, sk.ones(4).to_numpy()), past_reads=True, show=False)
+    assert np.load("totals.npy").all(), "the last output has gone"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_folder_that_an_explained_job_remembers_is_there_for_the_real_run():
+    """Cause: an explanation removes what it has made. Fix: none that leaves nothing behind."""
+    make = functools.cache(lambda: os.mkdir("results"))
+    with sk.Mesh(1):
+        sk.explain(make, show=False)
+    make()
+    assert os.path.isdir("results"), "the real run has no folder to write to"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_block_that_has_planned_to_replace_a_store_finds_the_new_one():
+    """Cause: a block is left to read its last output. Fix: a way to say which is meant."""
+    xr.Dataset({"sst": ("x", np.ones(4))}).to_zarr("stage.zarr")
+    with sk.Mesh(1, dry_run=True):
+        xr.Dataset({"salt": ("x", sk.ones(4))}).to_zarr("stage.zarr", mode="w")
+        assert "salt" in xr.open_zarr("stage.zarr", **SKERRY), "it has found the old one"
+
+
 @case("promise", seconds=60)
 def a_report_that_a_block_writes_replaces_the_last_one():
     """It is written by the block's own lines, and not by the job."""

@@ -922,6 +922,37 @@ def test_a_job_may_go_on_with_a_store_that_it_has_only_planned(mesh, unchanged, 
     look(job)
 
 
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_job_that_makes_its_own_input_again_finds_the_new_one(mesh, unchanged, look):
+    def job():
+        (larger := xr.Dataset({"salt": ("y", np.ones(9))})).to_netcdf("old.nc")
+        assert xr.load_dataset("old.nc").equals(larger)
+        with xr.open_dataset("old.nc", chunks={}, chunked_array_type="skerry") as opened:
+            assert (opened.salt + 1).data.shape == (9,)
+
+    look(job)
+
+
+def test_and_the_real_run_may_go_on_reading_that(mesh, unchanged):
+    @functools.cache
+    def grid():
+        DATASET.to_netcdf("old.nc")
+        return xr.open_dataset("old.nc")
+
+    explained(grid)
+    with grid():
+        assert grid().equals(DATASET)
+
+
+def test_a_netcdf_file_that_a_look_has_closed_does_not_write_to_the_next_one(folder):
+    DATASET.to_netcdf("other.nc")
+    with sk.Mesh(2, dry_run=True):
+        kept = netCDF4.Dataset("old.nc", "a")
+    with netCDF4.Dataset("other.nc", "a"), pytest.raises((RuntimeError, AttributeError)):
+        kept["sst"][:] = 7
+    assert xr.load_dataset("other.nc").equals(DATASET)
+
+
 def test_or_with_a_netcdf_file(mesh, unchanged):
     def job():
         for name in "old.nc", "new.nc":

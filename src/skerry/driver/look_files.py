@@ -127,6 +127,7 @@ class Files:
         self._parents: set[str] = set()  # folders that were made only to hold an imagined store
         self._remade: set[str] = set()  # folders that were removed and made again in pretence
         self._copies: dict[str, str] = {}
+        self._input_copies: set[str] = set()  # which a real job may go on reading, if they are open
         self._folder: str | None = None  # that has those
         self._numbers = itertools.count()
         self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
@@ -166,9 +167,19 @@ class Files:
 
     def imagine(self, path: str) -> None:
         """A file that was only planned is an empty private copy, to be renamed or removed."""
-        if not self._exists(path):
+        if path and not self._exists(path):
             with _unguarded():
                 os.close(os.open(self._new_copy(path), os.O_CREAT, 0o600))
+
+    def copy_to_write(self, path: str, size: int, mode: str) -> str | None:
+        """For true values. None if there would be too many."""
+        if size <= _MOST_COPIED:
+            with _unguarded(), contextlib.suppress(PlanError):
+                copy = self._copy_for(path, path, "w" if mode == "w" else "a")
+                self.made[copy] = None
+                self._input_copies.add(copy)
+                return copy
+        return None
 
     def _move_imagined(self, old: str, new: str | None) -> None:
         for root in [x for x in list(self.written) if x.startswith(f"{old}/")]:
@@ -266,6 +277,7 @@ class Files:
             elif path in self._copies or not going.isdisjoint(_upwards(path)):
                 with contextlib.suppress(Exception):
                     handle.close()
+                    _forget_numbers(handle)
 
     def _untrue(self) -> set[str]:
         """The files that followed a pretence, which must go even if their folder stays. Of a
@@ -469,7 +481,9 @@ class Files:
             copy = self._copy_for(path, file, "w" if mode[:1] in "wx" else "a")
             _vouch(copy)
             kwargs |= dict.fromkeys(names, copy)
-            self._handles[handle := original(*[copy][: len(args)], *args[1:], **kwargs)] = path
+            handle = original(*[copy][: len(args)], *args[1:], **kwargs)
+        if not (is_read and copy in self._input_copies):
+            self._handles[handle] = path
         return handle
 
     def open_database(self, original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
@@ -851,6 +865,15 @@ def _go_on_in(path: str, handle: Any) -> None:
     with contextlib.suppress(OSError, ValueError), open(path, "ab") as real:
         handle.flush()
         os.dup2(real.fileno(), handle.fileno(), os.get_inheritable(handle.fileno()))
+
+
+def _forget_numbers(group: Any) -> None:
+    """netCDF4 would go on using a closed file's number, which the next file to be opened gets."""
+    if hasattr(type(group), "_grpid"):
+        for part in (*group.variables.values(), *group.dimensions.values(), group):
+            type(part)._grpid.__set__(part, -1)
+        for inner in group.groups.values():
+            _forget_numbers(inner)
 
 
 def _is_closed(handle: Any) -> bool:

@@ -131,9 +131,16 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
     return original(**call | {"store": target, "storage_options": None})
 
 
+def _copy_for_input(look: looks.Look, path: str, call: Any) -> str | None:
+    """A job that makes its own input again must then find the new one."""
+    if look.made_up or call.get("multifile") or not call["compute"]:
+        return None
+    return look.files.copy_to_write(path, next(iter(call.values())).nbytes, call["mode"])
+
+
 def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any]) -> Any:
     """How NetCDF is written depends on the file, so a plan ends here as it does at a read."""
-    path = call["filepath" if "filepath" in call else "path_or_file"]
+    path = call[keyword := "filepath" if "filepath" in call else "path_or_file"]
     is_named = isinstance(path, (str, os.PathLike))  # or else the job has opened it itself
     if path is None or not (arrays or look.made_up or is_named or look.explains):
         return original(**call)
@@ -144,10 +151,11 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
             return original(**call)
         finally:
             end_change()
-    _begin_pretending(look, arrays, path)
+    _begin_pretending(look, arrays, real or path)
+    if is_named and not arrays and (copy := _copy_for_input(look, real, call)):
+        return original(**call | {keyword: copy})
     look.files.restore(real)
-    if is_named:
-        look.files.imagine(real)
+    look.files.imagine(real)
     if arrays and real in look.files.made and not are_read_from(arrays, f"{real}/"):
         look.files.unwanted.add(real)
 
