@@ -840,6 +840,20 @@ def test_a_look_stops_the_clients_that_hand_work_to_another_machine(mesh, folder
     assert is_reached == (name == "curl") == ("could change files elsewhere" not in ends[0].stderr)
 
 
+def test_but_not_those_that_serve_a_real_mesh(folder):
+    """Slurm's launcher says `subprocess.run`. So does this, in a module of ours."""
+    os.symlink(shutil.which("bash"), "sbatch")
+    with socket.create_server(("127.0.0.1", 0)) as server, sk.Mesh(2, dry_run=True):
+        command = ["./sbatch", "-c", f"echo > /dev/tcp/127.0.0.1/{server.getsockname()[1]}"]
+        names = {"__name__": "skerry.cluster.remote.slurm.job", "run": subprocess.run}
+        exec(f"run({command}, check=True)", names)
+
+
+def test_a_pool_may_be_given_popen_itself(unchanged):
+    with ThreadPoolExecutor(1) as pool, sk.Mesh(2, dry_run=True):
+        assert pool.submit(subprocess.Popen, ["rm", "old.txt"]).result().wait() == 0
+
+
 def test_a_spawn_that_would_open_a_file_is_refused_and_does_not_hang(unchanged):
     script = """if True:
         import os, skerry as sk
@@ -849,3 +863,171 @@ def test_a_spawn_that_would_open_a_file_is_refused_and_does_not_hang(unchanged):
     """
     ended = subprocess.run([sys.executable, "-c", script], stderr=PIPE, text=True, timeout=60)
     assert "would really change" in ended.stderr
+
+
+def ours():
+    return DATASET.assign(sst=("x", sk.ones(4)))
+
+
+def reopened(path):
+    opened = xr.open_zarr(path, chunked_array_type="skerry")
+    assert opened.x.equals(DATASET.x) and (opened.sst + 1).shape == (4,)
+    assert sk.open_zarr(path, "sst").shape == (4,)
+
+
+def annotated():
+    ours().to_zarr("new/stage.zarr", consolidated=False)
+    zarr.open_group("new/stage.zarr", mode="r+").attrs["is_done"] = True
+    zarr.consolidate_metadata("new/stage.zarr")
+    Path("new/stage.zarr/DONE").touch()
+    reopened("new/stage.zarr")
+
+
+def renamed_into_place():
+    shutil.rmtree("out/old.zarr")
+    for name in "out/old.zarr", "1998.zarr", "1999.zarr":
+        ours().to_zarr("draft.zarr")
+        os.rename("draft.zarr", name)
+        reopened(name)
+
+
+def used_and_removed():
+    for clear in shutil.rmtree, lambda path: os.system(f"rm -r {path}"), shutil.rmtree:
+        ours().to_zarr("stage.zarr")
+        reopened("stage.zarr")
+        clear("stage.zarr")
+        assert not os.path.exists("stage.zarr")
+
+
+def appended_if_it_exists():
+    shutil.rmtree("out/old.zarr")
+    for path in Path("out/old.zarr"), Path("new.zarr"):
+        for year in range(3):
+            assert path.exists() == os.path.isdir(path) == bool(year)
+            ours().to_zarr(path, append_dim="x" if year else None)
+
+
+def moved_by_a_program():
+    ours().to_zarr("draft.zarr")
+    subprocess.run(["mv", "draft.zarr", "new.zarr"], check=True)
+    reopened("new.zarr")
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize(
+    "job",
+    [annotated, renamed_into_place, used_and_removed, appended_if_it_exists, moved_by_a_program],
+)
+def test_a_job_may_go_on_with_a_store_that_it_has_only_planned(mesh, unchanged, look, job):
+    look(job)
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_job_that_makes_its_own_input_again_finds_the_new_one(mesh, unchanged, look):
+    def job():
+        (larger := xr.Dataset({"salt": ("y", np.ones(9))})).to_netcdf("old.nc")
+        assert xr.load_dataset("old.nc").equals(larger)
+        with xr.open_dataset("old.nc", chunks={}, chunked_array_type="skerry") as opened:
+            assert (opened.salt + 1).data.shape == (9,)
+
+    look(job)
+
+
+def test_and_the_real_run_may_go_on_reading_that(mesh, unchanged):
+    @functools.cache
+    def grid():
+        DATASET.to_netcdf("old.nc")
+        return xr.open_dataset("old.nc")
+
+    explained(grid)
+    with grid():
+        assert grid().equals(DATASET)
+
+
+def test_a_netcdf_file_that_a_look_has_closed_does_not_write_to_the_next_one(folder):
+    DATASET.to_netcdf("other.nc")
+    with sk.Mesh(2, dry_run=True):
+        kept = netCDF4.Dataset("old.nc", "a")
+    with netCDF4.Dataset("other.nc", "a"), pytest.raises((RuntimeError, AttributeError)):
+        kept["sst"][:] = 7
+    assert xr.load_dataset("other.nc").equals(DATASET)
+
+
+def test_or_with_a_netcdf_file(mesh, unchanged):
+    def job():
+        for name in "old.nc", "new.nc":
+            ours().to_netcdf("draft.nc")
+            os.replace("draft.nc", name)
+
+    explained(job)
+
+
+def test_but_reads_no_values_from_it_then_or_later(mesh, unchanged):
+    with sk.Mesh(2, dry_run=True):
+        ours().to_zarr("stage.zarr")
+        kept = zarr.open_group("stage.zarr")["sst"]
+        with pytest.raises(sk.PlanError, match="no values"):
+            kept[0]
+    with pytest.raises(sk.PlanError, match="dry run that has ended"):
+        kept[0]
+
+
+def test_an_old_file_is_mapped_for_reading_whatever_the_default(unchanged):
+    with sk.Mesh(2, dry_run=True):
+        arrays = np.memmap("old.npy"), np.memmap("old.npy", "u1", "r+", 1)
+    assert [x.tobytes() for x in arrays] == [b"old", b"ld"]
+    with pytest.raises(ValueError, match="read-only"):
+        arrays[0][0] = 1
+
+
+def test_a_report_does_not_replace_what_a_real_job_has_written_since(folder):
+    with subprocess.Popen("sh", stdin=PIPE) as real, sk.Mesh(2, dry_run=True):
+        Path("old.txt").write_text("report")
+        real.communicate(b"printf real > old.txt")
+    assert Path("old.txt").read_text() == "real"
+
+
+def test_what_is_printed_after_a_look_reaches_the_file_that_it_opened(mesh, folder, monkeypatch):
+    explained(lambda: monkeypatch.setattr(sys, "stdout", open("old.txt", "w")))  # noqa: SIM115
+    with sys.stdout:
+        print("er")
+    monkeypatch.setattr(sys, "stdout", sys.__stdout__)
+    assert Path("old.txt").read_text() == "older\n"
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_new_file_that_is_still_being_written_is_not_removed(mesh, folder, look):
+    kept = []
+
+    def job():
+        planned()
+        kept.extend(
+            [os.open("raw", os.O_WRONLY | os.O_CREAT), np.memmap("map", mode="w+", shape=1)]
+        )
+
+    look(job)
+    with open(kept[0], "w") as file:
+        file.write("real")
+    kept[1][0] = 7
+    assert (Path("raw").read_text(), Path("map").read_bytes()) == ("real", b"\7")
+
+
+def test_a_forked_child_that_leaves_the_block_does_not_end_it(unchanged):
+    script = """if True:
+        import os, sys, skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            os.fork() or sys.exit()
+            os.wait()
+            os.remove("old.txt")
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_a_block_that_is_never_left_still_delivers_its_report(folder):
+    script = """if True:
+        import pathlib, skerry as sk
+        sk.Mesh(2, dry_run=True).__enter__()
+        pathlib.Path("old.txt").write_text("new")
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert Path("old.txt").read_text() == "new"
