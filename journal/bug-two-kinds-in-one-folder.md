@@ -21,6 +21,9 @@ a mesh that has lost the race is refused. A cluster uses stand-in disks without 
 folder that already has both kinds is refused, with the way to part them, and so is one disk of a
 store. Escapes in a `file://` URL are decoded, unless the folder exists as it is spelt.
 
+A mesh also looks again whenever its disks are all blank. Its store may have been deleted, and made again as the other kind, and
+it used then to say that nothing was saved.
+
 ## Cost
 
 The new refusals above. The layout on the disk is unchanged.

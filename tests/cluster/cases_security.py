@@ -370,7 +370,8 @@ def no_folder_that_another_made_first_overrides_the_umask():
 
 @case("promise", seconds=120)
 def folders_of_unusual_rights_take_saves_as_they_did():
-    """Ann is no longer in her store's group. And all share a folder like /tmp, with the umask 0."""
+    """Ann is no longer in her store's group. All share a folder like /tmp, with the umask 0.
+    Bob loads from a folder that he may enter, but not list."""
     with Lab() as lab:
         lab.group_folder("left"), lab.group_folder("common").chmod(0o1777)
 
@@ -384,6 +385,9 @@ def folders_of_unusual_rights_take_saves_as_they_did():
             save(ANN, "left", 0o022)
             save(user, "common", 0)
         assert len(os.listdir("left/.skerry/versions")) == 1
+        save(ANN, "ann", 0o022)
+        code = f"sk.Mesh(1, store='{lab.top}/ann'); print(int(sk.load('x{ANN}').sum()))"
+        assert (said := lab.python(BOB, code)) == "3", last(said)
 
 
 @case("lost", seconds=90)

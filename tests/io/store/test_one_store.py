@@ -43,6 +43,18 @@ def test_a_mesh_that_chose_the_other_kind_does_not_say_that_nothing_is_saved(tmp
             load(second)
 
 
+@pytest.mark.parametrize("machines", [(1, 2), (2, 1)])
+def test_nor_does_one_whose_store_was_deleted_and_made_again_as_the_other(tmp_path, machines):
+    with contextlib.closing(open_store(root := tmp_path / "store", machines[0])) as notebook:
+        save(notebook, 1)
+        assert load(notebook) == 1
+        shutil.rmtree(root)
+        with contextlib.closing(open_store(root, machines[1])) as script:
+            save(script, 2)
+        with pytest.raises(sk.StoreError, match="Open the mesh again"):
+            load(notebook)
+
+
 def test_only_one_kind_wins_a_race_to_found_a_store(tmp_path):
     from skerry.io.store import kinds
 

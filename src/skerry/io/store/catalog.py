@@ -123,8 +123,10 @@ class Catalog:
     def view(self) -> View:
         if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
             view = self._survey()
-            if not view.roster.epoch and any(self.fleet.ask(list(view.seats), "versions").values()):
-                raise NoQuorum("its disks hold chunks, but none has a sound roster")
+            if not view.roster.epoch:
+                self.store.check_kind(self.fleet)
+                if any(self.fleet.ask(list(view.seats), "versions").values()):
+                    raise NoQuorum("its disks hold chunks, but none has a sound roster")
             self._view = view
         return self._view
 
@@ -387,7 +389,7 @@ class Catalog:
         """A new version for the block to fill. It is committed if the block ends well."""
         doing, target = f"save {name!r}", self.person.parse(name)
         self.persist(doing, self.ready)
-        self.store.check_privacy(self.fleet)  # only now, or another could still make its folder
+        self.store.check_privacy(self)  # only now, or another could still make its folder
         is_new, sharing = self._claim(doing, target)["arrays"] is None, self._sharing(doing, target)
         if is_new and sharing and sharing.record.get("readers"):
             # The name was shared and then removed, and what is saved now begins as private.

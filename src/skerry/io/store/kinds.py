@@ -29,7 +29,9 @@ def stand_ins(root: str) -> list[str]:
 
 def kind_of(root: str) -> Kind | None:
     """None if it has yet to become a store."""
-    inside, disks = f"{root}/{INSIDE}", [f"{root}/{name}" for name in stand_ins(root)]
+    if _has_records(inside := f"{root}/{INSIDE}") and not os.access(root, os.R_OK):
+        return Kind.PLAIN  # Its owner lets others load what they know the name of.
+    disks = [f"{root}/{name}" for name in stand_ins(root)]
     if _has_records(inside):
         # A saved name may look like a stand-in disk, but then it links to a version.
         if any(_has_records(x) and not os.path.exists(f"{x}/zarr.json") for x in disks):

@@ -104,10 +104,13 @@ class Store:
         """Whether one that this store started has ended, which `locate` would start again."""
         return False
 
+    def check_kind(self, fleet: Fleet) -> None:
+        """The disks may all be blank. Raise if that is because the store is of another kind now."""
+
     def found(self, fleet: Fleet) -> None:
         """All the disks are blank, and are about to be made a store."""
 
-    def check_privacy(self, fleet: Fleet) -> None:
+    def check_privacy(self, catalog: Catalog) -> None:
         """The store has been founded. Raise if a save would be more open than its owner means."""
 
     def look_for_disks(self) -> None:
@@ -244,14 +247,18 @@ class InFolder(Store):
         self, root: str, kind: Kind, addresses: Callable[[], Sequence[DiskAddress]]
     ) -> None:
         self._root, self._kind, self._is_bucket = root, kind, root.startswith("s3://")
-        self._has_its_kind = self._is_bucket
+        self._has_its_kind = False
         super().__init__(addresses)
 
     def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
         if not self._has_its_kind:
+            self.check_kind(fleet)
+        super().locate(fleet)
+
+    def check_kind(self, fleet: Fleet) -> None:
+        if not self._is_bucket:
             look = partial(_in_time, kinds.check, self._root, self._kind)
             self._has_its_kind = attended(look, fleet.check)
-        super().locate(fleet)
 
     def found(self, fleet: Fleet) -> None:
         if self._kind is Kind.STAND_INS:
@@ -260,14 +267,14 @@ class InFolder(Store):
         elif not self._is_bucket:
             attended(partial(_in_time, kinds.make_plain, self._root), fleet.check)
 
-    def check_privacy(self, fleet: Fleet) -> None:
+    def check_privacy(self, catalog: Catalog) -> None:
         if not self._is_bucket:
-            disks = [address.where for address in fleet.addresses.values()]
-            attended(partial(_in_time, _check_privacy, self._root, disks), fleet.check)
+            disks = [catalog.fleet.addresses[disk].where for disk in catalog.answering()]
+            attended(partial(_in_time, _check_privacy, self._root, disks), catalog.fleet.check)
 
 
 def _check_privacy(root: str, disks: Sequence[str]) -> None:
-    for disk in filter(os.path.isdir, disks):
+    for disk in disks:
         if entry := rights.overrider_of_umask(Path(disk)):
             raise StoreError(
                 f"nothing was saved in {root}, as it could be more open than your umask allows: "

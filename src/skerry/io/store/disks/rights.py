@@ -128,7 +128,7 @@ def overrider_of_umask(folder: Path) -> Path | None:
     """
     if not (closed := umask()) & stat.S_IROTH:
         return None
-    for entry in (folder, *folder.parents):
+    for entry in filter(os.path.lexists, (folder, *folder.parents)):
         own, above = entry.lstat(), entry.parent.stat()
         if own.st_uid == os.geteuid() and not own.st_mode & 0o077:
             break
