@@ -147,7 +147,7 @@ def to_zarr(
         sinks.confirm(value)
     check = replacing.check_is_one_array if overwrite else replacing.check_is_still_vacant
     attempt = metadata_last.MetadataLast(store)
-    with replacing.draft_for(place, parents) as new, attempt.abandoned_on_error():
+    with replacing.draft_for(place, parents, [x.mesh]) as new, attempt.abandoned_on_error():
         attempt.write_within(new.draft.path)
         staged = attempt.stage(zarrs.placed_at(model, new.draft), everything)
         sinks.write(sinks.Job(value, ZarrTarget(staged), everything))
@@ -258,6 +258,9 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
             target_there = ZarrTarget(attempt.stage(array, ranges))
             attempt.reads_itself |= sinks.is_read_from(value, locations)
             staged.append(sinks.Job(value, target_there, ranges))
+        stores = {id(target.store): target.store for _, target, _ in jobs}
+        for template in (x for x in stores.values() if isinstance(x, MetadataLast)):
+            template.check_template()
         sinks.write(*staged)
         for attempt in own.values():
             attempt.commit()

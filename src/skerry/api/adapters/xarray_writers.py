@@ -14,8 +14,9 @@ from functools import partial
 from typing import Any
 
 import xarray
-from xarray.backends.common import _normalize_path
+from xarray.backends.common import BackendArray, _normalize_path
 from xarray.backends.zarr import _choose_default_mode
+from xarray.core.indexing import ExplicitlyIndexed
 from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_looking
@@ -50,6 +51,17 @@ def _nodes_of(data: Any) -> Any:
 def _arrays_of(data: Any) -> list[Any]:
     held = (array_in([x]) for node in _nodes_of(data) for x in node.variables.values())
     return [x for x in held if x is not None]
+
+
+def _locks_of(datasets: Any) -> Iterator[Any]:
+    """Those under which xarray will read the variables that are still in their files."""
+    nodes = (node for data in datasets for node in _nodes_of(data))
+    for variable in (x for node in nodes for x in getattr(node, "variables", {}).values()):
+        layer = variable._data
+        while isinstance(layer, (ExplicitlyIndexed, BackendArray)):
+            lock = getattr(getattr(layer, "datastore", layer), "lock", None)
+            yield from getattr(lock, "locks", [lock])
+            layer = getattr(layer, "array", None)
 
 
 def _shared_in(data: Any) -> set[str]:
@@ -99,7 +111,7 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
         refuse_to_clear_a_source(arrays, target)
         if not call["compute"] and not replacing.is_vacant(target):
             refuse_a_template_over_a_source(arrays, location)
-        return _replace_zarr(original, call, store, place, target)
+        return _replace_zarr(original, call, store, place, target, arrays)
     metadata_last.refuse_if_half_replaced(store.tree, target.path)
     if target.path and groups.group_at(target) is None:
         call["zarr_format"] = groups.format_within(groups.above(target), call["zarr_format"])
@@ -110,6 +122,7 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
         for overwritten in [] if call["compute"] else store.overwritten():
             refuse_a_template_over_a_source(arrays, overwritten)
         store.commit()
+        store.note_template()
     return result
 
 
@@ -121,7 +134,9 @@ def _folder_of(store: Any) -> str | None:
     return path if file_drafts.is_local(path := store.removeprefix("file://")) else None
 
 
-def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: Any) -> Any:
+def _replace_zarr(
+    original: Function, call: Any, store: Any, root: Any, target: Any, arrays: list[Any]
+) -> Any:
     """xarray would begin by deleting `target`, so it is given an empty draft in its place."""
     import zarr
 
@@ -136,7 +151,8 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
         if consolidates and not is_root:
             metadata_last.consolidate(root, target, version)
 
-    with replacing.draft_for(target, parents) as new, store.abandoned_on_error():
+    meshes = {x.mesh for x in arrays}
+    with replacing.draft_for(target, parents, meshes) as new, store.abandoned_on_error():
         store.write_within(new.draft.path)
         draft = type(target)(store, new.draft.path)
         elsewhere = {"store": draft, "group": None, "consolidated": False, "mode": "w-"}
@@ -146,6 +162,7 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
             zarr.consolidate_metadata(draft, zarr_format=version)
         store.commit(draft.path)
         new.swap_in(lambda: None, finish)
+        store.note_template()
     if not call["compute"]:
         return result
     return type(result)(zarr.Group.open(target, version), close_store_on_close=False)
@@ -162,13 +179,13 @@ class _StagingWriter:
         self._writer = writer
 
     def add(self, source: Any, target: Any, region: Any = None) -> Any:
-        if array_in([source]) is not None:
-            pass  # `write_into` stages it, as it comes to write
-        elif is_chunked_array(source) and target.store.is_template:
-            target = target.store.settled(target)  # Dask fills it later, in its own way
+        sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
+        attempt, ranges = target.store, tuple(range(size)[side] for size, side in sides)
+        if array_in([source]) is not None:  # `write_into` stages it, as it comes to write
+            attempt.unfilled += [(target, ranges)] * attempt.is_template
+        elif is_chunked_array(source) and attempt.is_template:
+            target = attempt.settled(target)  # Dask fills it later, in its own way
         else:
-            sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
-            attempt, ranges = target.store, tuple(range(size)[side] for size, side in sides)
             staged = attempt.stage(target, ranges)
             return attempt.tree.attend(partial(self._writer.add, source, staged, region))
         return self._writer.add(source, target, region)
@@ -201,7 +218,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
         with _draft_of(path, call["mode"], [data]) as draft:
             return original(**call | {name: draft})
 
-    return as_errand(path, arrays, write)
+    return as_errand(path, arrays, write, _locks_of([data]))
 
 
 def _check_template(arrays: list[Any], path: str) -> None:
@@ -244,7 +261,8 @@ class _Postponed:
                     file._original(**file._call | {"path_or_file": draft, "multifile": False})
 
         if batch:
-            as_errand(paths[0], [x for data in datasets for x in _arrays_of(data)], write)
+            arrays = [x for data in datasets for x in _arrays_of(data)]
+            as_errand(paths[0], arrays, write, _locks_of(datasets))
 
     def close(self) -> None:
         pass
@@ -272,13 +290,11 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
         local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
         for path in local:  # one may be the source of another
             _check_template(arrays, path)
-        delayed = original(**call)
-        for path in local:
-            file_drafts.note_template(path)
-        return delayed
+        with file_drafts.templates_at(local):
+            return original(**call)
 
     def write() -> Any:
         with _drafts_of(paths, call["mode"], datasets) as drafts:
             return original(**call | {"paths": drafts})
 
-    return as_errand(next(iter(paths), None), arrays, write)
+    return as_errand(next(iter(paths), None), arrays, write, _locks_of(datasets))
