@@ -347,7 +347,7 @@ def no_folder_that_another_made_first_overrides_the_umask():
         for name, mode in ("scratch", 0o1777), ("team", 0o3770):
             lab.group_folder(name).chmod(mode)
         line = f"""cd ../scratch; mkdir -m 770 group listed ../team/.skerry; chgrp {LAB} group
-            mkdir -m 777 above disks strangers; mkdir -m 1777 common"""
+            mkdir -m 777 above disks strangers; mkdir -m 1777 common; mkdir -m 3777 his"""
         assert not lab.shell(BOB, line)
         set_acl(lab.top / "scratch/listed", ANN, 7, group=0)
 
@@ -358,10 +358,11 @@ def no_folder_that_another_made_first_overrides_the_umask():
 
         refusals = [save(f"scratch/{x}") for x in ("group", "listed", "above/ann/saves")]
         refusals += save("team"), save("scratch/disks", machines=2)
-        refusals += [save("scratch/strangers", umask=0o027)]
+        refusals += [save(f"scratch/{x}", umask=0o027) for x in ("strangers", "his/ann")]
         for said in refusals:
             assert "more open than your umask" in said, said
-        assert not (said := save("scratch/common/ann")), said
+        for umask in 0o077, 0o027:
+            assert not (said := save(f"scratch/common/{umask}", umask)), said
         assert not lab.shell(BOB, "find ../scratch ../team -name 'c.*' -readable 2>/dev/null")
         assert not lab.shell(ANN, "ln -s ../scratch/group shared")
         for said in save("ann/shared"), save("scratch/group", 0o027), save("scratch/above", 0o022):

@@ -130,11 +130,12 @@ def overrider_of_umask(folder: Path) -> Path | None:
         return None
     for entry in filter(os.path.lexists, (folder, *folder.parents)):
         own, above = entry.lstat(), entry.parent.stat()
-        if own.st_uid == os.geteuid() and not own.st_mode & 0o077:
+        group_may_read = not closed & stat.S_IRGRP and _is_ours(own.st_gid)
+        unwanted = 0o007 if group_may_read and not _access_list(str(entry)) else 0o077
+        if own.st_uid == os.geteuid() and not own.st_mode & unwanted:
             break
         is_public = above.st_mode & stat.S_ISVTX and above.st_mode & 0o022
-        may_read = not closed & stat.S_IRGRP and _is_ours(own.st_gid)
-        if is_public and is_anothers(own) and own.st_uid != above.st_uid and not may_read:
+        if is_public and is_anothers(own) and own.st_uid != above.st_uid and not group_may_read:
             return entry
     return None
 
