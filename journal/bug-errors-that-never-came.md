@@ -19,7 +19,7 @@ first made and thrown away, so that a batch of any size is streamed. Where no ha
 the next read, and no value comes of it. To wait at every call would read each archive twice, and scripts catch the error around a read.
 
 `cholesky` waits in any case, and so do `inv` and `solve` of one matrix, or on another thread than the main one. A scalar that may not fit a signed integer is
-read first. `maximum.at` and `minimum.at` refuse a value that would wrap. `cond` is NumPy's own.
+read first, also for `flat`, `initial=`, a list with a dtype, and an assignment to a NumPy array. `maximum.at` and `minimum.at` refuse a value that would wrap. `cond` is NumPy's own.
 
 A context manager counts too: a generator by the handlers around its `yield`, and a class if its `__exit__` may return a value. The object
 itself is looked at, so it may have come as an argument or be on an `ExitStack`. One that cannot be found is taken to catch everything.
@@ -39,5 +39,5 @@ tests/api/test_catching.py. tests/api/cases_values.py: `cholesky_tells_whether_a
 `inv_tells_whether_a_batch_has_a_singular_matrix`.
 tests/api/adapters/cases_adapters.py: `storing_a_scalar_that_does_not_fit_raises`.
 tests/api/test_hard_values.py: `test_one_singular_matrix_raises_at_the_call`,
-`test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was`.
+`test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was`, `test_a_scalar_that_does_not_fit_raises_wherever_numpy_stores_it`.
 Also in cases_values.py: `handler_for_everything_around_the_opening_of_the_mesh_sees_an_unread_error`.

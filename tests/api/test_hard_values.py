@@ -279,6 +279,26 @@ def test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was(mesh):
     assert counts.tolist() == [70_000 - 2**16] * 4
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "counts.flat[0] = large",
+        "in_memory[:] = large",
+        "in_memory[1:, ...] = large",
+        "counts.max(initial=large)",
+        "counts.max(initial=np.int64(70_000))",
+        "xp.asarray([large, large], dtype=np.int16)",
+    ],
+)
+def test_a_scalar_that_does_not_fit_raises_wherever_numpy_stores_it(mesh, statement):
+    for xp in np, sk:
+        counts, large = xp.zeros(4, np.int16), xp.ones(70_000, int).sum()
+        names = {"np": np, "xp": xp, "counts": counts, "in_memory": np.zeros(4, np.int16)}
+        with pytest.raises((OverflowError, ValueError)):
+            exec(statement, names | {"large": large})
+        assert np.asarray(large, np.int16) == 70_000 - 2**16  # which NumPy does cast
+
+
 @pytest.mark.parametrize("equal_nan", [True, False])
 def test_complex_nans_are_numpys(mesh, equal_nan):
     nan = np.nan

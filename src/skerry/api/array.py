@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dis
 import importlib
 import operator
 import re
@@ -137,6 +138,8 @@ class Array(Handle, Methods):
                 f"function instead, or call to_numpy() to gather it on purpose. If it was a "
                 f"package that expects Dask's arrays, call sk.compat.enable() first"
             )
+        if dtype is not None and self._is_scalar and _is_assigning(caller()):
+            refuse_overflow(self, np.dtype(dtype))
         # scikit-learn promises to write only to NumPy's arrays, and its Cython needs them writable.
         return self._as_numpy(dtype, copy or is_called_by("sklearn"))
 
@@ -336,6 +339,29 @@ def batch_result(value: Value, operands: Sequence[Any], cores: Sequence[int], ow
     is_whole = all(len(cut or ()) < 2 for cut in asked)
     rest = [(n,) if is_whole else None for n in value.shape[count:]]
     return labels.set_labels(Array(value), [*batch, *rest])
+
+
+@operation
+def _refuse_overflow(scalar: Array, dtype: np.dtype) -> None:
+    if scalar.mesh.dry_run:
+        transfers.raise_errors_of([scalar._get()])  # the batch ends here in a real run
+    else:
+        np.empty(1, dtype)[:] = scalar.to_numpy()[()]
+
+
+def refuse_overflow(new: Any, dtype: np.dtype) -> None:
+    """NumPy raises if it stores a scalar that does not fit a signed integer, though it casts an
+    array. So one of ours that might not fit is read first, and its target is left as it was."""
+    if isinstance(new, np.generic) and dtype.kind == "i":
+        np.empty(1, dtype)[:] = new
+    is_scalar = isinstance(new, Array) and new._is_scalar
+    if is_scalar and dtype.kind == "i" and not np.can_cast(new.dtype, dtype):
+        _refuse_overflow(new, dtype)
+
+
+def _is_assigning(frame: FrameType) -> bool:
+    """Whether it is running `target[key] = ...`, which NumPy does not tell from a cast."""
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]] in ("STORE_SUBSCR", "STORE_SLICE")
 
 
 def read_number(x: Any) -> Any:

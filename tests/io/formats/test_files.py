@@ -413,3 +413,30 @@ def test_placements_do_not_depend_on_whether_a_file_is_in_memory(mesh, tmp_path)
             mesh._program.compute([x._value])
         found.append([x[1:].copy()[:20]._spec, x[:, :-1].astype(float)[:20]._spec])
     assert found[0] == found[1]
+
+
+@pytest.mark.parametrize("dims", [("y", "time"), ("y", "x", "time"), ("cast", "time", "y")])
+@pytest.mark.parametrize("steps", [4, 40])
+def test_a_variable_that_ends_before_its_unlimited_dimension_keeps_its_rows(
+    mesh, tmp_path, dims, steps
+):
+    sizes, path = {"time": steps, "cast": 5, "y": 6, "x": 3}, tmp_path / "moorings.nc"
+    expected = np.full([sizes[name] for name in dims], np.nan)
+    written = tuple(slice(3 if name in ("time", "cast") else None) for name in dims)
+    expected[written] = np.random.default_rng(0).random(expected[written].shape)
+    with netCDF4.Dataset(path, "w") as file:
+        for name, size in sizes.items():
+            file.createDimension(name, None if name in ("time", "cast") else size)
+            file.createVariable(name, "f8", (name,))[:] = np.arange(size)
+        variable = file.createVariable("u", "f8", dims, fill_value=-9, chunksizes=expected.shape)
+        variable[written] = expected[written]
+    assert_array_equal(sk.open_netcdf(path, "u").to_numpy(), expected)
+    assert_array_equal(sk.open_netcdf(path, "u")[::2, 1::2].to_numpy(), expected[::2, 1::2])
+    with xr.open_dataset(path, chunks={}, chunked_array_type="skerry") as ds:
+        assert_array_equal(ds.u.values, expected)
+
+
+def test_a_missing_value_that_is_a_word_masks_nothing_as_in_xarray(mesh, tmp_path):
+    xr.DataArray(DATA, name="u", attrs={"missing_value": "none"}).to_netcdf(tmp_path / "u.nc")
+    with xr.open_dataset(tmp_path / "u.nc", chunks={}, chunked_array_type="skerry") as ds:
+        assert_array_equal(ds.u.values, DATA)

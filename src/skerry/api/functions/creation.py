@@ -10,7 +10,7 @@ from numpy.typing import DTypeLike
 
 from skerry.api import chunks, memory_order
 from skerry.api.arguments import DType, integers
-from skerry.api.array import Array, by_rule, caller, is_called_by, read_number
+from skerry.api.array import Array, by_rule, caller, is_called_by, read_number, refuse_overflow
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
 from skerry.api.functions.elementwise import floor, where
 from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack, standing
@@ -51,6 +51,8 @@ def asarray(
             raise ValueError("a new order needs a copy; leave out copy=False")
         return array
     if isinstance(obj, (list, tuple)) and _holds_arrays(obj):
+        for item in obj if dtype is not None else ():
+            refuse_overflow(item, np.dtype(dtype))
         obj = stack([asarray(item, dtype) for item in obj])
     if not isinstance(obj, Array):
         if copy is False:

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.api.array import Array, as_array
+from skerry.api.array import Array, as_array, refuse_overflow
 from skerry.api.calls import operation, publish
 from skerry.api.functions.comparing import select
 from skerry.api.functions.creation import arange, asarray, eye, full, zeros_like
@@ -167,6 +167,8 @@ class Flat:
         return self.base.reshape(-1)[key].copy()
 
     def __setitem__(self, key: Any, values: Any) -> None:
+        if isinstance(key, (int, np.integer)):
+            refuse_overflow(values, self.base.dtype)
         if key is Ellipsis or isinstance(key, slice):
             ends = (slice(None) if key is Ellipsis else key).indices(len(self))
             places = arange(*ends, device=self.base.mesh)

@@ -11,7 +11,7 @@ from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks
 from skerry.api.arguments import Axis, DType, axes_in
-from skerry.api.array import Array, as_array, by_rule
+from skerry.api.array import Array, as_array, by_rule, refuse_overflow
 from skerry.api.calls import operation, value_of
 from skerry.api.functions import elementwise
 from skerry.api.functions.keys import Selection
@@ -51,6 +51,7 @@ def reduce(
     rolled = _rolled(x, axes) if where is True else None
     terms = _source(x, rolled) if rolled else x._get()
     monoid, terms, final = prepared(monoid, term(Array(terms))._get() if term else terms, dtype)
+    refuse_overflow(initial, final)
     work = widened(final) if monoid in ("sum", "prod") else final
     if where is not True:
         terms = masked(terms, where, MONOIDS[monoid].of_nothing(terms.dtype))

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.api import catching, chunks, memory_order
-from skerry.api.array import Array, as_array, by_element
+from skerry.api.array import Array, as_array, by_element, refuse_overflow
 from skerry.api.calls import operation, operation_with, value_of
 from skerry.api.functions.keys import Selection, fitted, put_back, rearranged, select
 from skerry.driver import operations
@@ -53,19 +53,8 @@ def set_item(x: Array, key: Any, new: Any) -> None:
     same = related and [v.key for v in new._chain] == [*(v.key for v in x._chain), selection]
     if same and not (x._read_only or x._locked):
         return  # the second half of `x[key] += y`
-    _refuse_overflow(new, x.dtype)
+    refuse_overflow(new, x.dtype)
     x._write(fitted(new, x, selection.shape), selection.view())
-
-
-def _refuse_overflow(new: Any, dtype: np.dtype) -> None:
-    """NumPy raises if a scalar does not fit a signed integer, though it casts an array. So one of
-    ours that might not fit is read first, and the array is left as it was."""
-    is_scalar = isinstance(new, Array) and new._is_scalar
-    if is_scalar and dtype.kind == "i" and not np.can_cast(new.dtype, dtype):
-        if new.mesh.dry_run:
-            transfers.raise_errors_of([new._get()])  # the batch ends here in a real run
-        else:
-            np.empty(1, dtype)[:] = new.to_numpy()[()]
 
 
 @operation

@@ -61,7 +61,7 @@ class NetcdfFile(File):
             # Every chunk is asked for once. But with no cache at all, the library does not notice
             # that its index gives a chunk the wrong size, and reads other bytes.
             self._dataset = _open(self.path, cache=self._chunk_bytes)
-        return np.asarray(self._dataset[self.variable][key or ...])
+        return _elements(self._dataset[self.variable], key)
 
     def rehearse(self) -> None:
         """Raise if reading it could crash this process, by letting the sandbox go first."""
@@ -93,7 +93,40 @@ def _length(side: slice) -> int:
 def _read(number: int, path: str, variable: str, cache: int, key: Key) -> np.ndarray:
     if number not in _handles:
         _handles[number] = _open(path, cache)
-    return np.asarray(_handles[number][variable][key])
+    return _elements(_handles[number][variable], key)
+
+
+def _elements(stored: Any, key: Key) -> np.ndarray:
+    if (axis := _axis_to_cut(stored, key)) is None:
+        return np.asarray(stored[key or ...])
+    steps = (_step_of(key, axis, k) for k in range(_length(key[axis])))
+    return np.concatenate([_elements(stored, step) for step in steps], axis)
+
+
+def _axis_to_cut(stored: Any, key: Key) -> int | None:
+    """Along which a read must go step by step, for the library to get it right.
+
+    A variable may end before an unlimited dimension does. If a read passes its end along any but
+    the first, the library packs the rows together. If along two, it leaves some elements unset.
+    """
+    shape = list(map(_length, key))
+    unlimited = [d for d, dimension in enumerate(stored.get_dims()) if dimension.isunlimited()]
+    if not unlimited or 0 in shape:
+        return None
+    *others, d = unlimited
+    if long := [k for k in others if shape[k] > 1]:
+        return long[0]
+    if 1 in (shape[d], rows := math.prod(shape[:d])):
+        return None
+    last = np.asarray(stored[_step_of(key, d, shape[d] - 1)])
+    if last.tobytes() != last.flat[:1].tobytes() * last.size:  # so it is not all fill
+        return None
+    return d if shape[d] < rows else next(k for k, length in enumerate(shape) if length > 1)
+
+
+def _step_of(key: Key, axis: int, number: int) -> Key:
+    position = key[axis].start + number * (key[axis].step or 1)
+    return (*key[:axis], slice(position, position + 1, 1), *key[axis + 1 :])
 
 
 def _read_all(path: str, variable: str, cache: int) -> None:

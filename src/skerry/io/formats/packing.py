@@ -18,9 +18,10 @@ def cast(dtype: np.dtype) -> Decoder:
 
 
 def mask(fills: Iterable[Any], dtype: np.dtype, replacement: Any = np.nan) -> Decoder:
-    """A fill that no element of `dtype` can equal, as NaN cannot, costs nothing."""
+    """A fill that no element of `dtype` can equal, as NaN and text cannot, costs nothing."""
+    numbers = [fill for fill in fills if not isinstance(fill, (str, bytes))]
     with np.errstate(all="ignore"):
-        pairs = [(np.asarray(fill).astype(dtype)[()], fill) for fill in fills]
+        pairs = [(np.asarray(fill).astype(dtype)[()], fill) for fill in numbers]
         return partial(_masked, tuple({held for held, fill in pairs if held == fill}), replacement)
 
 

@@ -1,0 +1,31 @@
+# A NetCDF variable that ends before its unlimited dimension is scrambled
+
+Kind: wrong. State: fixed.
+
+## How it showed
+
+In a file of moorings by time, `time` had eight steps, and one variable had been written for only three. Its values
+came back at other moorings and times. xarray by itself gives other wrong values, and with Dask others again.
+
+## Cause
+
+If a read passes a variable's end along an unlimited dimension that is not its first, the NetCDF library (4.10.1) packs the
+rows that it finds at the front of the result, and fills the rest. Past the ends of two such dimensions, it leaves memory as it found it.
+
+## Fix
+
+Our reader first reads the last step along such a dimension. If that is all one value, as fill would be, it reads step by step,
+or row by row if those are fewer. Of several unlimited dimensions, all but the last are always read step by step.
+What xarray's own layers read is still xarray's: coordinates, dates, and a variable that was
+selected from by a list or transposed before it was chunked.
+
+A `missing_value` that is a word, such as "none", raised. It now masks nothing, as in xarray.
+
+## Cost
+
+A chunk of such a variable takes one more small read, and one that ends in fill takes at most about as many as the square root of its size.
+
+## Tests
+
+tests/io/formats/test_files.py: `test_a_variable_that_ends_before_its_unlimited_dimension_keeps_its_rows`,
+`test_a_missing_value_that_is_a_word_masks_nothing_as_in_xarray`.
