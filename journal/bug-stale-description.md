@@ -26,7 +26,21 @@ A replacement with the same description goes unseen where xarray itself would re
 A file's stamp could miss a change within one tick of the file system's clock, which on Lustre is a second.
 It is now taken only once that tick has passed, and includes the inode, where all machines agree on it.
 
+The same 200 came by five more ways, none of which was watched at all or well enough:
+
+- A file that xarray was handed open, by fsspec or obstore, as our own page advises for an object store. A local one is now
+  known by its path. A remote one has its ETag for a stamp, which must also be the one that it had when it was opened.
+- A Zarr store behind fsspec, replaced by files with the same sizes and times. A local one is now stamped as any folder is.
+  A store whose path is empty was never stamped, since its keys were looked for under a slash.
+- A store of references, as Kerchunk makes. Each chunk now has the stamp of the file that it lies in.
+- A file that was opened with `diskless=True`, which workers open again by name.
+- A file that was opened undecoded and then closed. If it has changed since the script began, the scale, offset and fills that the variable
+  carries must be those now stored.
+
 ## Cost
+
+A remote NetCDF file takes one more request for each read, and a store of references one for each remote file as each array is opened.
+A script that writes a file, opens it undecoded, closes it, changes its scale by hand and only then chunks it is refused.
 
 A later `chunk()` reads each Zarr variable's metadata once more, and each NetCDF variable's (4 ms), and raises `StoreError` for a
 replaced file. It also does so if the file has changed since the script began, was opened with `mask_and_scale=False`, and has
@@ -35,5 +49,5 @@ had its packing attributes deleted by hand. Opening a file that has only just be
 ## Tests
 
 `a_file_replaced_after_opening_is_not_decoded_with_the_old_scale` in
-`tests/io/formats/cases_files.py`; `tests/io/formats/test_stale.py`.
+`tests/io/formats/cases_files.py`; `tests/io/formats/test_stale.py`, whose last four tests are on those ways.
 Also `a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill`, in the first file.

@@ -1,13 +1,16 @@
 """A read gives what was opened, or raises, whatever has happened to the file or the folder."""
 
 import contextlib
+import json
 import os
 import subprocess
 import sys
 from types import SimpleNamespace
 
+import fsspec
 import netCDF4
 import numpy as np
+import obstore.fsspec
 import psutil
 import pytest
 import xarray as xr
@@ -16,6 +19,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.io.formats import base
+from tests.io.store.conftest import s3  # noqa: F401
 
 SKERRY = {"chunked_array_type": "skerry"}
 
@@ -207,3 +211,96 @@ def test_a_change_within_one_tick_of_a_coarse_clock_is_noticed(tmp_path, monkeyp
             (tmp_path / name).write_bytes(os.urandom(8))
         stamps += [base.stamp_of_path(str(tmp_path / name)) for name in names]
     assert len(set(stamps)) == 3
+
+
+def replace_netcdf(path, value, scale):
+    packed(value, scale).to_netcdf(f"{path}.new", engine="netcdf4")
+    os.replace(f"{path}.new", path)
+
+
+def closed_and_undecoded(path):
+    with xr.open_dataset(path, decode_cf=False) as ds:
+        return ds
+
+
+@pytest.mark.parametrize(
+    "opened",
+    [
+        lambda path: xr.open_dataset(fsspec.filesystem("file").open(path), chunks={}, **SKERRY),
+        lambda path: xr.open_dataset(fsspec.filesystem("file").open(path)),
+        lambda path: xr.open_dataset(f"file://{path}", engine="h5netcdf", chunks={}, **SKERRY),
+        lambda path: xr.open_dataset(path, diskless=True),
+        closed_and_undecoded,
+        lambda path: xr.decode_cf(closed_and_undecoded(path)),
+    ],
+)
+def test_a_replaced_netcdf_file_is_noticed_however_it_was_opened(mesh, tmp_path, opened):
+    def mean(ds):
+        return float(xr.decode_cf(ds.chunk(**SKERRY)).sst.mean())
+
+    replace_netcdf(path := tmp_path / "ocean.nc", 10.0, 0.5)
+    assert mean(opened(path)) == 10
+    ds = opened(path)
+    replace_netcdf(path, 20.0, 0.25)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        mean(ds)
+
+
+@pytest.mark.parametrize("chunks", [{}, None])
+def test_so_is_one_in_an_object_store(mesh, s3, chunks):  # noqa: F811
+    def put(value, scale):
+        files.pipe_file("ocean/sst.nc", bytes(packed(value, scale).to_netcdf(engine="h5netcdf")))
+
+    def opened():
+        return xr.open_dataset(files.open("ocean/sst.nc"), chunks=chunks, **SKERRY)
+
+    config = {name.lower(): value for name, value in s3.items()}
+    files = obstore.fsspec.FsspecStore("s3", config=config, client_options={"allow_http": True})
+    put(10.0, 0.5)
+    assert files.glob("ocean/*.nc")
+    assert opened().chunk(**SKERRY).sst.mean() == 10
+    ds = opened()
+    put(20.0, 0.25)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        float(ds.chunk(**SKERRY).sst.mean())
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+def test_so_is_a_zarr_store_behind_fsspec_whose_files_keep_their_times(mesh, tmp_path):
+    def unpack(value, scale):
+        packed(value, scale).to_zarr(tmp_path, mode="w", zarr_format=2)
+        for path in tmp_path.rglob("*"):
+            os.utime(path, (1e9, 1e9))
+
+    unpack(10.0, 0.5)
+    used, unread = (xr.open_zarr(fsspec.get_mapper(tmp_path), **SKERRY) for _ in range(2))
+    assert used.sst.mean() == 10
+    unpack(20.0, 0.25)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        float(unread.sst.mean())
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_so_is_a_file_that_references_lead_to(mesh, tmp_path, request, monkeypatch, is_remote):
+    monkeypatch.chdir(tmp_path)
+    files, targets, url = fsspec.filesystem("file"), None, "raw"
+    if is_remote:
+        config = {name.lower(): value for name, value in request.getfixturevalue("s3").items()}
+        options = {"config": config, "client_options": {"allow_http": True}}
+        files, url = obstore.fsspec.FsspecStore("s3", **options), "s3://ocean/raw"
+        targets = obstore.fsspec.FsspecStore("s3", asynchronous=True, **options)
+    array = {"shape": [4], "chunks": [2], "dtype": "<f8", "fill_value": 0, "order": "C"}
+    array |= {"compressor": None, "filters": None, "zarr_format": 2}
+    references = {"a/.zarray": json.dumps(array), "a/0": [url, 0, 16], "a/1": [url, 16, 16]}
+    references[".zgroup"] = json.dumps({"zarr_format": 2})
+
+    def opened():
+        fs = fsspec.filesystem("reference", fo=references, fs=targets, asynchronous=True)
+        return sk.open_zarr(zarr.storage.FsspecStore(fs, read_only=True, path=""), "a")
+
+    files.pipe_file(url, np.ones(4).tobytes())
+    assert opened().sum() == 4
+    unread = opened()
+    files.pipe_file(url, np.zeros(4).tobytes())
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        float(unread.sum())

@@ -34,6 +34,7 @@ from skerry.io.formats.base import (
     contiguous_grain,
     location_of_file,
     span,
+    stamp_of_entry,
     stamp_of_path,
 )
 from skerry.io.formats.netcdf import NetcdfFile
@@ -104,6 +105,31 @@ class Wrapped(File):
         return stamp_of_path(self._path) if self._path else 0
 
 
+class _Remote(File):
+    """A file that xarray was handed open, by fsspec. It is only watched, as xarray reads it."""
+
+    def __init__(self, opened: Any, backend: Any) -> None:
+        self._fs, self.name = opened.fs, opened.path
+        self.shape, self.dtype = backend.shape, backend.dtype
+        self.grain = self.part_shape
+
+    def read(self, key: Key) -> np.ndarray:
+        raise NotImplementedError
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        try:
+            self._fs.invalidate_cache(self.name)
+            return stamp_of_entry(self._fs.info(self.name))
+        except FileNotFoundError:
+            return 0
+
+
+def _remote_behind(backend: Any) -> _Remote | None:
+    opened, fsspec = _opened_by_xarray(backend), sys.modules.get("fsspec.spec")
+    is_remote = fsspec and isinstance(opened, fsspec.AbstractBufferedFile)
+    return _Remote(opened, backend) if is_remote else None
+
+
 def _sliced(array: Any, key: Key) -> np.ndarray:
     block = np.array(array[key], array.dtype)
     return block.view(np.int64) if block.dtype.kind in "mM" else block
@@ -139,7 +165,7 @@ class OnDriver(BackendArray):
         if not source and (path := path_behind(backend)):  # Another engine reads it.
             chunks = backend.shape if _has_index(backend) else None
             source = NetcdfFile(path, _place_of(backend), backend.shape, backend.dtype, chunks)
-        self._file = Wrapped(data, data.shape, source, None)
+        self._file = Wrapped(data, data.shape, source or _remote_behind(backend), None)
         self._untried = source if isinstance(source, NetcdfFile) else None
         self.shape, self.dtype = data.shape, data.dtype
         self._elements: np.ndarray | None = None
@@ -230,7 +256,7 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
         isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
     )
     grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
-    wrapped = Wrapped(data, grain, file, path_behind(backend))
+    wrapped = Wrapped(data, grain, file or _remote_behind(backend), path_behind(backend))
     wrapped.has_index = bool(data.shape) and _has_index(backend)
     return wrapped, ...
 
@@ -271,16 +297,26 @@ def _check_is_current(data: Any) -> None:
     """Workers open the file by its name, but decode it as xarray found it when it was opened."""
     if type(backend := innermost(data)).__name__ == "ZarrArrayWrapper":
         zarrs.check_is_current(backend.get_array())
+        return
+    if remote := _remote_behind(backend):
+        name = remote.name
+        is_replaced = remote.stamp(()) != stamp_of_entry(_opened_by_xarray(backend).details)
     elif type(backend).__name__ in _HOLD_DESCRIPTORS and (path := path_behind(backend)):
-        manager = backend.datastore._manager
-        if any(map(manager._kwargs.get, ("diskless", "memory", "driver"))):
+        name, manager = path, backend.datastore._manager
+        if manager._kwargs.get("memory"):
             return
-        is_open = manager._key in manager._cache
-        if (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(data, path):
-            raise StoreError(f"{path} has been replaced since it was opened; open it again")
+        is_open = not hasattr(manager, "_cache") or manager._key in manager._cache
+        is_open &= not any(map(manager._kwargs.get, ("diskless", "driver")))
+        is_replaced = (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(
+            data, path, is_open
+        )
+    else:
+        return
+    if is_replaced:
+        raise StoreError(f"{name} has been replaced since it was opened; open it again")
 
 
-def _is_packed_otherwise(data: Any, path: str) -> bool:
+def _is_packed_otherwise(data: Any, path: str, is_open: bool) -> bool:
     """Descriptors tell nothing of a file that was closed, or written over. But the layers that
     `open_dataset` made, which end with one that copies on writing, still decode as for the old."""
     backend, *above = reversed(_layers(data))
@@ -304,8 +340,14 @@ def _is_packed_otherwise(data: Any, path: str) -> bool:
             _listed(used.get(name)) != _listed(attributes.get(name)) for name in _SCALES
         )
     # Either the old file had none, or it was opened with `mask_and_scale=False`.
+    if os.stat(path).st_ctime <= _process_began() or (known := _described()) is None:
+        return False
     gained = attributes.keys() & (_SCALES | _FILLS if fills else _SCALES)
-    return bool(gained - _described_names(gained)) and os.stat(path).st_ctime > _process_began()
+    # A script may correct an attribute before it decodes, so an open descriptor is trusted more.
+    compared = () if is_open else known.keys() & (_SCALES | _FILLS)
+    return bool(gained - known.keys()) or any(
+        _listed(known[name]) != _listed(attributes.get(name)) for name in compared
+    )
 
 
 def _place_of(backend: Any) -> str:
@@ -322,17 +364,15 @@ def _bits(fills: Any, dtype: np.dtype) -> set[Any]:
     return {x % 256**dtype.itemsize if dtype.kind in "iu" else x for x in numbers}
 
 
-def _described_names(names: set[str]) -> set[str]:
-    """Those that the variable which xarray is chunking has a value for, decoded or not."""
+def _described() -> dict[str, Any] | None:
+    """The attributes of the variable that xarray is chunking, with any packing that it decoded."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         if frame.f_code.co_name in ("_maybe_chunk", "chunk"):
             variable = frame.f_locals.get("var", frame.f_locals.get("self"))
             if isinstance(variable, Variable):
-                return {
-                    *variable.attrs,
-                    *(k for k in names if _listed(variable.encoding.get(k, np.nan)) != "[nan]"),
-                }
-    return names
+                decoded = variable.encoding.items()
+                return {k: x for k, x in decoded if _listed(x) != "[nan]"} | variable.attrs
+    return None
 
 
 def _process_began() -> float:
@@ -358,9 +398,16 @@ def _is_replaced(backend: Any, path: str) -> bool:
     return repr(in_hand) != repr(netcdf.described_now(path, in_hand[0]))
 
 
-def path_behind(backend: Any) -> str | None:
+def _opened_by_xarray(backend: Any) -> Any:
+    """The path or the file object."""
     manager = getattr(getattr(backend, "datastore", None), "_manager", None)
-    path = next(iter(getattr(manager, "_args", ())), None)
+    return next(iter(getattr(manager, "_args", ())), None)
+
+
+def path_behind(backend: Any) -> str | None:
+    path = _opened_by_xarray(backend)
+    if type(path).__name__ == "LocalFileOpener" and path.mode == "rb" and not path.compression:
+        path = path.path  # which fsspec opens again on each worker
     named = isinstance(path, (str, os.PathLike)) and os.path.isfile(path)
     return os.path.abspath(str(path)) if named else None
 

@@ -84,8 +84,11 @@ class Watched(Archive):
         return narrow
 
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
-        with working_folder.visiting(self._folder) if self._folder else contextlib.nullcontext():
+        with self._in_its_folder():
             return self._read(key, out)
+
+    def _in_its_folder(self) -> contextlib.AbstractContextManager[None]:
+        return working_folder.visiting(self._folder) if self._folder else contextlib.nullcontext()
 
     def _read(self, key: Key, out: np.ndarray | None) -> np.ndarray:
         file, window = self.file, _window_of(key)
@@ -108,7 +111,9 @@ class Watched(Archive):
         file, touched = self.file, map(chunks.touched, window, self._part_shape)
         for part in itertools.product(*(numbers.tolist() for numbers in touched)):
             expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]
-            if (stamp := file.stamp(part)) != expected:
+            with self._in_its_folder():
+                stamp = file.stamp(part)
+            if stamp != expected:
                 what = "has changed since it was opened" if stamp else "is gone, in whole or part,"
                 raise StoreError(f"{file.name} {what} as this worker sees it; open it again")
             if stamp == EMPTY:  # zarr would take an empty shard for an absent one

@@ -6,7 +6,8 @@ import os
 import time
 import zlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 
@@ -129,6 +130,12 @@ def stamp_of_path(path: str) -> int:
     # files that were made within one tick have the same times, and may take each other's place.
     inode = status.st_ino * _has_inodes[status.st_dev]
     return stamp_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
+
+
+def stamp_of_entry(entry: Mapping[str, Any]) -> int:
+    """Of what a file system of fsspec's says about a file."""
+    marks = (entry.get(name) for name in ("ETag", "etag", "e_tag", "mtime"))
+    return stamp_of(entry["size"], str(next(filter(None, marks), None)).strip('"'))
 
 
 def _let_tick_pass(changed: int) -> None:

@@ -19,7 +19,15 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
+from skerry.io.formats.base import (
+    File,
+    Key,
+    NoSuchVariable,
+    opening,
+    stamp_of,
+    stamp_of_entry,
+    stamp_of_path,
+)
 from skerry.io.formats.folders import NEW, OLD, PATIENCE
 from skerry.io.formats.packing import ATTRIBUTES, unpacking
 from skerry.net.watchdog import Watchdog
@@ -27,6 +35,7 @@ from skerry.net.watchdog import Watchdog
 Options = Mapping[str, Any] | None
 METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
 _DECODING = *ATTRIBUTES, "units", "calendar"
+_AT_ONCE = 32  # requests for the stamps of remote files
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
 
@@ -90,23 +99,27 @@ class Stamps:
 
     def __init__(self, store: Any) -> None:
         self.store, self.kind = _unwrapped(store), _kind(store)
+        # fsspec tells too little of a local file, which may be replaced by one with its old time.
+        self._root = local_root(store) if self.kind != "ObjectStore" else None
+        self._targets: dict[str, int] = {}  # the stamps of the files that references lead to
 
     def of(self, key: str) -> int:
         store = self.store
-        if self.kind == "LocalStore":
-            return stamp_of_path(os.path.join(store.root, key))
+        if self._root:
+            return stamp_of_path(os.path.join(self._root, key))
         if self.kind == "ObjectStore":
             return _object_stamp(store.store.head(key))
         if self.kind == "FsspecStore":
-            return _fsspec_stamp(sync(store.fs._info(f"{store.path}/{key}", refresh=True)))
+            path = posixpath.join(store.path.rstrip("/"), key)
+            return self._of_entry(path, sync(store.fs._info(path, refresh=True)))
         if self.kind == "ZipStore":
             return stamp_of_path(store.path) if sync(store.exists(key)) else 0
         return 0
 
     def under(self, prefix: str) -> Iterator[tuple[str, int]]:
         store, skip = self.store, len(prefix) + bool(prefix)
-        if self.kind == "LocalStore":
-            top = os.path.join(store.root, prefix, "")
+        if self._root:
+            top = os.path.join(self._root, prefix, "")
             for folder, below, names in os.walk(top, followlinks=True):
                 below[:] = [name for name in below if not _is_loop(os.path.join(folder, name))]
                 paths = (os.path.join(folder, name) for name in names)
@@ -115,13 +128,37 @@ class Stamps:
             for page in store.store.list(prefix or None, chunk_size=1000):
                 yield from ((entry["path"][skip:], _object_stamp(entry)) for entry in page)
         elif self.kind == "FsspecStore":
-            top = store.fs._strip_protocol(f"{store.path}/{prefix}").rstrip("/")
-            for path, entry in sync(store.fs._find(top, detail=True)).items():
-                yield path[len(top) + 1 :], _fsspec_stamp(entry)
+            top = store.fs._strip_protocol(posixpath.join(store.path.rstrip("/"), prefix))
+            top = top.rstrip("/")
+            entries = sync(store.fs._find(top, detail=True))
+            with ThreadPoolExecutor(_AT_ONCE) as threads:
+                list(threads.map(self._of_target, set(map(self._target_of, entries))))
+            for path, entry in entries.items():
+                yield path[len(top) :].lstrip("/"), self._of_entry(path, entry)
         elif self.kind == "ZipStore":
             with zipfile.ZipFile(store.path) as archive:
                 keys = [key for key in archive.namelist() if key.startswith(prefix)]
             yield from ((key[skip:], stamp_of_path(store.path)) for key in keys)
+
+    def _of_entry(self, path: str, entry: Mapping[str, Any]) -> int:
+        if not (url := self._target_of(path)):
+            return stamp_of_entry(entry)
+        return self._of_target(url)
+
+    def _target_of(self, path: str) -> str:
+        """The file that holds a chunk, if the store is only references, as Kerchunk makes."""
+        if "reference" not in np.ravel((fs := self.store.fs).protocol):
+            return ""
+        reference = fs.references.get(fs._strip_protocol(path))
+        return (reference[0] or fs.target) if isinstance(reference, (list, tuple)) else ""
+
+    def _of_target(self, url: str) -> int:
+        from fsspec.core import split_protocol
+
+        if url and url not in self._targets:
+            fs = self.store.fs.fss[split_protocol(url)[0]]
+            self._targets[url] = _stamp_of_url(getattr(fs, "sync_fs", fs), url)
+        return self._targets.get(url, 0)
 
 
 def open_zarr(
@@ -388,9 +425,15 @@ def _object_stamp(entry: Mapping[str, Any]) -> int:
     return stamp_of(entry["size"], str(entry["e_tag"] or entry["last_modified"]).strip('"'))
 
 
-def _fsspec_stamp(entry: Mapping[str, Any]) -> int:
-    marks = (entry.get(name) for name in ("ETag", "etag", "mtime"))
-    return stamp_of(entry["size"], next(filter(None, marks), None))
+def _stamp_of_url(fs: Any, url: str) -> int:
+    if "file" in np.ravel(fs.protocol):
+        return stamp_of_path(fs._strip_protocol(url))
+    try:
+        fs.invalidate_cache(url)
+        is_asynchronous = fs.async_impl and fs.asynchronous
+        return stamp_of_entry(sync(fs._info(url)) if is_asynchronous else fs.info(url))
+    except FileNotFoundError:
+        return 0
 
 
 def sync(coroutine: Any) -> Any:
