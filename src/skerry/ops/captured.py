@@ -292,8 +292,17 @@ class Restored:
             return returned
         several = isinstance(returned, tuple)
         pairs = zip(returned if several else [returned], np.ravel(self.dtypes), strict=True)
-        cast = tuple(np.asarray(x).astype(dtype)[()] for x, dtype in pairs)
+        cast = tuple(_stored_as(x, np.dtype(dtype)) for x, dtype in pairs)
         return cast if several else cast[0]
+
+
+def _stored_as(result: Any, dtype: np.dtype) -> Any:
+    """By assignment, which refuses a scalar that does not fit. xarray reads a mask as NaN."""
+    if np.ma.is_masked(result):
+        return result.astype(dtype).filled(np.nan)[()] if dtype.kind in "fc" else result
+    stored = np.empty(np.shape(result), dtype)
+    stored[...] = result
+    return stored[()]
 
 
 def name_of(function: Callable[..., Any]) -> str:

@@ -131,6 +131,22 @@ def test_a_vectorized_function_that_needs_numpys_numbers_gets_them_as_with_dask(
     np.testing.assert_array_equal(result.values, function(depth.values))
 
 
+def test_a_vectorized_functions_masked_result_is_nan_and_no_nan_becomes_an_integer(mesh):
+    sst = xr.DataArray([[4.0, np.nan], [np.nan, np.nan]], dims=("x", "time"))
+
+    def applied(function, dtype, field):
+        how = {"vectorize": True, "dask": "parallelized", "output_dtypes": [dtype]}
+        return xr.apply_ufunc(function, field, input_core_dims=[["time"]], **how).values
+
+    for field in sst, on_mesh(sst):
+        means = applied(lambda series: np.ma.masked_invalid(series).mean(), float, field)
+        np.testing.assert_array_equal(means, [4, np.nan])
+        with pytest.raises(ValueError, match="NaN to integer"):
+            applied(lambda series: series[0], int, field)
+        with pytest.raises(OverflowError):
+            applied(lambda series: np.int64(70_000), np.int16, field)
+
+
 def test_map_blocks_refuses_names_that_are_not_the_templates(mesh):
     ours = on_mesh(sample().assign_coords(name="gulf")).chunk(time=5)
     with pytest.raises(ValueError, match="a block's 'name' is bay"):
