@@ -314,7 +314,8 @@ def by_element(function: Any, *operands: Any) -> Array:
     values = operands_of(operands)
     result = Array(operations.elementwise(function, values))
     is_power_of_integers = function is np.power and result.dtype.kind == "i"
-    if is_power_of_integers and isinstance(values[1], Value) and catching.is_caught(ValueError):
+    may_be_negative = is_power_of_integers and (isinstance(values[1], Value) or values[1] < 0)
+    if may_be_negative and catching.is_caught(ValueError):
         catching.raise_now(Array(operations.elementwise(function, values)))
     return result
 

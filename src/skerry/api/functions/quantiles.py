@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.api import chunks, memory_order
+from skerry.api import catching, chunks, memory_order
 from skerry.api.arguments import Axis
 from skerry.api.array import Array, as_array
 from skerry.api.calls import named, operation, publish
@@ -47,7 +47,8 @@ def _quantile(reference: Callable[..., Any], whole: int) -> Callable[..., Array]
         q = q.to_numpy() if isinstance(q, Array) else q
         numpys = partial(reference, q=q, method=method)
         if weights is not None:
-            return _weighted(numpys, as_array(x), q, as_array(weights), axis, keepdims)
+            given = numpys, as_array(x), q, as_array(weights), axis, keepdims
+            return catching.checked(ValueError, partial(_weighted, *given))
         shares = np.asarray(q) if whole == 1 else np.true_divide(q, whole)
         how = "lower" if method == "linear" and shares.dtype.kind != "f" else method
         return _reduce(numpys, as_array(x), shares, how, axis, keepdims)

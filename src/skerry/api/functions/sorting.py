@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api import chunks, memory_order
+from skerry.api import catching, chunks, memory_order
 from skerry.api.arguments import integers, one_or_all
 from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import is_weak, operation, operation_with, publish, running, value_of, variant
@@ -97,6 +97,8 @@ def digitize(x: Array, /, bins: Any, right: bool = False) -> Array:
     np.digitize(np.zeros(1, values.dtype), known)  # for NumPy's errors
     function = WithOptions(digitize_by, (("right", bool(right)),))
     params = "digitize", function, (1, 0), (ShapeDtype((), _INTP),)
+    if isinstance(bins, Array) and catching.is_caught(ValueError):
+        catching.raise_now(by_rule(blockwise.batched, [table, zeros(1, values.dtype)], *params))
     return by_rule(blockwise.batched, [table, values], *params)
 
 
