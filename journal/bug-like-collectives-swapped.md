@@ -20,6 +20,8 @@ Two ranks that take turns as the root do change lines, and were at first refused
 in one function, put the result in the same place or nowhere, and only one of them ever sends more than zeros, NaN or
 infinities. A real swap passes for that only if it too meets all three.
 
+Two such calls on one line, as in `total, count = add(x), add(n)`, at first passed in either order. Each now goes by its own words.
+
 Calls that come from the very same lines, and differ only in their data, cannot be told apart by any check.
 
 ## Cost

@@ -29,7 +29,16 @@ def rotated_behind_a_helper(comm):
     return np.concatenate([steps[(comm.rank + k) % 3]() for k in range(3)])
 
 
-@pytest.mark.parametrize("function", [in_two_branches, rotated_behind_a_helper])
+def within_a_line(comm):
+    ones, hundreds = np.ones(1), np.full(1, 100.0)
+    if comm.rank == 2:
+        count, total = comm.all_reduce(ones), comm.all_reduce(hundreds)
+    else:
+        total, count = comm.all_reduce(hundreds), comm.all_reduce(ones)
+    return total / count
+
+
+@pytest.mark.parametrize("function", [in_two_branches, rotated_behind_a_helper, within_a_line])
 def test_like_collectives_in_another_order_are_refused(function):
     with sk.Mesh(3), pytest.raises(sk.MeshError, match="the order of their collectives"):
         sk.local_map(function, placements=(sk.Shard(0),)).to_numpy()
@@ -72,7 +81,16 @@ def behind_a_helper(comm):
     return first * second
 
 
-@pytest.mark.parametrize("function", [in_a_loop, behind_a_helper])
+def side_by_side(comm):
+    own, nothing = np.full(1, comm.rank + 2.0), np.zeros(1)
+    if comm.rank == 0:
+        first, second = comm.all_reduce(own), comm.all_reduce(nothing)
+    else:
+        first, second = comm.all_reduce(nothing), comm.all_reduce(own)
+    return first * second
+
+
+@pytest.mark.parametrize("function", [in_a_loop, behind_a_helper, side_by_side])
 def test_two_ranks_may_take_turns_as_the_root(function):
     with sk.Mesh(2):
         assert sk.local_map(function, placements=(sk.Shard(0),)).to_numpy().tolist() == [6, 6]

@@ -122,7 +122,7 @@ class OrderCheck:
     @staticmethod
     def stack_of(frame: FrameType | None) -> tuple[int, ...]:
         """A digest of each of the user's lines that led to a call, the innermost first."""
-        return tuple(_digest_of_line(x.f_code, x.f_lineno) for x in _users_frames(frame))
+        return tuple(_digest_of_line(x.f_code, x.f_lineno, x.f_lasti) for x in _users_frames(frame))
 
     @staticmethod
     def uses_of(frame: FrameType | None) -> tuple[tuple[int, int], ...]:
@@ -185,15 +185,36 @@ def _use_of_call(code: CodeType, offset: int) -> tuple[int, int]:
         if (at := step.positions) and at.lineno == line
         if not (line, start) <= (line, at.col_offset or 0) < (last_line, end)
     ]
-    words = _words_of(outside)
+    words = [] if _words_if_among_others(code, offset) else _words_of(outside)
     return _digest((code.co_qualname, code.co_firstlineno)), _digest(words) if words else 0
 
 
 @functools.lru_cache(maxsize=1024)
-def _digest_of_line(code: CodeType, line: int) -> int:
+def _digest_of_line(code: CodeType, line: int, offset: int) -> int:
     """It goes by names and constants, so that a line is known again in another branch."""
     steps = [x for x in dis.get_instructions(code) if x.positions and x.positions.lineno == line]
-    return _digest(_words_of(steps))
+    return _digest(_words_if_among_others(code, offset) or _words_of(steps))
+
+
+def _words_if_among_others(code: CodeType, offset: int) -> list[object]:
+    """A call's own words, if its line also calls the same thing elsewhere. The calls of such a
+    line, as in `mean = add(total) / add(count)`, each count as a line."""
+    line, last_line, start, end = list(code.co_positions())[offset // 2]
+    if line != last_line or start is None or end is None:
+        return []
+    steps = [
+        (at.col_offset or 0, at.end_col_offset or 0, step)
+        for step in dis.get_instructions(code)
+        if (at := step.positions) and at.lineno == at.end_lineno == line
+    ]
+
+    def words(first: int, last: int) -> list[object]:
+        return _words_of([step for left, right, step in steps if first <= left and right <= last])
+
+    calls = ((left, right) for left, right, step in steps if step.opname.startswith("CALL"))
+    beside = (words(left, right) for left, right in calls if right <= start or end <= left)
+    own = words(start, end)
+    return own if any(other[:1] == own[:1] for other in beside) else []
 
 
 def _digest(x: object) -> int:
