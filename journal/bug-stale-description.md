@@ -49,5 +49,5 @@ had its packing attributes deleted by hand. Opening a file that has only just be
 ## Tests
 
 `a_file_replaced_after_opening_is_not_decoded_with_the_old_scale` in
-`tests/io/formats/cases_files.py`; `tests/io/formats/test_stale.py`, whose last four tests are on those ways.
+`tests/io/formats/cases_files.py`; `tests/io/formats/test_stale.py`, whose last tests are on those ways.
 Also `a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill`, in the first file.

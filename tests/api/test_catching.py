@@ -291,6 +291,13 @@ def test_looking_for_handlers_keeps_no_array_alive(mesh):
     assert job(Stopwatch())
 
 
+def test_and_leaves_a_dictionary_of_variables_whole(mesh, manager=Stopwatch()):  # noqa: B008
+    variables = locals()
+    with manager:
+        invert(sk.ones((9, 1, 1)))
+    assert variables["manager"] is manager
+
+
 @pytest.mark.parametrize("function", [np.linalg.inv, np.linalg.cholesky])
 def test_a_batch_larger_than_memory_is_still_streamed(tmp_path, function):
     count, path = 2**18, tmp_path / "batch.zarr"  # 128 MiB

@@ -213,7 +213,8 @@ def _variable(name: str, frame: FrameType) -> Any:
     code, variables = frame.f_code, frame.f_locals
     value = variables.get(name)
     is_copy = type(variables) is dict and code.co_flags & inspect.CO_OPTIMIZED
-    if is_copy and sys.getrefcount(variables) <= _OUR_REFERENCES and not sys.gettrace():
+    is_shared = sys.getrefcount(variables) > _OUR_REFERENCES or inspect.isroutine(frame.f_trace)
+    if is_copy and not is_shared:
         for own in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
             variables.pop(own, None)
     return value

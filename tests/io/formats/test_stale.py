@@ -246,8 +246,15 @@ def test_a_replaced_netcdf_file_is_noticed_however_it_was_opened(mesh, tmp_path,
         mean(ds)
 
 
+def test_an_encoding_for_a_later_write_is_not_taken_for_a_replacement(mesh, tmp_path):
+    packed(10.0, 0.5).drop_encoding().to_netcdf(tmp_path / "ocean.nc")
+    with xr.open_dataset(tmp_path / "ocean.nc") as ds:
+        ds.sst.encoding = packed(10.0, 0.5).sst.encoding
+    assert ds.chunk(**SKERRY).sst.mean() == 10
+
+
 @pytest.mark.parametrize("chunks", [{}, None])
-def test_so_is_one_in_an_object_store(mesh, s3, chunks):  # noqa: F811
+def test_a_replaced_netcdf_file_is_noticed_in_an_object_store(mesh, s3, chunks):  # noqa: F811
     def put(value, scale):
         files.pipe_file("ocean/sst.nc", bytes(packed(value, scale).to_netcdf(engine="h5netcdf")))
 
@@ -259,6 +266,9 @@ def test_so_is_one_in_an_object_store(mesh, s3, chunks):  # noqa: F811
     put(10.0, 0.5)
     assert files.glob("ocean/*.nc")
     assert opened().chunk(**SKERRY).sst.mean() == 10
+    plain = files.open("ocean/sst.nc")
+    plain.details = {"size": plain.size}  # as over HTTP
+    assert xr.open_dataset(plain, chunks=chunks, **SKERRY).chunk(**SKERRY).sst.mean() == 10
     ds = opened()
     put(20.0, 0.25)
     with pytest.raises(sk.StoreError, match="since it was opened"):

@@ -12,6 +12,7 @@ import pickle
 import sys
 import time
 import traceback
+from collections.abc import Iterable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -48,6 +49,7 @@ _HOLD_DESCRIPTORS = (*_USE_HDF5, "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
 _FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"}
+_REPLACED = "{} has been replaced since it was opened; open it again"
 _numbers = itertools.count(1)
 _in_sandbox: dict[int, Any] = {}
 
@@ -118,10 +120,18 @@ class _Remote(File):
 
     def stamp(self, part: tuple[int, ...]) -> int:
         try:
-            self._fs.invalidate_cache(self.name)
-            return stamp_of_entry(self._fs.info(self.name))
+            return stamp_of_entry(self._entry())
         except FileNotFoundError:
             return 0
+
+    def differs_from(self, details: Mapping[str, Any]) -> bool:
+        """Those of an open file may say less than its file system does, as they do over HTTP."""
+        now = self._entry()
+        return stamp_of_entry({key: now.get(key) for key in details}) != stamp_of_entry(details)
+
+    def _entry(self) -> Any:
+        self._fs.invalidate_cache(self.name)
+        return self._fs.info(self.name)
 
 
 def _remote_behind(backend: Any) -> _Remote | None:
@@ -297,23 +307,24 @@ def _check_is_current(data: Any) -> None:
     """Workers open the file by its name, but decode it as xarray found it when it was opened."""
     if type(backend := innermost(data)).__name__ == "ZarrArrayWrapper":
         zarrs.check_is_current(backend.get_array())
-        return
-    if remote := _remote_behind(backend):
-        name = remote.name
-        is_replaced = remote.stamp(()) != stamp_of_entry(_opened_by_xarray(backend).details)
+    elif remote := _remote_behind(backend):
+        if remote.differs_from(_opened_by_xarray(backend).details):
+            raise StoreError(_REPLACED.format(remote.name))
     elif type(backend).__name__ in _HOLD_DESCRIPTORS and (path := path_behind(backend)):
-        name, manager = path, backend.datastore._manager
-        if manager._kwargs.get("memory"):
+        if backend.datastore._manager._kwargs.get("memory"):
             return
-        is_open = not hasattr(manager, "_cache") or manager._key in manager._cache
-        is_open &= not any(map(manager._kwargs.get, ("diskless", "driver")))
-        is_replaced = (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(
-            data, path, is_open
-        )
-    else:
-        return
-    if is_replaced:
-        raise StoreError(f"{name} has been replaced since it was opened; open it again")
+        is_open = _has_descriptor(backend)
+        if (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(data, path, is_open):
+            raise StoreError(_REPLACED.format(path))
+
+
+def _has_descriptor(backend: Any) -> bool:
+    manager = backend.datastore._manager
+    if any(map(manager._kwargs.get, ("diskless", "driver"))):
+        return False
+    if hasattr(manager, "_cache"):
+        return manager._key in manager._cache
+    return not getattr(_opened_by_xarray(backend), "closed", False)
 
 
 def _is_packed_otherwise(data: Any, path: str, is_open: bool) -> bool:
@@ -328,9 +339,8 @@ def _is_packed_otherwise(data: Any, path: str, is_open: bool) -> bool:
     has_shrunk = len(shape) != len(backend.shape) or any(np.less(shape, backend.shape))
     if has_shrunk or dtype.name != backend.dtype.name:
         return True
-    used: dict[str, Any] = {}
-    for layer in itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above):
-        used |= getattr(getattr(layer, "func", None), "keywords", {})
+    first = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
+    used = _keywords_of(first)
     times = (name for name in ("units", "calendar") if used.get(name) and name in attributes)
     if any(_listed(used[name]) != _listed(attributes[name]) for name in times):
         return True
@@ -340,14 +350,21 @@ def _is_packed_otherwise(data: Any, path: str, is_open: bool) -> bool:
             _listed(used.get(name)) != _listed(attributes.get(name)) for name in _SCALES
         )
     # Either the old file had none, or it was opened with `mask_and_scale=False`.
-    if os.stat(path).st_ctime <= _process_began() or (known := _described()) is None:
+    if os.stat(path).st_ctime <= _process_began() or (variable := _being_chunked()) is None:
         return False
     gained = attributes.keys() & (_SCALES | _FILLS if fills else _SCALES)
+    decoded = {name for name in gained if _listed(variable.encoding.get(name, np.nan)) != "[nan]"}
+    if gained - decoded - variable.attrs.keys():
+        return True
     # A script may correct an attribute before it decodes, so an open descriptor is trusted more.
-    compared = () if is_open else known.keys() & (_SCALES | _FILLS)
-    return bool(gained - known.keys()) or any(
-        _listed(known[name]) != _listed(attributes.get(name)) for name in compared
-    )
+    carried = {} if is_open else _keywords_of(above) | variable.attrs
+    names = carried.keys() & (_SCALES | _FILLS)
+    return any(_listed(carried[name]) != _listed(attributes.get(name)) for name in names)
+
+
+def _keywords_of(layers: Iterable[Any]) -> dict[str, Any]:
+    functions = (getattr(layer, "func", None) for layer in layers)
+    return {name: x for own in functions for name, x in getattr(own, "keywords", {}).items()}
 
 
 def _place_of(backend: Any) -> str:
@@ -364,14 +381,12 @@ def _bits(fills: Any, dtype: np.dtype) -> set[Any]:
     return {x % 256**dtype.itemsize if dtype.kind in "iu" else x for x in numbers}
 
 
-def _described() -> dict[str, Any] | None:
-    """The attributes of the variable that xarray is chunking, with any packing that it decoded."""
+def _being_chunked() -> Variable | None:
     for frame, _ in traceback.walk_stack(sys._getframe()):
         if frame.f_code.co_name in ("_maybe_chunk", "chunk"):
             variable = frame.f_locals.get("var", frame.f_locals.get("self"))
             if isinstance(variable, Variable):
-                decoded = variable.encoding.items()
-                return {k: x for k, x in decoded if _listed(x) != "[nan]"} | variable.attrs
+                return variable
     return None
 
 
