@@ -264,6 +264,14 @@ class Folder:
             self.remove(_BALLAST)
             write()
 
+    def _has_failed(self) -> bool:
+        """Whether its drive is broken, or has gone and left a folder of another's in its place."""
+        try:
+            with self._descending(()):
+                return False
+        except OSError as error:
+            return error.errno in (errno.EACCES, errno.EIO)
+
     def _nearest(self) -> Path:
         return next(path for path in (self._root, *self._root.parents) if path.exists())
 
@@ -336,9 +344,10 @@ class Folder:
         else:
             cursor.enter(name)
         is_public = not is_named_by_user and outer.st_mode & 0o1002 == 0o1002  # as /tmp is
+        is_anothers = entry.st_uid not in (0, os.geteuid(), outer.st_uid)
         if self._is_private:
             self._close_root(cursor.fd)
-        elif makes and is_public and entry.st_uid not in (0, os.geteuid(), outer.st_uid):
+        elif makes and is_public and is_anothers and rights.umask() & stat.S_IWOTH:
             raise PermissionError(
                 f"{self._root} was made by another person, in a folder where anybody may. "
                 f"Give the store a folder of its own, inside that one"
@@ -499,7 +508,8 @@ class Folders(Folder):
         return sum({part._nearest().stat().st_dev: Folder.room(part) for part in parts}.values())
 
     def _parts(self, key: str) -> list[Folder]:
-        return self._all if key.startswith("versions") else [self]
+        first, *others = self._all if key.startswith("versions") else [self]
+        return [first, *(part for part in others if not part._has_failed())]
 
     @cached_property
     def _all(self) -> list[Folder]:
