@@ -26,13 +26,14 @@ A replacement with the same description goes unseen where xarray itself would re
 A file's stamp could miss a change within one tick of the file system's clock, which on Lustre is a second.
 It is now taken only once that tick has passed, and includes the inode, where all machines agree on it.
 
-The same 200 came by five more ways, none of which was watched at all or well enough:
+The same 200 came by six more ways, none of which was watched at all or well enough:
 
 - A file that xarray was handed open, by fsspec or obstore, as our own page advises for an object store. A local one is now
   known by its path. A remote one has its ETag for a stamp, which must also be the one that it had when it was opened.
 - A Zarr store behind fsspec, replaced by files with the same sizes and times. A local one is now stamped as any folder is.
   A store whose path is empty was never stamped, since its keys were looked for under a slash.
 - A store of references, as Kerchunk makes. Each chunk now has the stamp of the file that it lies in.
+- A file that another engine reads. The path that `open_dataset` was given with `chunks=` is now stamped, so it must be there for the workers too.
 - A file that was opened with `diskless=True`, which workers open again by name.
 - A file that was opened undecoded and then closed. If it has changed since the script began, the scale, offset and fills that the variable
   carries must be those now stored.

@@ -314,3 +314,24 @@ def test_so_is_a_file_that_references_lead_to(mesh, tmp_path, request, monkeypat
     files.pipe_file(url, np.zeros(4).tobytes())
     with pytest.raises(sk.StoreError, match="since it was opened"):
         float(unread.sum())
+
+
+def test_so_is_a_file_that_another_engine_reads(mesh, tmp_path):
+    path = tmp_path / "model.bin"
+
+    class Records(xr.backends.BackendArray):
+        shape, dtype = (6,), np.dtype(float)
+
+        def __getitem__(self, key):
+            return np.fromfile(path)[key.tuple]
+
+    class Engine(xr.backends.BackendEntrypoint):
+        def open_dataset(self, filename_or_obj, *, drop_variables=None):
+            return xr.Dataset({"sst": ("x", xr.core.indexing.LazilyIndexedArray(Records()))})
+
+    np.ones(6).tofile(path)
+    used, unread = (xr.open_dataset(path, engine=Engine, chunks={}, **SKERRY) for _ in range(2))
+    assert used.sst.sum() == 6
+    np.zeros(6).tofile(path)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        float(unread.sst.sum())

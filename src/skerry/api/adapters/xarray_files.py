@@ -15,6 +15,7 @@ import traceback
 from collections.abc import Iterable, Mapping
 from functools import partial
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 import cloudpickle
@@ -62,7 +63,7 @@ class Wrapped(File):
     _number = 0  # of its copy in the sandbox
 
     def __init__(self, array: Any, grain: tuple[int, ...], source: File | None, path: Any) -> None:
-        self.array, self.grain, self.shape, self._path = array, grain, tuple(array.shape), path
+        self.array, self.grain, self.shape, self.path = array, grain, tuple(array.shape), path
         self.dtype = np.dtype(np.int64 if array.dtype.kind in "mM" else array.dtype)
         self.name = source.name if source else str(path or type(array).__name__)
         self.locations = source.locations if source else (location_of_file(path),) if path else ()
@@ -104,7 +105,7 @@ class Wrapped(File):
             self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
 
     def stamp(self, part: tuple[int, ...]) -> int:
-        return stamp_of_path(self._path) if self._path else 0
+        return stamp_of_path(self.path) if self.path else 0
 
 
 class _Remote(File):
@@ -267,6 +268,7 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
     )
     grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
     wrapped = Wrapped(data, grain, file or _remote_behind(backend), path_behind(backend))
+    wrapped.path = wrapped.path or _path_given_to_another_engine(backend)
     wrapped.has_index = bool(data.shape) and _has_index(backend)
     return wrapped, ...
 
@@ -280,7 +282,7 @@ def _layers(data: Any) -> list[Any]:
 
 def _backend_file(data: Any) -> File | None:
     kind = type(backend := innermost(data)).__name__
-    if not _is_being_opened():
+    if not _opening():
         _check_is_current(data)
     if kind == "ZarrArrayWrapper":
         return plain.file_of(backend.get_array())
@@ -297,10 +299,17 @@ def _backend_file(data: Any) -> File | None:
     return None
 
 
-def _is_being_opened() -> bool:
-    """Whether xarray's `open_dataset` is chunking what it has only just described."""
-    frames = traceback.walk_stack(sys._getframe())
-    return any(frame.f_code.co_name == "_chunk_ds" for frame, _ in frames)
+def _opening() -> FrameType | None:
+    """In which xarray's `open_dataset` is chunking what it has only just described, if it is."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe().f_back))
+    return next((frame for frame in frames if frame.f_code.co_name == "_chunk_ds"), None)
+
+
+def _path_given_to_another_engine(backend: Any) -> str | None:
+    """Such as one for GRIB or for a model's own binaries, whose arrays we know nothing about."""
+    if type(backend).__module__.startswith("xarray.") or not (frame := _opening()):
+        return None
+    return _local_file(frame.f_locals.get("filename_or_obj"))
 
 
 def _check_is_current(data: Any) -> None:
@@ -423,6 +432,10 @@ def path_behind(backend: Any) -> str | None:
     path = _opened_by_xarray(backend)
     if type(path).__name__ == "LocalFileOpener" and path.mode == "rb" and not path.compression:
         path = path.path  # which fsspec opens again on each worker
+    return _local_file(path)
+
+
+def _local_file(path: Any) -> str | None:
     named = isinstance(path, (str, os.PathLike)) and os.path.isfile(path)
     return os.path.abspath(str(path)) if named else None
 
