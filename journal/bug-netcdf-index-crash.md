@@ -26,6 +26,9 @@ An entry point among xarray's backends is loaded in time, and was tried. It wrap
 Damaged numbers then raised, but damaged dates still crashed, since the backend reads them as it decodes. A whole fix must open each file twice,
 in every program that has Skerry installed, and lists an engine that is none. It was not kept.
 
+A second reading of `open_dataset` found no other way in: the chunk manager is first looked for after the indexes have been made. Any fix
+must change xarray as Skerry is imported, which we promise not to do. The script ends just as it would without Skerry, before anything is computed or written.
+
 ## Cost
 
 One worker on a busy machine read 200 MB in 1.1 s where it took 0.45 s, uncompressed, and in 2.2 s

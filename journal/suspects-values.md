@@ -17,6 +17,9 @@ Tests are in tests/api/test_hard_values.py, unless a file is named.
 | A view over 200 deep comes back in C order | Not real now | No depth makes a checkpoint, and a node that is cut keeps its traits. After 750 views and a kill, a product, a sum and `flags` were the same |
 | `maximum.at` with overflow, and a product's overflow | Real, [fixed](bug-errors-that-never-came.md) | `test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was`, `test_a_zero_absorbs_branches_that_overflow` |
 | The sign of a quantile that is zero | Not a wrong value | The two are equal, and NumPy's own depends on how it partitions |
+| Machines with different NumPy or Python | Not real | They are refused by name: `machine_with_another_numpy_is_refused`, and [a real Python 3.13](suspects-shipping.md) |
+
+The tapers are in [suspects-limit](suspects-limit.md), `setflags` in [suspects-looks-and-reads](suspects-looks-and-reads.md), and `_mimic` in [suspects-waiting](suspects-waiting.md).
 
 ## Sweeps beside NumPy and Dask
 

@@ -25,6 +25,7 @@ MISTAKES = {
     "np.average(k, weights=k * 0)": ZeroDivisionError,
     "k ** (k - 1)": ValueError,
     "np.power(2, k - 1)": ValueError,
+    "np.power.reduce(-k)": ValueError,
     "k**-1": ValueError,
     "np.digitize(k, k % 3)": ValueError,
     "np.quantile(k, 0.5, weights=k - 3, method='inverted_cdf')": ValueError,

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api import chunks
+from skerry.api import catching, chunks
 from skerry.api.array import Array, as_array, by_element
 from skerry.api.calls import operands_of, operation_with
 from skerry.api.functions import elementwise, products, statistics, subscripts
@@ -171,7 +171,9 @@ def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtyp
     """With no monoid to split the work by, each line is brought whole to one worker."""
     function = functools.partial(method, axis=-1, dtype=dtype)
     result = function(np.ones(1, x.dtype)).dtype
-    return apply_gufunc(function, signature, x, axis=axis, output_dtypes=result)
+    make = functools.partial(apply_gufunc, function, signature, x, axis=axis, output_dtypes=result)
+    may_raise = getattr(method, "__self__", None) is np.power and result.kind == "i"
+    return catching.checked(ValueError, make) if may_raise else make()
 
 
 _METHODS: dict[str, Callable[..., Any]] = {

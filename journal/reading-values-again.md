@@ -1,0 +1,34 @@
+# Reading the values and the readers again
+
+A third reader went through what had changed since 212931b in `api` (handles, catching, xarray's adapters, the functions and the fits),
+`ops/conservation.py`, `ops/magnitudes.py`, the order of collectives and the readers of files, and ran about 650 short scripts beside NumPy, xarray and Dask.
+
+## What broke
+
+| What | Kind | Where it is told |
+|---|---|---|
+| A file that was replaced gave 200 for 10 or 20, if it was opened by fsspec or obstore, through references, by another engine, or undecoded | wrong | [bug-stale-description](bug-stale-description.md) |
+| A vectorised function's masked result became 0, and a NaN an integer | wrong | [bug-masked-result-becomes-zero](bug-masked-result-becomes-zero.md) |
+| A NetCDF variable that ends before its unlimited dimension was scrambled | wrong | [bug-short-variable-is-scrambled](bug-short-variable-is-scrambled.md) |
+| A handler around the whole job, a manager that came as an argument or an `ExitStack` missed errors; so did any handler, for four calls | wrong | [bug-errors-that-never-came](bug-errors-that-never-came.md) |
+| A scalar wrapped in `flat`, `initial=`, a list or a NumPy array | wrong | The same |
+| Two collectives could be swapped within one line | wrong | [bug-like-collectives-swapped](bug-like-collectives-swapped.md) |
+
+All are fixed. None was new since 212931b.
+
+## What held
+
+- About 160 writes to selections, copies and results of xarray's, from Zarr, NetCDF and memory. Each gave what xarray gives with Dask or without chunks, or differs as docs/xarray.md says.
+- About 50 of xarray's analyses, with and without Dask, flox and numbagg, and the chunks that a function gets after 50 operations.
+- About 90 ways to pack, open and chunk a file. Of those that ran at 212931b, only the refusal that [bug-stale-description](bug-stale-description.md) records is new.
+- About 45 badly scaled fits and spreads, with gaps and infinities. Where we differed, xarray was the less accurate, but for one: a trend through values of 1e305
+  overflows, as docs/accuracy.md allows a sum to.
+- The suites of xarray, NumPy, SciPy and scikit-learn, and the long form of tests/compat, all passed at 8863be6.
+- The tests of catching and of the order of collectives pass on Python 3.12 and 3.13 too.
+
+docs/limits.md and docs/accuracy.md list no wrong value. `np.errstate(all="raise")` still raises nothing on the workers, where NumPy would: the values are NumPy's own.
+
+## A test that changed
+
+`test_so_do_a_guard_of_the_whole_job_and_managers_that_catch_nothing` asserted the bug: that a handler which carries on around the mesh makes no call wait.
+Its successor asserts the same of a handler that raises again, and of two more managers that catch nothing. A new test has the handler that carries on.
