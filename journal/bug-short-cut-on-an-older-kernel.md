@@ -1,6 +1,6 @@
 # Before Linux 6.15, a cut that heals in time can still end a job
 
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 ## How it showed
 
@@ -9,19 +9,22 @@ With the option that 6.15 added refused, a cut of 14 s failed a mesh whose deadl
 ## Cause
 
 TCP doubles its wait after each lost packet, so it tried at 13 s and next at 26 s. `retry_often` caps that wait, and older kernels cannot.
-A cut that is under half the deadline is always borne.
+A cut that is under half the deadline was always borne.
 
 ## Fix
 
-None. Two were weighed, and not built. The kernel shortens the wait to what is left of `TCP_USER_TIMEOUT`, so moving that on each second would
-do; but a process that paused or computed just then would have its link reset. Or a new connection could show that the path is back, and the
-deadline be put off until the next try; but a cut of one port would then be reported after more than 30 s. It needs links that can be made
-again and resumed. Until then, give such machines twice the `deadline` that the longest cut would need.
+The kernel never waits past `TCP_USER_TIMEOUT`. On an older kernel, `retry_in_time` sets that to a second before the deadline while the last ordinary try
+is due, and takes it away once the shortened wait has begun. So the kernel tries once more, in time, and does not give up. A cut is now borne until 3 s before
+the deadline, as against 2 s on newer kernels. It is done for the links between workers, the control tree and the holder. Linux has shortened the wait so since 4.19.
+
+To move the timeout on each second was rejected, since any pause during any loss would then reset the link.
 
 ## Cost
 
-None.
+On an older kernel, each worker of a mesh of several machines has one more thread, which looks at its links every second. If a link has been silent for a quarter of the deadline,
+is still so at the next try, and its process then runs no Python until the deadline, the kernel resets it. Such a cut had mostly been a failure anyway.
+The tests refuse the newer option on a new kernel. No old kernel was tried.
 
 ## Tests
 
-`tests/net/cases_old_kernels.py`: `cut_that_heals_before_the_deadline_is_no_failure_on_an_older_kernel`, which is expected to fail.
+`tests/net/cases_old_kernels.py`.

@@ -39,7 +39,15 @@ from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
 from skerry.net.transport import Endpoint
-from skerry.net.watchdog import TICK, Ticker, Watchdog, attempts, comes_true, is_unanswered
+from skerry.net.watchdog import (
+    TICK,
+    Ticker,
+    Watchdog,
+    attempts,
+    comes_true,
+    is_unanswered,
+    retry_in_time,
+)
 from skerry.net.wire import frame
 from skerry.ops.shipping.surroundings import use_path
 from skerry.worker import interrupts
@@ -206,7 +214,8 @@ class Agent:
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
         # An agent sends heartbeats. A driver may be suspended, but its kernel still answers ours.
-        parent = self._parent
+        if parent := self._parent:
+            retry_in_time(parent.sock, self._settings.deadline)
         alive = not parent or (parent.peer == link_name(DRIVER) and not is_unanswered(parent.sock))
         if self._parent_watchdog.expired(alive) or os.getppid() != self._launcher:
             return self.leave("it could not reach the driver")

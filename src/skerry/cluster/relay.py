@@ -22,7 +22,7 @@ from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import connect, dial, with_process
 from skerry.net.threads import in_parallel
-from skerry.net.watchdog import TICK, Watchdog
+from skerry.net.watchdog import TICK, Watchdog, retry_in_time
 from skerry.net.wire import Bytes, frame
 
 
@@ -140,6 +140,7 @@ class Relay:
         # We may have been held up since we last read, so a heartbeat that is waiting counts.
         unread = {self.children.get(fd) for fd, on in self.poller.poll(0) if on & select.EPOLLIN}
         for child, watchdog in self.agents.items():
+            retry_in_time(child.channel.sock, self._deadline)
             if watchdog.expired(alive=child in unread):
                 return child.lost(
                     f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"

@@ -14,8 +14,17 @@ import numpy as np
 from skerry.net import seal
 from skerry.net.connections import DROPPED, Acceptor, Connector
 from skerry.net.link import Backlog, Link, LocalLink, RemoteLink
+from skerry.net.threads import in_background
 from skerry.net.transport import DOUBT, LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
-from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered, keep_alive
+from skerry.net.watchdog import (
+    TICK,
+    Ticker,
+    Watchdog,
+    backs_off,
+    is_unanswered,
+    keep_alive,
+    retry_in_time,
+)
 
 _POLLING = 0.002  # seconds
 
@@ -49,6 +58,8 @@ class SocketTransport:
         self._backlog = Backlog()
         self._arrivals, self._bell = deque[seal.Opened](), os.eventfd(0)
         Acceptor(listeners, partial(seal.accept, peers.secret, peers.rank)).attend(self._ring)
+        if backs_off() and not all(map(peers.is_near, range(len(peers.endpoints)))):
+            in_background(self._retry_in_time)
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         busy: dict[int, Link] = {}
@@ -109,6 +120,14 @@ class SocketTransport:
             keep_alive(link.sock, on=False)
         if watchdogs:
             self._on_cut(None, None)
+
+    def _retry_in_time(self) -> None:
+        """The kernel may still be sending on a link that no transfer is waiting for."""
+        while True:
+            time.sleep(TICK)
+            for link in list(self._links.values()):
+                if sock := _socket_of(link):
+                    retry_in_time(sock, self._peers.deadline)
 
     def _ring(self, opened: seal.Opened) -> None:
         self._arrivals.append(opened)
@@ -184,4 +203,4 @@ def _is_connected(sock: socket.socket) -> bool:
 
 
 def _socket_of(link: Link) -> socket.socket | None:
-    return link.connector.sock if link.connector else link.sock
+    return connector.sock if (connector := link.connector) else link.sock

@@ -120,6 +120,7 @@ class Probes:
                 probe = Probe(endpoints[peer].tcp)
                 self._by_machine[machine] = probe, Watchdog(self._peers.deadline, slack=TICK)
             probe, watchdog = self._by_machine[machine]
+            probe.retry_in_time(watchdog.limit)
             if watchdog.expired(probe.is_answered()):
                 cut = cut or self._peers.cut_off(peer, watchdog.error())
             self.doubted += [peer] * (watchdog.silence > TICK / 2)  # It has had a tick to answer.

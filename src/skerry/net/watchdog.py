@@ -6,8 +6,10 @@ process was itself running, so that a driver that was suspended blames nobody wh
 
 import contextlib
 import errno
+import functools
 import select
 import socket
+import struct
 import time
 from collections.abc import Callable, Iterator
 
@@ -15,6 +17,7 @@ TICK = 1.0  # seconds between looks at anything that has a deadline
 # A longer gap between two looks means that we were paused, and the rest of it is not counted.
 _LONGEST_GAP = 2 * TICK
 _TCP_RTO_MAX_MS, _SYN_SENT = 44, 2
+_BACKING_OFF = struct.Struct("2xBxB3xI")  # of `tcp_info`: retransmissions, doublings, microseconds
 
 now = time.monotonic  # A test may put another clock here.
 
@@ -112,6 +115,33 @@ def retry_often(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 2**31 - 1)
 
 
+@functools.cache
+def backs_off() -> bool:
+    """Whether this kernel is too old for `retry_often`."""
+    with socket.socket() as sock, contextlib.suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 2000)
+        return False
+    return True
+
+
+def retry_in_time(sock: socket.socket, deadline: float) -> None:
+    """Have an older kernel try a silent link once more just before the deadline. Call it each tick.
+
+    The kernel doubles its wait after each try, but never waits past `TCP_USER_TIMEOUT`. It would
+    give the link up then, so that is set only until the last ordinary try has begun its wait.
+    """
+    if sock.family == socket.AF_UNIX or not backs_off():
+        return
+    with contextlib.suppress(OSError):  # It has been closed.
+        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BACKING_OFF.size)
+        tries, doublings, microseconds = _BACKING_OFF.unpack(info)
+        wait, latest = microseconds / 1e6, deadline - TICK
+        # In seconds from the first loss. The first few waits of a call may all be of one length.
+        next_try = 2 * wait + (tries - doublings - 1) * wait / 2**doublings
+        is_last = tries >= doublings > 1 and next_try + _LONGEST_GAP < latest < next_try + 2 * wait
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * latest) * is_last)
+
+
 def is_unanswered(sock: socket.socket) -> bool:
     """Whether the peer's kernel owes an answer to a call, a retransmission or a probe."""
     if sock.family == socket.AF_UNIX:
@@ -126,6 +156,9 @@ class Probe:
     def __init__(self, address: tuple[str, int]) -> None:
         self._address = address
         self._connect()
+
+    def retry_in_time(self, deadline: float) -> None:
+        retry_in_time(self._sock, deadline)
 
     def is_answered(self) -> bool:
         error = self._error or self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)

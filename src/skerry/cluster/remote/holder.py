@@ -51,7 +51,7 @@ def hold(driver: Channel, request: Request, allocate: Callable[[Request], Alloca
             try:
                 allocation = allocate(request)
                 stack.callback(allocation.release)
-                ended = _follow(driver, allocation)
+                ended = _follow(driver, allocation, request.patience)
             except OSError:
                 raise  # The driver has gone.
             except ValueError as error:
@@ -66,7 +66,7 @@ def hold(driver: Channel, request: Request, allocate: Callable[[Request], Alloca
                 driver.receive(Renew)
 
 
-def _follow(driver: Channel, allocation: Allocation) -> Ended:
+def _follow(driver: Channel, allocation: Allocation, patience: float) -> Ended:
     """A holder speaks only of changes and in reply, so a suspended driver's buffers never fill."""
     told: Waiting | Granted | None = None
     lease, reach = Watchdog(math.inf), Watchdog(_CUT_OFF)
@@ -83,6 +83,7 @@ def _follow(driver: Channel, allocation: Allocation) -> Ended:
         if renewals:
             wanted = renewals[-1].ask_queue and allocation.is_wanted()
             driver.put(Renewed(renewals[-1].number, wanted, allocation.time_left()), PATIENCE)
+        watchdog.retry_in_time(driver.sock, patience - 2 * watchdog.TICK)  # The driver's is less.
         if reach.expired(alive=not watchdog.is_unanswered(driver.sock)):
             raise reach.error()
         if lease.expired() and isinstance(state, Granted):

@@ -84,6 +84,7 @@ class _Allocation:
                     self.ends = time.monotonic() + time_left
                 else:
                     self.state = message
+            watchdog.retry_in_time(self._channel.sock, self._silence.limit)
             if self._silence.expired(alive=self._answered == self._sent):
                 raise self._silence.error()
         except OSError as error:
