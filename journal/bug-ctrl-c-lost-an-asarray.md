@@ -1,6 +1,6 @@
 # Ctrl-C loses an array that came from a large `asarray`
 
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed.
 
 ## How it showed
 
@@ -22,14 +22,17 @@ With no store, a lineage that outgrew its bound was dropped, and a later Ctrl-C 
 to such files first, so they survive a crash too. Only one that the driver's disk cannot take is dropped, and it raises `PlanError` if it is
 cut short. To keep a second copy on the workers was rejected: a release would take it for a checkpoint, and with `spill=False` it has no room.
 
+The files were at first held to 16 GiB, however large the disk. Still open: an array that passes the driver's share of its disk has no copy, and Ctrl-C can lose it.
+
 ## Cost
 
 With no store, an `asarray` of over 256 MiB is also written to the driver's temporary folder, and those files
-may take 16 GiB, or half of the free room. Every 100,000 calls, such a mesh also copies its live arrays there, within the room for persisted ones. This was not timed.
+may take half of the free room, up to 1 TiB. Every 100,000 calls, such a mesh also copies its live arrays there, within the room for persisted ones. This was not timed.
 
 ## Tests
 
 tests/driver/recovery/cases_hangs.py: `ctrl_c_loses_a_large_asarray`,
 `cancelled_array_is_dropped_though_the_mesh_has_a_store`. tests/driver/recovery/test_kept_arrays.py: the two
 on the driver's disk.
-tests/driver/recovery/cases_signals.py: `ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped`.
+tests/driver/recovery/cases_signals.py: `ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped`,
+and, expected to fail, `ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy`.

@@ -33,8 +33,13 @@ to a file with no name on the driver's disk, as a large `asarray` does. That inc
 driver's memory has its fill of them. xarray's `persist` is wrapped, so it reads names, dates and scalars
 even if nothing of the object is on the mesh.
 
-Still open: beyond 16 GiB, or a quarter of the driver's free disk, no copy is kept. That is logged, and a
-recovery then needs the file. To raise would end jobs that persist only for speed. A second copy on another
+Those files were at first held to 16 GiB, and could not be made where the temporary folder is in memory. They may now take a quarter of
+the free room, up to 1 TiB, or 1 GiB in memory. If that is too little, a mesh with `on_failure="recover"` uses a store that has room for the array only once,
+and failing that `persist` raises `PlanError`, while the file is still there.
+
+Still open: any other mesh only logs that no copy was kept, and `recover()`, or a cancelled step that had consumed the array, then needs the file.
+With no room for a second copy, the only cure is to refuse. That would end every job on the default settings that persists terabytes only for speed,
+and such jobs run rightly today. A second copy on another
 machine's spill disk would not do, since a recovery ends every worker, and spill ends with its worker.
 Nor would hard links to the source's files: they change the times in our own stamps, and do not outlast a write in place.
 
@@ -42,6 +47,7 @@ Nor would hard links to the source's files: they change the times in our own sta
 
 On a mesh with a store, `persist()` of something that comes from files takes as long as a save, and
 that much room. Without one it passes through the driver, at 1.4 s a gigabyte on a busy machine, and takes that much of its disk.
+That now goes on past 16 GiB. A mesh that recovers by itself refuses a `persist` that it has no room to copy, where it used to go on.
 If no copy could be kept, `release()` returns False while such an array lives. There is one more patch to xarray. `concat`
 of a persisted array is stored, and not streamed. Opening a dataset reads its small variables of
 names and dates.
@@ -52,4 +58,4 @@ names and dates.
 `a_saved_array_is_recovered_from_its_save_and_not_from_its_file` in
 `tests/io/formats/cases_files.py`; `release_drops_the_only_copy_of_a_persisted_array` in
 `tests/driver/recovery/cases_hangs.py`.
-Expected to fail, in `cases_files.py`: `a_persisted_array_that_fits_no_store_nor_the_drivers_disk_is_recovered`.
+Expected to fail, in `cases_files.py`: `a_persisted_array_with_no_copy_is_recovered_by_hand`.

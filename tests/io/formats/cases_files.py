@@ -883,11 +883,23 @@ def a_persisted_array_is_recovered_though_the_store_had_no_room():
 
 @known_bug
 @case("lost", seconds=60)
-def a_persisted_array_that_fits_no_store_nor_the_drivers_disk_is_recovered():
-    """Cause: a recovery ends all the workers, and their spill ends with them.
+def a_persisted_array_with_no_copy_is_recovered_by_hand():
+    """Cause: a mesh that does not recover by itself only warns that it has nowhere to keep a copy.
 
     Fix: have each machine's agent keep its neighbour's shards through a recovery.
     """
+    with mock.patch("skerry.driver.recovery.copies.MOST_ON_DISK", 0), sk.Mesh(2) as mesh:
+        zarr.create_array("ocean.zarr", data=(data := noise(1000, 1000)), chunks=(100, 1000))
+        x = sk.open_zarr("ocean.zarr").persist()
+        shutil.rmtree("ocean.zarr")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        mesh.recover()
+        assert np.array_equal(x.to_numpy(), data)
+
+
+@case("lost", seconds=60)
+def a_persisted_array_that_fits_no_store_nor_the_drivers_disk_is_recovered():
+    """Or else `persist` refuses, while the file is still there."""
     with (
         mock.patch("skerry.driver.recovery.copies.MOST_ON_DISK", 0),
         sk.Mesh(2, on_failure="recover") as mesh,

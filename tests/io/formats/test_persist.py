@@ -252,3 +252,36 @@ def test_a_file_that_has_gone_costs_a_recovery_only_its_own_arrays(tmp_path, the
                 getattr(mesh, then)()
         (tmp_path / "away").rename(tmp_path / "x")
         np.testing.assert_allclose(later, 1 - (2 * data).cumsum(1))
+
+
+def test_a_mesh_that_recovers_refuses_with_no_room_and_the_array_is_unharmed(tmp_path, monkeypatch):
+    monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = opened(tmp_path, np.ones((1000, 1000)), (500, 1000))
+        for _ in range(2):
+            with pytest.raises(sk.PlanError, match=r"no copy .* store=.* leave out persist"):
+                x.persist()
+            os.kill(mesh.workers[0].pid, signal.SIGKILL)
+            assert x.sum() == x.size
+
+
+@pytest.mark.parametrize("place", ["a store with room for it once", "a driver with no disk"])
+def test_but_first_it_tries(tmp_path, monkeypatch, place):
+    has_store = "store" in place
+    if has_store:
+        monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
+    else:
+        monkeypatch.setattr("skerry.worker.spill.is_in_memory", lambda folder: True)
+    store = (tmp_path / "store").as_uri() if has_store else None
+    with sk.Mesh(2, store=store, on_failure="recover") as mesh:
+        mesh._program.checkpoints._has_room = lambda nbytes: nbytes < 10**7
+        x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
+        shutil.rmtree(tmp_path / "x")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert x.sum() == x.size
+
+
+def test_the_drivers_copies_may_pass_16_gib_if_its_disk_has_the_room(monkeypatch):
+    usage = shutil.disk_usage("/")._replace(free=2**40)
+    monkeypatch.setattr(shutil, "disk_usage", lambda folder: usage)
+    assert copies._room([], 0.25) == 2**38

@@ -28,7 +28,9 @@ from skerry.worker.spill import default_folder
 
 Put = Callable[[np.ndarray, Program], Value]
 
-MOST_ON_DISK = 16 * GiB  # of each kind, for all the meshes of one process
+# Of each kind, for all the meshes of one process. More would keep the driver busy for half an hour.
+MOST_ON_DISK = 1024 * GiB
+_MOST_WITH_NO_DISK = 1 * GiB  # The temporary folder is then in memory, as on many compute nodes.
 # Of the disk's free room, which others need too. A persisted array may still have its files.
 _SHARE, _SHARE_OF_PERSISTED = 0.5, 0.25
 _SMALLEST, _MOST_FILES = 4 * MiB, 2**13  # Each file takes one of the process's mappings.
@@ -66,9 +68,17 @@ def shelve(value: Value) -> Source:
 
 def _room(files: Iterable["_File"], share: float) -> int:
     used = [file.nbytes for file in files]
-    free = shutil.disk_usage(default_folder()).free
-    room = int(min(MOST_ON_DISK, share * (free + sum(used)))) - sum(used)
+    folder, most = _place()
+    room = int(min(most, share * (shutil.disk_usage(folder).free + sum(used)))) - sum(used)
     return max(0, room) if len(used) < _MOST_FILES else 0
+
+
+def _place() -> tuple[str, int]:
+    """The folder for the files, and the most bytes that they may take there."""
+    try:
+        return default_folder(), MOST_ON_DISK
+    except FileNotFoundError:
+        return tempfile.gettempdir(), _MOST_WITH_NO_DISK
 
 
 class _File:
@@ -79,7 +89,7 @@ class _File:
     ) -> None:
         """Each piece comes with the position of its first element, in any order."""
         self.nbytes, self._checksums = 0, dict[tuple[int, int], int]()
-        with tempfile.TemporaryFile(dir=default_folder()) as file:
+        with tempfile.TemporaryFile(dir=_place()[0]) as file:
             for position, piece in pieces:
                 file.seek(start := position * dtype.itemsize)
                 file.write(content := piece.tobytes())

@@ -78,29 +78,42 @@ class CheckpointPolicy:
         return self.restartable(attempt)
 
     def persisting(self, node: Node) -> None:
-        """The user may now delete the files that this came from."""
+        """The user may now delete the files that this came from.
 
-        def attempt() -> None:
-            if node.name is None:
-                return
-            # The job's own save must still fit beside the checkpoint.
-            large = bool(self._shelve) and (
-                is_small(node.spec) or self._has_room(2 * node.spec.nbytes)
+        A mesh that is to outlast its workers refuses if no copy can be kept. Others go on, since
+        most jobs persist only for speed, and end with the first worker that they lose.
+        """
+        if not (error := self.restartable(partial(self._copy_persisted, node))):
+            return
+        if self._supervisor.automatic:
+            raise PlanError(
+                f"persist() could keep no copy of this array, which a recovery would need once its "
+                f"files had gone: {error}. Give the mesh a store= that has room for it, or keep "
+                f"the files and leave out persist()"
             )
-            self._checkpoint([node], large)
-            if not is_safe(node):
-                with self._program.aside():
-                    errors = checkpoint(
-                        self._program, self.lineage, [node], copies.shelve, math.inf
-                    )
-                if errors:
-                    _log.warning(
-                        "skerry: no copy of a persisted array could be kept, so a recovery would "
-                        "need its files. Give the mesh a store= with room for it twice over (%s)",
-                        errors[node],
-                    )
+        _log.warning(
+            "skerry: no copy of a persisted array could be kept, so a recovery would need its "
+            "files. Give the mesh a store= with room for it twice over (%s)",
+            error,
+        )
 
-        self.restartable(attempt)
+    def _copy_persisted(self, node: Node) -> Exception | None:
+        """Returns why there is no copy, if there is none."""
+
+        def fits_store(times: int) -> bool:
+            is_tiny = is_small(node.spec)
+            return bool(self._shelve) and (is_tiny or self._has_room(times * node.spec.nbytes))
+
+        if node.name is None:
+            return None
+        self._checkpoint([node], fits_store(2))  # The job's own save must still fit beside it.
+        if is_safe(node):
+            return None
+        with self._program.aside():
+            errors = checkpoint(self._program, self.lineage, [node], copies.shelve, math.inf)
+        if errors and self._supervisor.automatic and fits_store(1):
+            errors = self._checkpoint([node])
+        return errors.get(node)
 
     def saving(self, name: str, values: list[Value], save: Callable[[bool], list[Source]]) -> None:
         """Do a save, and make it the point from which the job is redone.
