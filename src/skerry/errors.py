@@ -35,6 +35,8 @@ class PlanError(RuntimeError):
 class StoreError(OSError):
     """A save or a load cannot be trusted. Nothing that was saved earlier has been harmed."""
 
+    is_of_spill = False  # A machine's own disk is full or faulty, and no source is to blame.
+
 
 class DiskAwayError(StoreError):
     """A disk that may have the data did not answer. Reading the array again asks it again."""

@@ -196,6 +196,17 @@ def waits_to_print(pid: int) -> bool:
     return False
 
 
+def end_awaited_program(thread: int) -> None:
+    """If a thread of ours is waiting for one child to end, kill that and all that it has begun."""
+    with contextlib.suppress(OSError, IndexError, ValueError):
+        task, processes = Path(f"/proc/self/task/{thread}"), ProcessTree()
+        child = int((task / "syscall").read_text().split()[1], 16)
+        if child in processes.children(os.getpid()) and (task / "wchan").read_text() == "do_wait":
+            for pid in child, *processes.descendants(child):
+                with contextlib.suppress(OSError):
+                    os.kill(pid, signal.SIGKILL)
+
+
 def is_dumping_core(pid: int) -> bool:
     """It looks busy until the dump is written, and keeps its sockets open."""
     with contextlib.suppress(OSError):

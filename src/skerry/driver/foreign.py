@@ -22,6 +22,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar, cast
 
 from skerry.driver import current, hooks
 from skerry.errors import Cancelled, MeshError, Unwinding
+from skerry.linux import end_awaited_program
 from skerry.net.catching import insist, would_swallow
 from skerry.net.signals import held_back_at_locks, is_at_a_lock
 from skerry.net.threads import in_background
@@ -235,8 +236,18 @@ def _raise(error: BaseException) -> Any:
 
 def _break_in(request: _BreakIn) -> None:
     if signal.getsignal(_NUDGE) is _on_nudge:
+        # `os.system` waits on through signals. Ctrl-C would end its program, and so do we.
+        if request.is_urgent and any(x.entry is request.entry for x in _requests[:]):
+            _end_program_of(request.entry)
         _requests[:] = [request]
         signal.pthread_kill(threading.main_thread().ident or 0, _NUDGE)
+
+
+def _end_program_of(entry: FrameType) -> None:
+    main = threading.main_thread()
+    frames = _up_to(entry, sys._current_frames().get(main.ident or 0))
+    if frames and not _is_delicate(frames):
+        end_awaited_program(main.native_id or 0)
 
 
 def _on_nudge(_: int, frame: FrameType | None) -> None:

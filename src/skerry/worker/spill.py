@@ -145,7 +145,7 @@ class Spill:
             if self._is_strided:
                 self._map_singly(pages, True)
         except OSError as error:
-            self.error = StoreError(
+            self.error = _spill_error(
                 f"{format_bytes(nbytes)} could not be spilled to {self.folder}: {error.strerror}. "
                 f"Free some of that disk, or open the mesh with spill= on another"
             )
@@ -237,7 +237,7 @@ class Spill:
         return None
 
     def damaged(self, sign: str) -> StoreError:
-        return StoreError(
+        return _spill_error(
             f"an array that was spilled to {self.folder} is damaged: {sign}. Compute it again, and "
             f"have that disk checked"
         )
@@ -460,6 +460,12 @@ def _runs_of(file: _File, views: Sequence[np.ndarray]) -> np.ndarray:
         np.add.at(changes, starts // _RUN, 1)
         np.add.at(changes, (starts + reach - 1) // _RUN + 1, -1)
     return np.flatnonzero(changes.cumsum())
+
+
+def _spill_error(message: str) -> StoreError:
+    error = StoreError(message)
+    error.is_of_spill = True
+    return error
 
 
 def default_folder() -> str:

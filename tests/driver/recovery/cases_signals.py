@@ -1,6 +1,7 @@
 """Ctrl-C and failures that come while the driver or a user's function is busy."""
 
 import contextlib
+import ctypes
 import itertools
 import os
 import signal
@@ -15,7 +16,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.driver.recovery import lineage
+from skerry.driver.recovery import copies, lineage
 from tests.chaos.test_cancelling import DATA, cut_short, gated
 from tests.driver.recovery.cases_hangs import (
     by_rows,
@@ -191,6 +192,26 @@ def trial_on_another_thread_hides_a_dead_worker():
 
 @known_bug
 @case("hang", seconds=90, measured=True, long=True)
+def trial_in_one_long_call_to_c_hides_a_dead_worker():
+    """Cause: Python runs no handler until the call returns, and it may hold the interpreter's lock.
+
+    Fix: make every trial in a process of its own.
+    """
+
+    def slowly(rows):
+        os.kill(pid, signal.SIGKILL)
+        libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
+        libc.pthread_mutex_lock(mutex)
+        libc.pthread_mutex_timedlock(mutex, (ctypes.c_long * 2)(int(time.time()) + 35))
+
+    with sk.Mesh(1) as mesh:
+        pid, began = mesh.workers[0].pid, time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            sk.apply_gufunc(slowly, "(i)->(i)", sk.ones((4, 4)))
+        assert time.monotonic() - began < 31, "no error 30 s after the worker was killed"
+
+
+@case("hang", seconds=90, measured=True, long=True)
 def trial_in_compiled_code_hides_a_dead_worker():
     """A crash raises within 30 s, though a function on trial is in a call that ignores signals."""
 
@@ -241,6 +262,43 @@ def cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable():
             float(y.sum())
         (folder / "open").touch()
         assert float(y.sum()) == 8
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy():
+    """Cause: workers free an operand as its last reader begins, and here it has no other copy.
+
+    Fix: keep it on the workers, or their disks, for as long as they have room.
+    """
+    lineage.MOST_BYTES = copies.MOST_ON_DISK = 0
+    with sk.Mesh(2):
+        x = sk.asarray(data := np.tile(DATA, (8, 1)) * (np.arange(3200) > 0)[:, None])
+        x = gated(x, folder := Path.cwd())
+        with cut_short(folder):
+            float(x.sum())
+        (folder / "open").touch()
+        assert np.array_equal(x.to_numpy(), data + 1)
+
+
+@known_bug
+@case("promise", seconds=60, measured=True)
+def short_timeout_of_local_map_is_reported_in_time_on_a_mesh_that_recovers():
+    """Cause: ranks listen for 6 s, so that the driver can tell a cut link from a late rank.
+
+    Fix: on a timeout, have every rank test its links at once.
+    """
+
+    def late(comm):
+        while comm.rank:
+            pass
+        return comm.all_reduce(np.ones(()))
+
+    with sk.Mesh(2, machines=2, on_failure="recover"):
+        began = time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            float(sk.local_map(late, placements=(sk.Replicate(),), timeout=0.5))
+        assert time.monotonic() - began < 4
 
 
 if __name__ == "__main__":

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import signal
+import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -224,3 +226,38 @@ def test_a_slow_opening_for_one_mesh_does_not_get_the_error_of_another(tmp_path,
         options = {} if way == "a dry run" else {way: {"mesh": sound}}
         opened = xr.open_zarr(tmp_path / "in", chunked_array_type="skerry", **options)
         assert opened.v.data.device is sound
+
+
+def test_a_dead_worker_ends_the_program_that_a_trial_waits_for_and_no_other(monkeypatch):
+    def model(rows):
+        os.system(f"kill -9 {pid}; sleep 45; true")
+
+    monkeypatch.setattr(foreign, "_FORBEARANCE", 1.0)
+    with sk.Mesh(1) as mesh, subprocess.Popen("cat", stdin=subprocess.PIPE) as other:
+        pid, began = mesh.workers[0].pid, time.monotonic()
+        with pytest.raises(sk.MeshError, match="killed"):
+            sk.apply_gufunc(model, "(i)->(i)", sk.ones((4, 4)))
+        assert time.monotonic() - began < 30 and other.poll() is None
+
+
+def test_a_failure_is_not_raised_while_xarray_takes_one_of_its_locks(tmp_path, monkeypatch):
+    """It would stay held, and every later use of HDF5 would hang."""
+    xr = pytest.importorskip("xarray")
+
+    def load(own):
+        with both:
+            time.sleep(60)
+
+    xr.Dataset({"v": ("x", np.ones(3))}).to_zarr(tmp_path)
+    both = xr.backends.locks.CombinedLock([xr.backends.locks.SerializableLock() for _ in "ab"])
+    first, second = both.locks
+    monkeypatch.setattr(foreign, "_FORBEARANCE", 1.0)
+    monkeypatch.setattr(xr.backends.ZarrStore, "load", load)
+    with sk.Mesh(1) as mesh:
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        second.acquire()
+        (timer := threading.Timer(4, second.release)).start()
+        with pytest.raises(sk.MeshError, match="killed"):
+            xr.open_zarr(tmp_path, chunked_array_type="skerry")
+        timer.join()
+    assert not (first.locked() or second.locked())

@@ -5,6 +5,7 @@ import itertools
 import logging
 import os
 import random
+import resource
 import signal
 import sys
 import threading
@@ -287,3 +288,48 @@ def test_an_edited_function_never_changes_a_value(tmp_path, monkeypatch):
         del y
         mesh.recover()
         assert float(x.sum()) == 4e6
+
+
+def test_a_replay_leaves_room_for_what_the_workers_import():
+    with sk.Mesh(1, memory_limit="64 MiB", on_failure="recover") as mesh:
+        mesh._program.count_import("a large library", 40 * 2**20)
+        x = sk.sin(sk.arange(2.0**22)).persist()  # 32 MiB
+        first, spilled = float(x[-1]), mesh.stats().bytes_spilled
+        kill(mesh)
+        assert float(x[-1]) == first and mesh.stats().bytes_spilled > spilled > 0
+
+
+@pytest.mark.parametrize("on_failure", ["raise", "recover"])
+def test_a_replay_that_cannot_spill_says_so_and_works_once_it_can(
+    tmp_path, monkeypatch, caplog, on_failure
+):
+    def run_with_full_disk(own, session):
+        for endpoint in session.agents[0].workers.values():
+            resource.prlimit(endpoint.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        replay(own, session)
+
+    replay = supervisor.Replay.run
+    with sk.Mesh(1, memory_limit="8 MiB", spill=tmp_path, on_failure=on_failure) as mesh:
+        x = sk.arange(2.0**22).cumsum()
+        first = float(x[-1])
+        with monkeypatch.context() as patch:
+            patch.setattr(supervisor.Replay, "run", run_with_full_disk)
+            kill(mesh)
+            with pytest.raises((sk.MeshError, sk.StoreError), match="could not be spilled") as told:
+                mesh.recover()
+                float(x[-1])
+        said = caplog.text + str(told.value)
+        assert "until it can spill" in said and "source" not in said.replace(str(tmp_path), "")
+        for worker in mesh.workers if on_failure == "recover" else ():
+            resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        mesh.recover()
+        assert float(x[-1]) == first
+
+
+def test_a_replay_still_fits_what_the_job_made_before_its_imports():
+    with sk.Mesh(1, memory_limit="64 MiB", spill=False, on_failure="recover") as mesh:
+        x = sk.sort(sk.sin(sk.arange(2.0**21)))[:: 2**10] + 1
+        first = x.to_numpy()
+        mesh._program.count_import("a large library", 60 * 2**20)
+        kill(mesh)
+        assert np.array_equal(x.to_numpy(), first)

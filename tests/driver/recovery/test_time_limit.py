@@ -10,6 +10,8 @@ import reanalysis
 import zarr
 
 import skerry as sk
+from skerry.cluster.remote.slurm.commands import JobStatus
+from skerry.cluster.remote.slurm.job import SlurmJob
 from skerry.driver.recovery.time_limit import ShortBatches, TimeLimit
 from skerry.plan.steps import Report
 
@@ -51,6 +53,15 @@ def test_a_jobs_overtime_does_not_make_the_next_seem_futile(began_with, is_futil
     launcher.ends, session.worked = time.monotonic() - 29, began_with + 29
     limit.look()
     assert launcher.is_futile == is_futile
+
+
+def test_asking_slurm_again_does_not_forget_the_overtime():
+    """It is asked twice a minute, and a site may allow many minutes of overtime."""
+    job = Stub(_ends=(ends := time.monotonic() - 100))
+    SlurmJob._note_time_left(job, JobStatus("RUNNING", "", 0.0, "n1", "None"))
+    assert job._ends == ends
+    SlurmJob._note_time_left(job, JobStatus("RUNNING", "", 600.0, "n1", "None"))
+    assert job._ends >= ends + 700  # Its limit has been raised.
 
 
 @pytest.mark.parametrize("shards", [2.2, 5.5])

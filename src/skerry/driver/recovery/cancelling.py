@@ -45,17 +45,17 @@ def roll_back(program: Program, by_rank: list[Inventory]) -> None:
         _note_gaps(program)
 
 
-def leave_out(program: Program, nodes: Sequence[Node]) -> None:
-    """A recovery has made these pending, since their files have changed or gone. Each is tried
-    again whenever it is needed, so a file that was only away for a while costs nothing."""
+def leave_out(program: Program, nodes: Sequence[Node], why: str) -> None:
+    """A recovery has made these pending, since their files have changed or gone, or spill failed.
+    Each is tried again whenever it is needed, so a trouble that passes costs nothing."""
     for node in nodes:
         node.lacks_source = True
     if nodes:
         _note_gaps(program)
         _log.warning(
-            "skerry: the array made at %s cannot be recovered, as a source has gone. It will raise "
-            "if it is used, as will any other from that source",
-            sites.describe(nodes[0].site),
+            "skerry: the array made at %s cannot be recovered, %s\n  While that lasts it will "
+            "raise if it is used, as will any other that has the same trouble",
+            *(sites.describe(nodes[0].site), why),
         )
 
 

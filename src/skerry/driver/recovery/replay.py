@@ -19,6 +19,7 @@ _FORGOTTEN = (
     "was saved over since, or outgrew the lineage that is kept for recovery "
     "(with store=, such arrays are checkpointed instead)"
 )
+_REFUSED = "the mesh cannot be recovered, "
 _by_batch = attrgetter("batch")
 
 
@@ -34,6 +35,7 @@ class Replay:
 
     may_leave_out = False  # the values whose files have changed or gone, and not refuse for them
     left_out: Sequence[Node] = ()
+    why_left_out = ""
 
     def __init__(self, main: Program, gone: dict[Source, str]) -> None:
         main.graph.collect()
@@ -60,6 +62,7 @@ class Replay:
         """The main program is changed only at the end, so a replay that fails leaves no trace."""
         main = self._main
         program = self._blank(session, main.next_name)
+        program.graph.libraries = dict(main.graph.libraries)  # New workers import them again.
         for node in ancestors([*main.graph.stored, *main.graph.pending], lambda _: False):
             if node.renew:
                 node.step = node.renew(program)
@@ -71,6 +74,7 @@ class Replay:
                 left = [*program.graph.drops, *(node.name for node in program.graph.stored)]
                 program = self._blank(session, program.next_name)
                 program.graph.drops = [name for name in left if name is not None]
+                # Its early batches had the room that later imports took, so those are not counted.
                 twins = self._repeat(program, self._jobs_batches())
                 _compute(program, list(twins.values()))
             _check_files(program, list(twins.values()))
@@ -85,6 +89,7 @@ class Replay:
             if not (self.may_leave_out and isinstance(refusal.__cause__, StoreError)):
                 raise
             self.left_out = [x for x, twin in twins.items() if _has_lost_a_source(program, twin)]
+            self.why_left_out = str(refusal).removeprefix(_REFUSED)
 
         with interrupts.held_back():
             unsound = [twins.pop(node).node.name for node in self.left_out]
@@ -179,7 +184,8 @@ def _check_files(program: Program, values: Sequence[Value]) -> None:
         raise
     except Exception as error:
         if isinstance(error, StoreError) and not isinstance(error, DamagedFileError):
-            raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
+            why = "until it can spill" if error.is_of_spill else "as a source has gone"
+            raise misuse(f"{_REFUSED}{why}: {error}") from error
         for half in (values[::2], values[1::2]) if len(values) > 1 else ():
             _check_files(program, half)
 

@@ -299,7 +299,7 @@ class Supervisor:
                 program.look_for_caller()  # who could not reach this session until now
                 replay.may_leave_out = self.automatic
                 replay.run(session)
-                leave_out(program, replay.left_out)
+                leave_out(program, replay.left_out, replay.why_left_out)
                 self._sent.clear()
                 self.current, outer, self._restartable = session, self._restartable, True
                 try:

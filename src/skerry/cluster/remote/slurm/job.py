@@ -249,8 +249,10 @@ class SlurmJob:
         return Granted(tuple(offers), request.spares - len(missing), has_driver=not self._is_ours)
 
     def _note_time_left(self, status: JobStatus | None) -> None:
+        """Past the limit Slurm says only that none is left, and the overtime must still count."""
         if status and status.state == "RUNNING":
-            self._ends = time.monotonic() + status.time_left
+            ends = time.monotonic() + status.time_left
+            self._ends = ends if status.time_left else min(ends, self._ends)
 
     def _ending(self, status: JobStatus | None) -> Ended | None:
         """While a job is completing, Slurm does not say how it ended, unless by its time limit."""
