@@ -294,9 +294,9 @@ def test_a_replay_leaves_room_for_what_the_workers_import():
     with sk.Mesh(1, memory_limit="64 MiB", on_failure="recover") as mesh:
         mesh._program.count_import("a large library", 40 * 2**20)
         x = sk.sin(sk.arange(2.0**22)).persist()  # 32 MiB
-        first, spilled = float(x[-1]), mesh.stats().bytes_spilled
+        first = float(x[-1])
         kill(mesh)
-        assert float(x[-1]) == first and mesh.stats().bytes_spilled > spilled > 0
+        assert float(x[-1]) == first and mesh.stats().peak_bytes <= 24 * 2**20
 
 
 @pytest.mark.parametrize("on_failure", ["raise", "recover"])
