@@ -7,6 +7,9 @@ Kind: crash. State: fixed.
 A sweep put a signal at each moment of opening, saving, writing, waiting, recovering and closing. A handler that raised an
 ordinary exception, as an alarm's does, failed the mesh with "a reply could not be read". At two moments of a write, Ctrl-C vanished.
 
+Later, alarms at random moments showed that a handler's error mostly never reached the script if it came during `persist`, `release` or a recovery.
+It passed for a failed checkpoint, a damaged copy or a machine that would not start. As a function was packed, it passed for a module that could not be read.
+
 ## Cause
 
 Whatever is raised while a reply is decoded counts as damage. And a `Condition` that is interrupted just as it has given its lock up raises
@@ -16,11 +19,16 @@ a `RuntimeError` in the place of Ctrl-C, which a look at a parent group took for
 
 Signals are held back while replies are decoded, and on each side of a `Condition`'s wait.
 
+While the main thread is in a call to Skerry, the script's own handlers are wrapped, so that their errors travel inside an `Unwinding`, which no `except Exception`
+takes. The script gets the error itself. If one is raised in a finaliser, where Python would only print it, the signal is sent again, as Ctrl-C already was.
+
 ## Cost
 
-A few system calls for each read. This was not timed.
+A few system calls for each read, which was not timed. Each operation looks for handlers, in under a microsecond, and makes two system calls for each that the script has set.
+A handler whose error was lost in a finaliser runs a second time.
 
 ## Tests
 
 tests/driver/recovery/cases_sweeps.py. Two cases try a sample of the moments, and those that are marked `long` try them all.
 `signals_at_the_moments_that_once_did_harm` has these.
+See also `error_of_a_handler_reaches_the_script` and `exit_of_a_handler_is_not_lost_in_a_finaliser`.

@@ -24,8 +24,8 @@ class Cancelled(BaseException):
 
 
 class Unwinding(BaseException):
-    """Carries a failure of the mesh out of other people's code, whose handlers mostly let it pass.
-    The user gets the failure itself."""
+    """Carries a failure of the mesh out of other people's code, or the error of a signal's handler
+    out of ours. Handlers of failures mostly let it pass, and the user gets the error itself."""
 
 
 class PlanError(RuntimeError):

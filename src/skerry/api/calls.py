@@ -72,6 +72,7 @@ def operation(
                 return cast(_R, on_workers.call(namesake, args, kwargs))
             program = default_mesh()._program
         program.refuse_handlers()
+        carriers = interrupts.carry_errors(program.lock)
         try:
             with program.lock:
                 program.begin(sites.site_of(sys._getframe(1)))
@@ -90,6 +91,9 @@ def operation(
             _forget_locals(error)
             program.interrupted(error)
             raise
+        finally:
+            if carriers:
+                interrupts.stop_carrying(carriers)
 
     return bracketed
 

@@ -5,27 +5,28 @@ Python runs a handler in the main thread, between any two steps of whatever that
 
 import functools
 import inspect
-import signal
 import sys
 from pathlib import Path
 from types import FrameType
 
+from skerry.net.signals import carry_errors as carry_errors
 from skerry.net.signals import held_back as held_back
 from skerry.net.signals import held_back_at_locks as held_back_at_locks
-from skerry.net.signals import send_again
+from skerry.net.signals import send_again, signal_behind
+from skerry.net.signals import stop_carrying as stop_carrying
 
 _OURS = f"{Path(__file__).parents[1]}/"
 
 
 @functools.cache
 def raise_lost_interrupts() -> None:
-    """Python only prints a `KeyboardInterrupt` that it raises within a weak reference's callback or
-    a finaliser. A loop over arrays runs many of those, so from now on it is raised again."""
+    """Python only prints what a signal's handler raises within a weak reference's callback or a
+    finaliser. A loop over arrays runs many of those, so from now on the signal is sent again."""
     earlier = sys.unraisablehook
 
     def hook(details: "sys.UnraisableHookArgs") -> None:
-        if details.exc_type is KeyboardInterrupt:  # not at once, or this hook would swallow it too
-            send_again(signal.SIGINT)
+        if number := signal_behind(details.exc_value):
+            send_again(number)  # not at once, or this hook would swallow it too
         else:
             earlier(details)
 

@@ -200,7 +200,8 @@ class Mesh:
             awaits_links = recovers and transport == "tcp"
             start = Start(self.shape, (), 0, transport, bool(encrypt), folder, awaits_links)
             try:
-                self._open(partial(self._new_session, start, deadline), recovers)
+                with program.interruptible(), program.lock:
+                    self._open(partial(self._new_session, start, deadline), recovers)
             except BaseException:
                 self._launcher.end_last_session()
                 self._launcher.close()

@@ -212,11 +212,14 @@ class Program:
         A lock that was taken in here would stay held if Ctrl-C left this generator suspended.
         """
         self.refuse_handlers()
+        carriers = interrupts.carry_errors(self.lock)
         try:
             yield
         except BaseException as error:
             self.interrupted(error)
             raise
+        finally:
+            interrupts.stop_carrying(carriers)
 
     def refuse_handlers(self) -> None:
         """The lock is reentrant, so it would let a signal's handler in on a half-finished call."""

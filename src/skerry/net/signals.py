@@ -1,5 +1,6 @@
 """Holding signals' handlers, Ctrl-C's among them, back from a moment that they would spoil."""
 
+import _signal  # type: ignore[import-not-found]  # `signal` makes each call ten times as slow.
 import contextlib
 import signal
 import sys
@@ -8,7 +9,9 @@ import time
 import traceback
 from collections.abc import Callable, Iterator
 from types import FrameType
-from typing import Any
+from typing import Any, NamedTuple
+
+from skerry.errors import Unwinding
 
 OnError = Callable[[BaseException, FrameType | None], None]
 
@@ -86,6 +89,49 @@ def _diverted(
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
                     stack.callback(signal.raise_signal, number)
+
+
+class _Carrier(NamedTuple):
+    handler: Callable[[int, FrameType | None], object]
+    lock: Any
+
+    def __call__(self, number: int, frame: FrameType | None) -> None:
+        try:
+            self.handler(number, sys._getframe())  # `refuse_handlers` knows it by that.
+        except BaseException as error:
+            is_carried = isinstance(error, Exception) and self.lock._is_owned()
+            vars(raised := Unwinding(error) if is_carried else error)["_skerry_signal"] = number
+            if is_carried:
+                raise raised from None
+            raise
+
+
+def carry_errors(lock: object) -> dict[int, _Carrier]:
+    """Until `stop_carrying`, a handler's error comes inside an `Unwinding` while `lock` is held.
+
+    An alarm's `TimeoutError`, say, would otherwise be taken for a fault of whatever it interrupted.
+    """
+    carriers = {}
+    for number in _SIGNALS:
+        handler = _signal.getsignal(number)
+        if callable(handler) and handler is not signal.default_int_handler:
+            if threading.current_thread() is not threading.main_thread():
+                break
+            carriers[number] = _Carrier(handler, lock)
+            _signal.signal(number, carriers[number])
+    return carriers
+
+
+def signal_behind(error: BaseException | None) -> int | None:
+    """The signal whose handler raised this, if that is known."""
+    usual = signal.SIGINT if type(error) is KeyboardInterrupt else None
+    return getattr(error, "_skerry_signal", usual)
+
+
+def stop_carrying(carriers: dict[int, _Carrier]) -> None:
+    for number, carrier in carriers.items():
+        if _signal.getsignal(number) is carrier:  # Another may have been set meanwhile.
+            _signal.signal(number, carrier.handler)
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:

@@ -16,11 +16,12 @@ from concurrent.futures import CancelledError
 
 import numpy as np
 import psutil
+import pytest
 import zarr
 
 import skerry as sk
 from skerry.net.watchdog import comes_true
-from tests.driver.recovery.cases_hangs import ROWS, kill_a_worker, runs, shared_store
+from tests.driver.recovery.cases_hangs import ROWS, kill_a_worker, runs, shared_store, signal_at
 from tests.support.cases import case, main
 
 DATA = np.arange(48.0).reshape(6, 8)
@@ -216,6 +217,56 @@ def signals_as_workers_start_and_end_leave_none_behind():
 def signals_at_the_moments_that_once_did_harm():
     sweep_all(["wait"], ["raise"], within="decode")
     sweep_all(["write"], ["ctrl_c"], within="Condition._")
+
+
+@case("promise", seconds=300)
+def error_of_a_handler_reaches_the_script():
+    """At each of these moments it could pass for a fault of a store, a machine or a module."""
+    zarr.create_array("big.zarr", data=(data := np.ones((1000, 1000))))
+    scene = Scene()
+    scene.persist = lambda: scene.others.append(sk.open_zarr("big.zarr").persist())
+    scene.release = scene.mesh.release
+    scene.persist()
+    for work, name in [
+        ("persist", "shelve"),
+        ("release", "_check"),
+        ("recover", "fetched"),
+        ("recover", "first_word"),
+        ("wait", "users_modules"),
+        ("start", "first_word"),
+    ]:
+        scene.mesh.wait()
+        scene.prepare(work)
+
+        def is_moment(frame, event, name=name):
+            return frame.f_back.f_code.co_name == name and event == "call"
+
+        def handle(*_):
+            raise TimeIsUp
+
+        signal.signal(signal.SIGALRM, handle)
+        with pytest.raises(TimeIsUp), signal_at(is_moment, number=signal.SIGALRM):
+            getattr(scene, work)()
+        assert signal.getsignal(signal.SIGALRM) is handle
+        scene.mesh.recover()
+        assert (scene.x.to_numpy() == DATA).all() and (scene.others[0].to_numpy() == data).all()
+
+
+@case("promise", seconds=120)
+def exit_of_a_handler_is_not_lost_in_a_finaliser():
+    class Litter:
+        def __del__(self):
+            signal.raise_signal(signal.SIGTERM)
+
+    class Argument:
+        def __array__(self, dtype=None, copy=None):
+            Litter()
+            return DATA
+
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    with sk.Mesh(1), pytest.raises(SystemExit):
+        sk.asarray(Argument())
+        time.sleep(20)
 
 
 @case("hang", seconds=7200, long=True)
