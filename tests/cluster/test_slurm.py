@@ -29,6 +29,21 @@ def machines():
 with sk.Mesh((2, 2), shard_above=0):
     want = bits(program())
 """
+UNWARNED = """
+import itertools, os, skerry as sk
+with sk.Mesh((2, 2), cluster="slurm", store="saves", on_failure="recover") as mesh:
+    try:
+        x = sk.load("state")
+    except FileNotFoundError:
+        x = sk.zeros((1000, 1000))
+    first, other = int(x.max()), sk.arange(1e6).cumsum()
+    print("from step", first)
+    mesh.release()
+    for step in range(first, first + 3 if first else 10**6):
+        sk.save(x := x + 1, "state")
+        print("saved", step + 1)
+    print(bool((sk.load("state") == step + 1).all()))
+"""
 CHECK = "print(bits(x) == want)"
 
 
@@ -387,6 +402,24 @@ def a_requeued_driver_carries_on():
     assert own("print({bool((got[name] == want[name]).all()) for name in want})") == "{True}"
 
 
+def a_driver_that_is_requeued_unwarned_carries_on():
+    """It is ended in a loop of saves, with a checkpoint in the store."""
+    slurm, log = Slurm(), Path(f"{ALICE}/log")
+    own = Notebook(slurm)
+    own(f"_ = open('job.py', 'w').write({UNWARNED!r})")
+    sbatch = "sbatch --parsable --requeue -n4 --open-mode=append -o log"
+    sbatch += f" --wrap '{sys.executable} -u job.py'"
+    job = own(f"os.system({sbatch!r})")
+    until(lambda: log.exists() and "saved 3" in log.read_text())
+    slurm.ask("scontrol", "requeue", job)
+    until(lambda: slurm.jobs("PENDING"), patience=90)
+    slurm.ask("scontrol", "update", f"job={job}", "starttime=now+3")
+    until(lambda: slurm.jobs("COMPLETED") or slurm.jobs("FAILED"), patience=180)
+    before, after = log.read_text().split("from step ")[1:]
+    assert 0 <= int(after.split()[0]) - int(re.findall(r"saved (\d+)", before)[-1]) <= 1
+    assert after.endswith("True\n")
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("has_store", [True, False])
 def test_a_job_that_is_longer_than_its_time_limit(has_store):
@@ -409,6 +442,7 @@ def test_a_job_that_is_longer_than_its_time_limit(has_store):
         pytest.param(a_slow_python_and_a_firewall, marks=pytest.mark.long),
         pytest.param(a_slow_prolog_and_a_job_with_no_driver, marks=pytest.mark.long),
         pytest.param(a_requeued_driver_carries_on, marks=pytest.mark.long),
+        pytest.param(a_driver_that_is_requeued_unwarned_carries_on, marks=pytest.mark.long),
     ],
 )
 def test_on_slurm(story):

@@ -285,3 +285,46 @@ def test_the_drivers_copies_may_pass_16_gib_if_its_disk_has_the_room(monkeypatch
     usage = shutil.disk_usage("/")._replace(free=2**40)
     monkeypatch.setattr(shutil, "disk_usage", lambda folder: usage)
     assert copies._room([], 0.25) == 2**38
+
+
+def test_many_small_uploads_cost_no_array_its_only_copy(tmp_path):
+    """Together they pass what the driver keeps in memory, and the mesh has no store."""
+    data = np.random.default_rng(0).random((500, 1000))
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        mask = opened(tmp_path / "x", data, (250, 1000)).persist()
+        shutil.rmtree(tmp_path / "x")
+        days = [sk.asarray(data[:400] + k) for k in range(120)]
+        mesh.wait()
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert_array_equal(mask.to_numpy(), data)
+        for k, day in enumerate(days):
+            assert_array_equal(day.to_numpy(), data[:400] + k)
+
+
+def test_nor_a_persisted_one_if_the_driver_has_no_disk_either(tmp_path, monkeypatch):
+    monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
+    data = np.random.default_rng(0).random((500, 1000))
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        mask = opened(tmp_path / "x", data, (250, 1000)).persist()
+        shutil.rmtree(tmp_path / "x")
+        days = [sk.asarray(data[:400] + k) for k in range(120)]
+        mesh.wait()
+        del days
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert_array_equal(mask.to_numpy(), data)
+
+
+def test_a_release_while_the_store_is_away_does_not_give_up_the_copy_there(tmp_path):
+    def fail(value):
+        raise sk.StoreError("the store is away")
+
+    with sk.Mesh(2, store=(tmp_path / "store").as_uri(), on_failure="recover") as mesh:
+        x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
+        shutil.rmtree(tmp_path / "x")
+        chunk = next(tmp_path.glob("store/.skerry/versions/*/data/c*"))
+        chunk.rename(tmp_path / "away")
+        mesh._program.checkpoints._shelve = fail
+        assert not mesh.release()
+        (tmp_path / "away").rename(chunk)
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert x.sum() == x.size and mesh.release()

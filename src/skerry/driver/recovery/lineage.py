@@ -24,12 +24,13 @@ class Source:
     name: str | None = None  # of the saved array that it reads, which anyone may replace
     discard: Callable[[], None] | None = None  # frees what only it uses
     pin: Any = None  # keeps that saved array readable all the same
+    is_doubted: bool = False  # it could not be read back, so another is wanted
     move_to_disk: "Callable[[], Source | None] | None" = None  # an equal one, that takes no memory
 
 
 def is_safe(node: Node) -> bool:
     """Whether it has a source that nobody can take away by saving over a name."""
-    return any(source.name is None or source.pin for source in node.sources)
+    return any((x.name is None or x.pin) and not x.is_doubted for x in node.sources)
 
 
 def reads_files(node: Node) -> bool:

@@ -179,7 +179,8 @@ class CheckpointPolicy:
 
     def _forget_unreadable(self) -> None:
         """Read back what the store holds of the live values, while the workers have them too. It
-        may have been damaged or purged since it was written, and must then be written again."""
+        may have been damaged or purged since it was written, and must then be written again.
+        Until it has been, the old copy is kept, since its disk may only be away for a while."""
         program = self._program
 
         def can_read(fetch: Callable[[Program], Value]) -> bool:
@@ -195,7 +196,8 @@ class CheckpointPolicy:
             return True
 
         for node in self.lineage.stored():
-            node.sources = tuple(x for x in node.sources if not x.pin or can_read(x.fetch))
+            for source in node.sources:
+                source.is_doubted = bool(source.pin) and not can_read(source.fetch)
             if node.rereadable and not is_safe(node):
                 loads = (x for x in ancestors([node], lambda _: False) if x.renew)
                 node.is_loaded = all(can_read(partial(_loaded_again, x)) for x in loads)
@@ -287,8 +289,10 @@ class CheckpointPolicy:
         self._measure()
         self._move_copies_to_disk()
         if own.fullness > 0.75:
+            in_memory = [x for x in own.stored() if _size(x)]
             with self._program.aside():
-                checkpoint(self._program, own, self._unsourced(), copies.shelve, math.inf)
+                nodes = [*self._unsourced(), *in_memory]
+                checkpoint(self._program, own, nodes, copies.shelve, math.inf)
             self._measure()
         if own.fullness > 0.75:
             _log.info("skerry: the lineage was too large to keep, so recover() may refuse")
@@ -310,9 +314,11 @@ class CheckpointPolicy:
         self._measure()
 
     def _with_spare_copies(self) -> list[Node]:
-        """Largest first. A pending node's copy is not spare, as the workers have no other."""
+        """Largest first. A pending node's copy is not spare, as the workers have no other. Nor is
+        a small checkpoint, which may be a persisted array's. Those have a bound of their own."""
         nodes, pending = self.lineage.nodes(), self._program.graph.pending
-        return sorted((x for x in nodes if _size(x) and x not in pending), key=_size, reverse=True)
+        given = (x for x in nodes if any(source.move_to_disk for source in x.sources))
+        return sorted((x for x in given if x not in pending), key=_size, reverse=True)
 
     def _unsourced(self) -> list[Node]:
         return [x for x in self.lineage.stored() if not x.sources and not x.rereadable]
