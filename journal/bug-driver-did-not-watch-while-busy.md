@@ -52,4 +52,4 @@ tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker
 `trial_of_xarrays_map_blocks_hides_a_dead_worker`. So are
 `xarrays_own_open_of_a_hung_file_hides_a_dead_worker` and `trial_on_another_thread_hides_a_dead_worker`.
 tests/driver/recovery/test_foreign_code.py. `trial_in_compiled_code_hides_a_dead_worker` is for `os.system`.
-Still open, in cases_signals.py: `trial_in_one_long_call_to_c_hides_a_dead_worker`.
+Still open, in cases_signals.py: `trial_in_one_long_call_to_c_hides_a_dead_worker` and `xarrays_own_open_on_another_thread_hides_a_dead_worker`.

@@ -159,7 +159,10 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
             except (MeshError, Cancelled):
                 has_failed = True
                 for entry in entries[:1]:
-                    _break_in(_BreakIn(entry, Unwinding(), patience.expired()))
+                    is_unheard = any(request.entry is entry for request in _requests[:])
+                    _break_in(_BreakIn(entry, Unwinding(), is_urgent := patience.expired()))
+                    if is_urgent and is_unheard:
+                        _end_program_of(entry)
 
     def on_error(error: BaseException, frame: FrameType | None) -> None:
         """Nor may the function take Ctrl-C for a failure of its own."""
@@ -236,14 +239,12 @@ def _raise(error: BaseException) -> Any:
 
 def _break_in(request: _BreakIn) -> None:
     if signal.getsignal(_NUDGE) is _on_nudge:
-        # `os.system` waits on through signals. Ctrl-C would end its program, and so do we.
-        if request.is_urgent and any(x.entry is request.entry for x in _requests[:]):
-            _end_program_of(request.entry)
         _requests[:] = [request]
         signal.pthread_kill(threading.main_thread().ident or 0, _NUDGE)
 
 
 def _end_program_of(entry: FrameType) -> None:
+    """`os.system` waits on through signals. Ctrl-C would end its program, and so do we."""
     main = threading.main_thread()
     frames = _up_to(entry, sys._current_frames().get(main.ident or 0))
     if frames and not _is_delicate(frames):

@@ -17,6 +17,7 @@ TICK = 1.0  # seconds between looks at anything that has a deadline
 # A longer gap between two looks means that we were paused, and the rest of it is not counted.
 _LONGEST_GAP = 2 * TICK
 _TCP_RTO_MAX_MS, _SYN_SENT = 44, 2
+_LONGEST_WAIT = 120  # seconds, at which the kernel stops doubling
 _BACKING_OFF = struct.Struct("2xBxB3xI")  # of `tcp_info`: retransmissions, doublings, microseconds
 
 now = time.monotonic  # A test may put another clock here.
@@ -130,15 +131,16 @@ def retry_in_time(sock: socket.socket, deadline: float) -> None:
     The kernel doubles its wait after each try, but never waits past `TCP_USER_TIMEOUT`. It would
     give the link up then, so that is set only until the last ordinary try has begun its wait.
     """
-    if sock.family == socket.AF_UNIX or not backs_off():
-        return
     with contextlib.suppress(OSError):  # It has been closed.
+        if sock.family == socket.AF_UNIX or not backs_off():
+            return
         info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BACKING_OFF.size)
         tries, doublings, microseconds = _BACKING_OFF.unpack(info)
         wait, latest = microseconds / 1e6, deadline - TICK
         # In seconds from the first loss. The first few waits of a call may all be of one length.
         next_try = 2 * wait + (tries - doublings - 1) * wait / 2**doublings
-        is_last = tries >= doublings > 1 and next_try + _LONGEST_GAP < latest < next_try + 2 * wait
+        is_doubling = tries >= doublings > 1 and wait < _LONGEST_WAIT
+        is_last = is_doubling and next_try + _LONGEST_GAP < latest < next_try + 2 * wait
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * latest) * is_last)
 
 

@@ -173,6 +173,30 @@ def xarrays_own_open_of_a_hung_file_hides_a_dead_worker():
                 os.close(os.open(stuck, os.O_WRONLY | os.O_NONBLOCK))
 
 
+@known_bug
+@case("hang", seconds=90, measured=True, long=True)
+def xarrays_own_open_on_another_thread_hides_a_dead_worker():
+    """Cause: none of our code is running, and no signal reaches that thread.
+
+    Fix: wrap xarray's `open_...` functions, and run them on a thread that can be left behind.
+    """
+
+    def work():
+        with contextlib.suppress(sk.MeshError, OSError, ValueError):
+            xr.open_zarr("in.zarr", chunked_array_type="skerry")
+
+    xr.Dataset({"v": ("x", np.ones(3))}).to_zarr("in.zarr")
+    os.unlink(stuck := "in.zarr/zarr.json")
+    os.mkfifo(stuck)
+    with sk.Mesh(1) as mesh:
+        kill_a_worker(mesh)
+        has_ended = ends_on_a_thread(31, work)
+        pipe = os.open(stuck, os.O_RDWR)  # Its reader must be let go, or the process could not end.
+        os.unlink(stuck)
+        os.close(pipe)
+        assert has_ended, "no error 30 s after the worker was killed"
+
+
 @case("hang", seconds=90, measured=True, long=True)
 def trial_on_another_thread_hides_a_dead_worker():
     """A crash raises within 30 s, though a slow function is being tried on another thread."""
@@ -203,6 +227,7 @@ def trial_in_one_long_call_to_c_hides_a_dead_worker():
         libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
         libc.pthread_mutex_lock(mutex)
         libc.pthread_mutex_timedlock(mutex, (ctypes.c_long * 2)(int(time.time()) + 35))
+        return rows
 
     with sk.Mesh(1) as mesh:
         pid, began = mesh.workers[0].pid, time.monotonic()
@@ -271,7 +296,7 @@ def ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy():
 
     Fix: keep it on the workers, or their disks, for as long as they have room.
     """
-    lineage.MOST_BYTES = copies.MOST_ON_DISK = 0
+    lineage.MOST_BYTES, copies.MOST_ON_DISK = 2**20, 0
     with sk.Mesh(2):
         x = sk.asarray(data := np.tile(DATA, (8, 1)) * (np.arange(3200) > 0)[:, None])
         x = gated(x, folder := Path.cwd())
