@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store import standalone
+from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.keys import key_of, pin_name, readers_key, split_version
@@ -439,3 +439,70 @@ def test_a_save_whose_record_the_servers_would_refuse_is_refused_before_it_write
         draft.begin(dict(list(specs.items())[:60]), {})
         version.arrays.update({k: x.with_blank_marks() for k, x in version.arrays.items()})
     assert len(store.find("x").arrays) == 60
+
+
+def test_nobody_waits_for_the_repair_of_one_who_has_far_more(servers, monkeypatch):
+    servers.start(0, 1, 2)
+    for person, names in ("ann", "abc"), ("bob", "d"):
+        with servers.mesh(person):
+            for name in names:
+                sk.save(sk.ones(3), name)
+    order, inspect = [], repair.inspect
+
+    def noting(catalog, version, **options):
+        order.append(version.name)
+        return inspect(catalog, version, **options)
+
+    servers.become(None)
+    monkeypatch.setattr(repair, "inspect", noting)
+    with standalone.Standalone(servers.url).catalog() as catalog:
+        repair.repair(catalog, deep=False)
+    assert order == ["~bob/d", "~ann/a", "~ann/b", "~ann/c"]
+
+
+@pytest.mark.parametrize(
+    "name", ["[" * 10**5, r'"\ud800"', r'"\u001b[2J\n~ann/x"', '"x"'], ids=range(4)
+)
+def test_what_one_person_writes_neither_ends_nor_forges_a_listing(servers, capsys, name):
+    """Bob names chunks that have no record, and makes up a disk for a record that has no chunks."""
+    servers.start(0, 1, 2)
+    with servers.mesh("ann"):
+        sk.save(sk.ones(3), "x")
+    servers.become("bob")
+    with standalone.Standalone(servers.url).catalog() as catalog:
+        (roster, seats), stamp = catalog.view(), f"{1:016x}-{0:08x}"
+        text = f'{{"attributes": {{"skerry_name": {name}}}}}'
+        files = {f"{key_of('a', 'bob')}-{stamp}/zarr.json": text}
+        assert catalog.fleet.ask(list(seats), "begin", files)
+        key, homes = key_of("b", "bob"), [["\x1b[2J\n~ann/x"]]
+        arrays = [[None, [f"{key}-{stamp}/data", [1], "int8", 1, [1], [1], homes]]]
+        record = {"name": "b", "owner": "bob", "version": stamp, "arrays": arrays}
+        assert catalog.fleet.ask(list(seats), "accept", roster, key, stamp, record)
+    servers.become(None)
+    assert main(["store", "ls", servers.url]) == 0
+    names = [line.partition("\t")[0] for line in capsys.readouterr().out.splitlines()]
+    assert names == ["~ann/x", "~bob/b", key_of("a", "bob")]
+
+
+@pytest.mark.parametrize(("owner", "mode"), [(62201, 0o755), (0, 0o1777)])
+def test_a_drive_that_is_no_longer_mounted_does_not_stop_its_disk(servers, owner, mode):
+    """What is left is its mount point, or a folder that somebody else has made in its place."""
+    servers.start(0, 1, 2, more=lambda k: [servers.root / f"drive-{k}"])
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(GRID), "before")
+    servers.stop(0)
+    shutil.rmtree(drive := servers.root / "drive-0")
+    drive.mkdir()
+    drive.chmod(mode)
+    try:
+        os.chown(drive, owner, -1)
+    except OSError:
+        pytest.skip("it needs root, to give a folder away")
+    servers.start(0)
+    servers.become(None)
+    assert main(["store", "repair", servers.url]) == 0
+    servers.stop(2)
+    with servers.mesh("ann"):
+        sk.save(sk.load("before") + 1, "after")
+        assert same_bits(sk.load("after"), GRID + 1)
+    assert not os.listdir(drive)

@@ -1,7 +1,6 @@
 """What `store=` means: one shared folder or bucket, or a disk on each machine."""
 
 import contextlib
-import json
 import logging
 import os
 import secrets
@@ -10,6 +9,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import unquote
 
@@ -17,12 +17,14 @@ from skerry.cluster import helpers
 from skerry.errors import MeshError, StoreError
 from skerry.io.store import kinds
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
+from skerry.io.store.disks import rights
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.disks.server import ServerSettings, Started
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.volume import Folder
+from skerry.io.store.format.schema import name_in_header
 from skerry.io.store.kinds import INSIDE, STAND_IN, Kind
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
@@ -104,6 +106,9 @@ class Store:
 
     def found(self, fleet: Fleet) -> None:
         """All the disks are blank, and are about to be made a store."""
+
+    def check_privacy(self, fleet: Fleet) -> None:
+        """The store has been founded. Raise if a save would be more open than its owner means."""
 
     def look_for_disks(self) -> None:
         """Learn of those that have come back or moved, for the sources that are made next."""
@@ -255,6 +260,22 @@ class InFolder(Store):
         elif not self._is_bucket:
             attended(partial(_in_time, kinds.make_plain, self._root), fleet.check)
 
+    def check_privacy(self, fleet: Fleet) -> None:
+        if not self._is_bucket:
+            disks = [address.where for address in fleet.addresses.values()]
+            attended(partial(_in_time, _check_privacy, self._root, disks), fleet.check)
+
+
+def _check_privacy(root: str, disks: Sequence[str]) -> None:
+    for disk in filter(os.path.isdir, disks):
+        if entry := rights.overrider_of_umask(Path(disk)):
+            raise StoreError(
+                f"nothing was saved in {root}, as it could be more open than your umask allows: "
+                f"another person made {entry}, in a place where anybody may. Give the store a "
+                f"folder of your own. If you mean to share that one, give the path of a link of "
+                f"your own to it, or call os.umask(0o022) first"
+            )
+
 
 class Shared(InFolder):
     """A folder or a bucket that every machine sees. Keeping it safe is its owner's business."""
@@ -307,9 +328,9 @@ class Shared(InFolder):
 
 def _set_copy_aside(root: Folder, name: str) -> None:
     """`scp -r` turns a name's link into a folder, which would show that day's version for ever."""
-    with contextlib.suppress(OSError, ValueError, LookupError, TypeError):  # no link is followed
+    with contextlib.suppress(OSError, ValueError):  # no link is followed
         header = root.read(f"{name}/zarr.json", memoryview(bytearray(_LONGEST_HEADER)))
-        if json.loads(bytes(header))["attributes"]["skerry_name"] == name:
+        if name_in_header(header) == name:
             _log.warning(
                 "skerry: in this store, %r was a copy of a saved version, where a link belongs. It "
                 "is now called %r, and may be deleted",
