@@ -47,7 +47,8 @@ Nor would hard links to the source's files: they change the times in our own sta
 
 On a mesh with a store, `persist()` of something that comes from files takes as long as a save, and
 that much room. Without one it passes through the driver, at 1.4 s a gigabyte on a busy machine, and takes that much of its disk.
-That now goes on past 16 GiB. A mesh that recovers by itself refuses a `persist` that it has no room to copy, where it used to go on.
+That now goes on past 16 GiB, on any mesh, even one that does not recover by itself: with no store and a large enough disk, to persist 100 GB
+now takes over two minutes, and 1 TiB about 25, where the copy used to be skipped. These two figures are worked out from the first, and were not timed. A mesh that recovers by itself refuses a `persist` that it has no room to copy, where it used to go on.
 If no copy could be kept, `release()` returns False while such an array lives. There is one more patch to xarray. `concat`
 of a persisted array is stored, and not streamed. Opening a dataset reads its small variables of
 names and dates.

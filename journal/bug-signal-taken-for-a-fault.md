@@ -22,13 +22,16 @@ Signals are held back while replies are decoded, and on each side of a `Conditio
 While the main thread is in a call to Skerry, the script's own handlers are wrapped, so that their errors travel inside an `Unwinding`, which no `except Exception`
 takes. The script gets the error itself. If one is raised in a finaliser, where Python would only print it, the signal is sent again, as Ctrl-C already was.
 
+Only Python's own table of handlers is changed for this, or to hold signals back. At first the kernel's action was too, which removed a handler that a C library had put in front.
+
 ## Cost
 
-A few system calls for each read, which was not timed. Each operation looks for handlers, in under a microsecond, and makes two system calls for each that the script has set.
+A few system calls for each read, which was not timed. Each operation looks for handlers, in under a microsecond, and takes about 11 µs more, on a busy machine, for each that the script has set.
 A handler whose error was lost in a finaliser runs a second time.
 
 ## Tests
 
 tests/driver/recovery/cases_sweeps.py. Two cases try a sample of the moments, and those that are marked `long` try them all.
 `signals_at_the_moments_that_once_did_harm` has these.
-See also `error_of_a_handler_reaches_the_script` and `exit_of_a_handler_is_not_lost_in_a_finaliser`.
+See also `error_of_a_handler_reaches_the_script` and `exit_of_a_handler_is_not_lost_in_a_finaliser`, and in cases_signals.py
+`handler_that_a_c_library_has_put_in_front_of_the_scripts_stays`.

@@ -2,6 +2,7 @@
 
 import _signal  # type: ignore[import-not-found]  # `signal` makes each call ten times as slow.
 import contextlib
+import ctypes
 import signal
 import sys
 import threading
@@ -21,6 +22,16 @@ _SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
 _LOCKING = {f"{x}.__{y}__" for x in ("Condition", "_AcquireFutures") for y in ("enter", "exit")}
 _LOCKING |= {"Condition._acquire_restore"}
 _PAUSE = 0.01  # seconds before a signal is sent again
+_Action = ctypes.c_char * 256  # It has room for a `struct sigaction`.
+_sigaction = ctypes.PyDLL(None).sigaction
+
+
+def _swap(number: int, handler: Any) -> None:
+    """Put one Python handler in the place of another, and leave the kernel's action as it is. That
+    may be a C library's, such as `faulthandler`'s, or may restart system calls, as asyncio asks."""
+    _sigaction(number, None, action := _Action())
+    _signal.signal(number, handler)
+    _sigaction(number, action, None)
 
 
 def held_back() -> contextlib.AbstractContextManager[None]:
@@ -78,13 +89,13 @@ def _diverted(
         for number in _SIGNALS:
             if callable(handler := signal.getsignal(number)):
                 handlers[number] = handler
-                signal.signal(number, note)
+                _swap(number, note)
         yield
     finally:
         is_holding = False
         for number, handler in handlers.items():
             if signal.getsignal(number) is note:  # The block may have set another.
-                signal.signal(number, handler)
+                _swap(number, handler)
         with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
@@ -118,7 +129,7 @@ def carry_errors(lock: object) -> dict[int, _Carrier]:
             if threading.current_thread() is not threading.main_thread():
                 break
             carriers[number] = _Carrier(handler, lock)
-            _signal.signal(number, carriers[number])
+            _swap(number, carriers[number])
     return carriers
 
 
@@ -131,7 +142,7 @@ def signal_behind(error: BaseException | None) -> int | None:
 def stop_carrying(carriers: dict[int, _Carrier]) -> None:
     for number, carrier in carriers.items():
         if _signal.getsignal(number) is carrier:  # Another may have been set meanwhile.
-            _signal.signal(number, carrier.handler)
+            _swap(number, carrier.handler)
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import faulthandler
 import itertools
 import os
 import signal
@@ -324,6 +325,17 @@ def short_timeout_of_local_map_is_reported_in_time_on_a_mesh_that_recovers():
         with contextlib.suppress(sk.MeshError):
             float(sk.local_map(late, placements=(sk.Replicate(),), timeout=0.5))
         assert time.monotonic() - began < 4
+
+
+@case("promise", seconds=60)
+def handler_that_a_c_library_has_put_in_front_of_the_scripts_stays():
+    heard = []
+    signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
+    with open("stacks", "w") as stacks, sk.Mesh(1):
+        faulthandler.register(signal.SIGUSR1, stacks, chain=True)
+        assert float(sk.ones(3).sum()) == 3
+        signal.raise_signal(signal.SIGUSR1)
+        assert heard and "most recent call first" in Path("stacks").read_text()
 
 
 if __name__ == "__main__":
