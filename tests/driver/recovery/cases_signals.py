@@ -1,6 +1,8 @@
 """Ctrl-C and failures that come while the driver or a user's function is busy."""
 
 import contextlib
+import ctypes
+import faulthandler
 import itertools
 import os
 import signal
@@ -15,7 +17,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.driver.recovery import lineage
+from skerry.driver.recovery import copies, lineage
 from tests.chaos.test_cancelling import DATA, cut_short, gated
 from tests.driver.recovery.cases_hangs import (
     by_rows,
@@ -172,6 +174,30 @@ def xarrays_own_open_of_a_hung_file_hides_a_dead_worker():
                 os.close(os.open(stuck, os.O_WRONLY | os.O_NONBLOCK))
 
 
+@known_bug
+@case("hang", seconds=90, measured=True, long=True)
+def xarrays_own_open_on_another_thread_hides_a_dead_worker():
+    """Cause: none of our code is running, and no signal reaches that thread.
+
+    Fix: wrap xarray's `open_...` functions, and run them on a thread that can be left behind.
+    """
+
+    def work():
+        with contextlib.suppress(sk.MeshError, OSError, ValueError):
+            xr.open_zarr("in.zarr", chunked_array_type="skerry")
+
+    xr.Dataset({"v": ("x", np.ones(3))}).to_zarr("in.zarr")
+    os.unlink(stuck := "in.zarr/zarr.json")
+    os.mkfifo(stuck)
+    with sk.Mesh(1) as mesh:
+        kill_a_worker(mesh)
+        has_ended = ends_on_a_thread(31, work)
+        pipe = os.open(stuck, os.O_RDWR)  # Its reader must be let go, or the process could not end.
+        os.unlink(stuck)
+        os.close(pipe)
+        assert has_ended, "no error 30 s after the worker was killed"
+
+
 @case("hang", seconds=90, measured=True, long=True)
 def trial_on_another_thread_hides_a_dead_worker():
     """A crash raises within 30 s, though a slow function is being tried on another thread."""
@@ -190,6 +216,27 @@ def trial_on_another_thread_hides_a_dead_worker():
 
 
 @known_bug
+@case("hang", seconds=90, measured=True, long=True)
+def trial_in_one_long_call_to_c_hides_a_dead_worker():
+    """Cause: Python runs no handler until the call returns, and it may hold the interpreter's lock.
+
+    Fix: make every trial in a process of its own.
+    """
+
+    def slowly(rows):
+        os.kill(pid, signal.SIGKILL)
+        libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
+        libc.pthread_mutex_lock(mutex)
+        libc.pthread_mutex_timedlock(mutex, (ctypes.c_long * 2)(int(time.time()) + 35))
+        return rows
+
+    with sk.Mesh(1) as mesh:
+        pid, began = mesh.workers[0].pid, time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            sk.apply_gufunc(slowly, "(i)->(i)", sk.ones((4, 4)))
+        assert time.monotonic() - began < 31, "no error 30 s after the worker was killed"
+
+
 @case("hang", seconds=90, measured=True, long=True)
 def trial_in_compiled_code_hides_a_dead_worker():
     """A crash raises within 30 s, though a function on trial is in a call that ignores signals."""
@@ -241,6 +288,54 @@ def cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable():
             float(y.sum())
         (folder / "open").touch()
         assert float(y.sum()) == 8
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy():
+    """Cause: workers free an operand as its last reader begins, and here it has no other copy.
+
+    Fix: keep it on the workers, or their disks, for as long as they have room.
+    """
+    lineage.MOST_BYTES, copies.MOST_ON_DISK = 2**20, 0
+    with sk.Mesh(2):
+        x = sk.asarray(data := np.tile(DATA, (8, 1)) * (np.arange(3200) > 0)[:, None])
+        x = gated(x, folder := Path.cwd())
+        with cut_short(folder):
+            float(x.sum())
+        (folder / "open").touch()
+        assert np.array_equal(x.to_numpy(), data + 1)
+
+
+@known_bug
+@case("promise", seconds=60, measured=True)
+def short_timeout_of_local_map_is_reported_in_time_on_a_mesh_that_recovers():
+    """Cause: ranks listen for 6 s, so that the driver can tell a cut link from a late rank.
+
+    Fix: on a timeout, have every rank test its links at once.
+    """
+
+    def late(comm):
+        while comm.rank:
+            pass
+        return comm.all_reduce(np.ones(()))
+
+    with sk.Mesh(2, machines=2, on_failure="recover"):
+        began = time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            float(sk.local_map(late, placements=(sk.Replicate(),), timeout=0.5))
+        assert time.monotonic() - began < 4
+
+
+@case("promise", seconds=60)
+def handler_that_a_c_library_has_put_in_front_of_the_scripts_stays():
+    heard = []
+    signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
+    with open("stacks", "w") as stacks, sk.Mesh(1):
+        faulthandler.register(signal.SIGUSR1, stacks, chain=True)
+        assert float(sk.ones(3).sum()) == 3
+        signal.raise_signal(signal.SIGUSR1)
+        assert heard and "most recent call first" in Path("stacks").read_text()
 
 
 if __name__ == "__main__":
