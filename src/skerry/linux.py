@@ -22,6 +22,7 @@ _process_vm_readv.restype = ctypes.c_ssize_t
 _mmap = ctypes.CDLL(None, use_errno=True).mmap
 _mmap.restype = ctypes.c_size_t
 _libc = ctypes.CDLL(None)
+MAP_NORESERVE = 0x4000  # which Python names only from 3.13
 _MAP_FIXED, _SIOCGIFADDR = 0x10, 0x8915
 _Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
@@ -144,9 +145,10 @@ def sleep_until_used(clock: int) -> None:
     _libc.clock_nanosleep(clock, 0, _Vector(0, 1), None)
 
 
-def map_over(start: int, nbytes: int, descriptor: int) -> None:
+def map_over(start: int, nbytes: int, descriptor: int, is_private: bool = False) -> None:
     """Put a file in the place of some mapped memory. Unlike `mmap.mmap`, it keeps no descriptor."""
-    access, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED
+    access = mmap.PROT_READ | mmap.PROT_WRITE
+    flags = _MAP_FIXED | (mmap.MAP_PRIVATE | MAP_NORESERVE if is_private else mmap.MAP_SHARED)
     place = ctypes.c_void_p(start), ctypes.c_size_t(nbytes)
     if _mmap(*place, access, flags, descriptor, ctypes.c_long(0)) != start:
         raise OSError(code := ctypes.get_errno(), os.strerror(code))

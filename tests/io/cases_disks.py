@@ -27,7 +27,7 @@ import zarr
 import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.io.formats import errands
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 warnings.simplefilter("ignore")
 
@@ -487,11 +487,9 @@ def spill_that_is_damaged_while_it_is_assigned_to_is_noticed():
         assert result is None or result.min() == 1, "an element has not been assigned"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def spill_that_is_damaged_while_groups_are_added_up_is_noticed():
-    """Cause: a stage's result that is added to many times is sealed only as the stage ends.
-    Fix: have all that writes it go through `conservation.replace`, as in a histogram."""
+    """Huge totals of groups raise, or are right."""
 
     def totals(x):
         codes = ((x - 1) // 4).astype(int).persist()

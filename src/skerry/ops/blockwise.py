@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -17,7 +16,7 @@ from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, broadcast_l
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous
 from skerry.worker.loops import trees
-from skerry.worker.spill import pages_of, spill
+from skerry.worker.spill import spill
 
 Results = tuple[ShapeDtype, ...]
 
@@ -147,6 +146,7 @@ class Blockwise(Filling):
     separable: bool = False  # a user's function gives each place the same bits in any batch
     only: int | None = None  # of the function's results, the one that is wanted
     releases: bool = False
+    trims = True
 
     @property
     def may_raise(self) -> bool:  # type: ignore[override]
@@ -192,17 +192,11 @@ class Blockwise(Filling):
         x: Any = shards[0]
         frees = self.releases and memory.is_donated(x) and x.flags.c_contiguous
         outs = [(memory.untouched if frees else memory.empty)(*result) for result in wanted]
-        # Such a kernel is a whole step, so nothing has written to its operands yet.
-        donated = _spilled_and_donated(shards) if self.foreign or self.releases else None
-        self._fill(shards, outs, memory.Releaser(x, outs) if frees else None, donated)
+        self._fill(shards, outs, memory.Releaser(x, outs) if frees else None)
         return outs
 
     def _fill(
-        self,
-        shards: list[Local],
-        outs: list[np.ndarray],
-        releaser: memory.Releaser | None = None,
-        donated: dict[int, tuple[np.ndarray, set[int]]] | None = None,
+        self, shards: list[Local], outs: list[np.ndarray], releaser: memory.Releaser | None = None
     ) -> None:
         function: Any = self.function or shards.pop()
         arrays = list(zip((*self.inputs, *self.outputs), (*shards, *outs), strict=True))
@@ -223,8 +217,6 @@ class Blockwise(Filling):
         for box, piece in itertools.product(tiles(list(batch.values()), count), pieces):
             sides = dict(zip((*batch, *terms), box + piece, strict=True))
             boxes = [box_of(sides, labels, array) for labels, array in arrays]
-            if donated:
-                _check_blocks(donated, boxes)
             results = function(*map(read_contiguous, shards, boxes))
             results = results if isinstance(results, tuple) else (results,)
             results = results if self.only is None else (results[self.only],)
@@ -238,19 +230,3 @@ class Blockwise(Filling):
             del results, result  # which the next block's would otherwise join
             if releaser:
                 releaser.advance(math.prod(extent(boxes[0])))
-
-
-def _spilled_and_donated(shards: list[Any]) -> dict[int, tuple[np.ndarray, set[int]]]:
-    """By their places, each with the runs of its file that have been checked, as yet none."""
-    checked = defaultdict[int, set[int]](set)
-    return {
-        place: (x, checked[id(file)])
-        for place, x in enumerate(shards if spill.mapped else ())
-        if memory.is_donated(x) and (file := pages_of(x)) is not None
-    }
-
-
-def _check_blocks(donated: dict[int, tuple[np.ndarray, set[int]]], boxes: Sequence[Any]) -> None:
-    """A function may write to its blocks, so they cannot be checked for damage afterwards."""
-    for place, (x, checked) in donated.items():
-        spill.check_before_writing(inside(x, boxes[place]), checked)

@@ -1,7 +1,6 @@
-"""Noticing damage to spill during steps that cannot take its checksums as they go.
+"""Noticing damage to spill during a sort, which may write too much in one call to be shielded.
 
-A sort or a selection only moves elements. So the sum of their bits must not change. An
-assignment or a sum in any order changes that sum only by what it puts in and takes out.
+It only moves elements. So the sum of their bits must not change.
 """
 
 import contextlib
@@ -15,16 +14,13 @@ import numpy as np
 
 from skerry.layout.tiles import tiles
 from skerry.ops.group import Group
-from skerry.units import MiB
 from skerry.worker.context import Worker
+from skerry.worker.memory import is_donated
 from skerry.worker.spill import pages_of, spill
 
 Call = Callable[[Any, Worker, list[Any]], list[np.ndarray]]
 
-MOST_COPIED = 8 * MiB
 _balance: ContextVar[list[int] | None] = ContextVar("balance", default=None)
-# The file that is being changed, and what that has added to its sum.
-_changes: ContextVar[tuple[object, list[int]]] = ContextVar("changes", default=(False, []))
 
 
 def conserving(sort: Call) -> Call:
@@ -43,7 +39,8 @@ def conserving(sort: Call) -> Call:
             before = sum(map(_bits_in, parts)) * (math.prod(shape) // max(1, stop - start))
         else:
             before = _bits_in(x)
-        (out,) = results = sort(task, worker, shards)
+        with _unchanged(x) if task.positions else contextlib.nullcontext():
+            (out,) = results = sort(task, worker, shards)
         _check(group, out, before)
         return results
 
@@ -58,7 +55,7 @@ def accounting(distinct: Call) -> Call:
         group, itemsize = Group(worker, task.axes), shards[0].dtype.itemsize
         if not _any(group, spill.takes(task.capacity * itemsize)):
             return distinct(task, worker, shards)
-        with _keeping_balance() as balance:
+        with _keeping_balance() as balance, _unchanged(shards[0]):
             out, counts = distinct(task, worker, shards)
         _check(group, out[: counts[group.member]], balance[0])
         return [out, counts]
@@ -66,58 +63,13 @@ def accounting(distinct: Call) -> Call:
     return checked
 
 
-def writing_once(route: Call) -> Call:
-    """For a task that writes each element of a new result once, in any order, and must `account`
-    for them. One that is not `fresh` changes an old array; see `changing`."""
-
-    @functools.wraps(route)
-    def checked(task: Any, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-        if not (spill.is_taking and getattr(task, "fresh", True)):
-            return route(task, worker, shards)
-        with _keeping_balance() as balance:
-            (out,) = route(task, worker, shards)
-        _check(None, out, balance[0])
-        return [out]
-
-    return checked
-
-
 @contextlib.contextmanager
-def changing(out: np.ndarray, is_new: bool = False) -> Iterator[None]:
-    """For a step that changes its result in any order, and only through `replace`."""
-    if pages_of(out) is None:
-        yield
-        return
-    before = 0 if is_new else _bits_in(out)  # A new file reads as zeros.
-    token = _changes.set((pages_of(out), changes := [0]))
-    try:
-        yield
-    finally:
-        _changes.reset(token)
-    _check(None, out, before + changes[0])
-
-
-def is_changing(array: np.ndarray) -> bool:
-    return bool(spill.mapped) and pages_of(array) is _changes.get()[0]
-
-
-def replace(array: np.ndarray, key: Any, change: Callable[[np.ndarray], object]) -> None:
-    """Change `array[key]`, which must have no element twice, and be a view unless `is_changing`.
-
-    That is done to a copy where there is room, as damage to the elements in hand would otherwise
-    pass for a part of the change.
-    """
-    elements, (_, changes) = array[key], _changes.get()
-    if not is_changing(array):
-        change(elements)
-        return
-    if pages_of(elements) and elements.nbytes <= MOST_COPIED:
-        elements = elements.copy(order="K")
-    changes[0] -= _bits_in(elements)
-    change(elements)
-    changes[0] += _bits_in(elements)
-    if not pages_of(elements):
-        array[key] = elements
+def _unchanged(x: np.ndarray) -> Iterator[None]:
+    """For an operand that is only read. If it was donated, nothing else checks it afterwards."""
+    before = spill.sum_of_bits(x) if pages_of(x) and is_donated(x) else None
+    yield
+    if before is not None:
+        spill.check_sum(x, before)
 
 
 @contextlib.contextmanager
@@ -139,17 +91,17 @@ def _any(group: Group, is_spilled: bool) -> bool:
     return bool(group.all_reduce(np.array([int(is_spilled)]), np.add)[0])
 
 
-def _check(group: Group | None, out: np.ndarray, expected: int) -> None:
+def _check(group: Group, out: np.ndarray, expected: int) -> None:
     spill.finish(out)  # first, so that no damage falls between this check and the checksums
     own = np.array([(_bits_in(out) - expected) % 2**64, bool(spill.error)], np.uint64)
-    change, errors = group.all_reduce(own, np.add) if group else own
+    change, errors = group.all_reduce(own, np.add)
     # A rank whose disk was full has sent zeros. Its own error spoils the result, and says why.
     if change and not errors:
         spill.error = spill.damaged("its elements are not those that were written")
 
 
 def _bits_in(x: np.ndarray) -> int:
-    """NumPy's sort may change a NaN's bits. The words are short, so a page never adds up to 0."""
+    """NumPy's sort may change a NaN's bits."""
     total = 0
     for box in tiles(x.shape):
         spill.trim()
@@ -159,5 +111,5 @@ def _bits_in(x: np.ndarray) -> int:
                 tile = tile.astype(tile.dtype.char.replace("g", "d").replace("G", "D"))
         if tile.dtype.kind in "fc":
             tile = np.where(np.isnan(tile), np.nan, tile + 0).astype(tile.dtype, copy=False)
-        total += int(tile.view(f"u{min(4, tile.itemsize)}").sum(dtype=np.uint64))
+        total += spill.sum_of_bits(tile)
     return total

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, Literal
 
 import numpy as np
@@ -11,7 +10,6 @@ import numpy as np
 from skerry.layout import Dim, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.ops.blockwise import batched
-from skerry.ops.conservation import account, changing, is_changing, replace, writing_once
 from skerry.ops.group import Group
 from skerry.ops.routing import Batch, batch_size, budget, room, rounds
 from skerry.ops.sorting import sorted_copy
@@ -170,21 +168,19 @@ class Interpolated(Lookup):
 
 @dataclass(frozen=True)
 class Tally(Kernel):
-    """`function(totals, tables, tiles)` adds a tile of each of the samples to the totals, through
-    `conservation.replace`."""
+    """`function(totals, tables, tiles)` adds a tile of each of the samples to the totals."""
 
     function: Callable[..., None]
     tables: int
     samples: int
-    accumulates = in_order = True
+    accumulates = in_order = trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         tables, rest = [stored(x) for x in shards[: self.tables]], shards[self.tables :]
         samples, earlier = rest[: self.samples], rest[self.samples :]
         out = writable(earlier[0]) if earlier else memory.zeros(*wanted[0])
-        with changing(out, is_new=not earlier):
-            for box in tiles(samples[0].shape, 2 * TILE):
-                self.function(out, tables, [read_contiguous(x, box).reshape(-1) for x in samples])
+        for box in tiles(samples[0].shape, 2 * TILE):
+            self.function(out, tables, [read_contiguous(x, box).reshape(-1) for x in samples])
         return [out]
 
 
@@ -192,7 +188,7 @@ def occurrences(out: np.ndarray, tables: list[np.ndarray], samples: list[np.ndar
     """How often each entry of a short table occurs."""
     values = sorted_copy(samples[0])
     counts = values.searchsorted(tables[0], "right") - values.searchsorted(tables[0], "left")
-    replace(out, ..., lambda totals: np.add(totals, counts, totals))
+    out += counts
 
 
 def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray]) -> None:
@@ -201,7 +197,7 @@ def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray
         values = sorted_copy(samples[0])
         ends = values.searchsorted(edges[0])
         ends[-1] = values.searchsorted(edges[0][-1], "right")
-        replace(out, ..., lambda totals: np.add(totals, np.diff(ends), totals))
+        out += np.diff(ends)
         return
     inside = np.logical_and.reduce([(e[0] <= x) & (x <= e[-1]) for e, x in zip(edges, samples)])
     samples = samples if inside.all() else [x[inside] for x in samples]
@@ -223,12 +219,7 @@ def combine_at(ufunc: np.ufunc, out: np.ndarray, places: np.ndarray, values: np.
     """`ufunc.at`. Its quick loop needs one dimension and NumPy's own dtype, not a pickled copy."""
     out, values = out.view(out.dtype.char), values.view(values.dtype.char)
     for part in spill.scattered(out, [places]):
-        terms = values[part] if values.ndim else values
-        if is_changing(out):
-            own, among = np.unique(places[part], return_inverse=True)
-            replace(out, own, partial(combine_at, ufunc, places=among, values=terms))
-        else:
-            ufunc.at(out, places[part], terms)
+        ufunc.at(out, places[part], values[part] if values.ndim else values)
 
 
 def _is_even(table: np.ndarray) -> bool:
@@ -249,9 +240,8 @@ class Search:
     dim: Dim  # of the tables. It is plain, and not empty.
     dtype: np.dtype
     limit: int
-    may_forget = True
+    may_forget = trims = True
 
-    @writing_once
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         group, x = Group(worker, self.dim.axes), shards[-1]
         tables = [np.ascontiguousarray(table) for table in shards[:-1]]
@@ -276,5 +266,4 @@ class Search:
                     found[part] = self.lookup.in_part(start, before, *tables, asked[part])
                 wave.back(found, answers)
             out.reshape(-1)[batch.here] = answers
-            account(answers, 1)
         return [out]

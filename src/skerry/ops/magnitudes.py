@@ -15,6 +15,7 @@ from skerry.ops.reductions import collapsed
 from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read
+from skerry.worker.spill import spill
 
 _GRID = 2.0**20  # logarithms that are multiples of its inverse add up exactly
 _RUN = 512  # mantissas, whose product cannot underflow
@@ -57,11 +58,12 @@ class ScaledProduct(Kernel):
     """Gives the mantissas and the exponents of a shard's products along `axis`."""
 
     axis: int
-    may_raise = False
+    may_raise, trims = False, True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x,), (mantissas, exponents) = shards, [memory.empty(*result) for result in wanted]
-        mantissas[...], exponents[...] = 1, 0
+        for part in spill.parts(mantissas):
+            mantissas[part], exponents[part] = 1, 0
         for box in tiles(x.shape) if 0 not in x.shape else ():
             place, (factors, powers) = collapsed(box, (self.axis,)), _split(read(x, box))
             exponents[place] += powers.sum(self.axis, keepdims=True)

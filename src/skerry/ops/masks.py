@@ -18,7 +18,6 @@ from skerry.layout import Dim, Factor, Layout, Spec
 from skerry.layout.defaults import spread_over
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.tiles import Box, extent, tiles
-from skerry.ops.conservation import writing_once
 from skerry.ops.routing import Batch, numbers
 from skerry.ops.rows import Pull, Push, Rows, Side, can_free, locate, one_split, route_for, unravel
 from skerry.ops.scans import scan
@@ -173,7 +172,6 @@ class ByCount:
 class Select(Push):
     """Makes a new array of the counted rows, and frees a donated source as they go."""
 
-    @writing_once
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         route, (source, *operands) = self.route, shards
         frees = route.pairing != ByCount() and can_free(source)
@@ -243,7 +241,6 @@ class PushPositions(Push):
 
     flat: bool = False
 
-    @writing_once
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         out = memory.empty(self.route.there.layout.local_shape(worker.rank), _INT64)
         for _ in self.send(worker, partial(self._positions, worker.rank), shards[1:], out):

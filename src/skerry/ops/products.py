@@ -4,24 +4,25 @@ import itertools
 import math
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 import numpy as np
 
 from skerry.layout import MONOIDS
-from skerry.layout.tiles import TILE, Box, box_of, extent, tiles
+from skerry.layout.tiles import TILE, Box, box_of, extent, inside, tiles
 from skerry.ops import blas, thin_products
-from skerry.ops.conservation import MOST_COPIED, changing, is_changing, replace
 from skerry.ops.filling import Filling
 from skerry.plan import Labels, Operands, Operation, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
+from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
 from skerry.worker.loops import trees
+from skerry.worker.spill import pages_of, spill
 
 _THICK = 128  # BLAS repacks blocks this large, so their strides cannot change its bits
 _LANES = 96  # a multiple of the rows that any loop of BLAS's takes at once
+_STRIP = 8 * MiB
 _PANEL = 640  # terms that are centred at once. Fewer take more passes over the result
 
 
@@ -89,14 +90,13 @@ class Product(Kernel):
     right: Labels
     result: Labels
     turned: tuple[bool, ...] = (False, False)
-    accumulates = True
+    accumulates = trims = True
     may_raise = False
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         a, b, *earlier = shards
         out = writable(earlier[0]) if earlier else memory.empty(*wanted[0])
-        with changing(out, is_new=not earlier):
-            self.multiply(a, b, out, bool(earlier))
+        self.multiply(a, b, out, bool(earlier))
         return [out]
 
     def multiply(self, a: Local, b: Local, out: np.ndarray, earlier: bool) -> None:
@@ -106,7 +106,8 @@ class Product(Kernel):
         batch, rows, columns, inner = groups
         shapes = [[sizes[label] for label in group] for group in groups]
         if not earlier and 0 in shapes[3]:
-            out[...] = 0
+            for part in spill.parts(out):
+                out[part] = 0
         lengths = [max(1, math.prod(shape)) for shape in shapes]
         are_matrices = len(rows) == len(columns) == len(inner) == 1
         thick = are_matrices and min(lengths[1:]) >= _THICK and blas.has_gemm(out.dtype)
@@ -118,32 +119,31 @@ class Product(Kernel):
             sides = dict(zip(itertools.chain(*groups), itertools.chain(*boxes), strict=True))
             x = left(read(a, box_of(sides, self.left, a)), dense)
             y = right(read(b, box_of(sides, self.right, b)), dense)
-            into = read(out, box_of(sides, self.result, out))
+            into = inside(out, box_of(sides, self.result, out))
             into = into.transpose([self.result.index(x) for x in batch + rows + columns])
             if thick:
                 add = earlier or any(side.start for side in boxes[3])
                 for strip in _strips(into := into[(0,) * len(batch)]):
-                    replace(into, strip, partial(blas.gemm, x[0][strip], y[0], add=add))
+                    spill.trim()
+                    blas.gemm(x[0][strip], y[0], into[strip], add=add)
                 continue
             if np.may_share_memory(x, y):
                 y = y.copy(order="K")  # or NumPy may pick a symmetric routine with other bits
             tree.push(np.matmul(x, y).reshape(into.shape))
             del x, y  # so that the next blocks are packed into the same warm memory
             if [side.stop for side in boxes[3]] == shapes[3]:
-                replace(into, ..., partial(_store, tree.total(), earlier))
+                total = tree.total()
+                for part in spill.parts(into):
+                    into[part] = into[part] + total[part] if earlier else total[part]
 
 
 def _strips(block: np.ndarray) -> list[slice]:
-    """Rows of a block, few enough for `replace` to copy. Their bits are as in one call of BLAS."""
-    if not is_changing(block) or block.nbytes <= MOST_COPIED:
+    """Rows of a block, few enough to be written back in between. That changes no bit."""
+    if not pages_of(block) or block.nbytes <= _STRIP:
         return [slice(None)]
-    step = _LANES * max(1, MOST_COPIED // (2 * _LANES * block[0].nbytes))
+    step = _LANES * max(1, _STRIP // (2 * _LANES * block[0].nbytes))
     starts = range(0, len(block) - step + 1, step)
     return [*itertools.starmap(slice, itertools.pairwise([0, *starts[1:], len(block)]))]
-
-
-def _store(total: np.ndarray, add: bool, into: np.ndarray) -> None:
-    into[...] = into + total if add else total
 
 
 @dataclass(frozen=True)
@@ -152,7 +152,7 @@ class CentredProduct(Kernel):
     conjugated. A few terms are centred at a time, so no centred copy is ever stored."""
 
     weighted: bool  # an operand after the means has a weight for each term
-    accumulates = True
+    accumulates = trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         a, b, of_rows, of_columns, *rest = shards
@@ -165,14 +165,13 @@ class CentredProduct(Kernel):
         rooms = [memory.empty((n * -(-terms // count),), dtype) for n in lengths]
         out = writable(rest[0]) if rest else memory.empty(*wanted[0])
         product = Product(("i", "k"), ("k", "j"), ("i", "j"))
-        with changing(out, is_new=not rest):
-            for k in range(count):
-                panel = slice(k * terms // count, (k + 1) * terms // count)
-                x = _less(a, (slice(0, rows), panel), of_rows, rooms[0])
-                y = x if mirrored else _less(b, (slice(0, columns), panel), of_columns, rooms[1])
-                if weights is not None:
-                    x = x * read(weights, (panel,)).astype(dtype)
-                product.multiply(x, y.T.conj(), out, bool(k or rest))
+        for k in range(count):
+            panel = slice(k * terms // count, (k + 1) * terms // count)
+            x = _less(a, (slice(0, rows), panel), of_rows, rooms[0])
+            y = x if mirrored else _less(b, (slice(0, columns), panel), of_columns, rooms[1])
+            if weights is not None:
+                x = x * read(weights, (panel,)).astype(dtype)
+            product.multiply(x, y.T.conj(), out, bool(k or rest))
         return [out]
 
 

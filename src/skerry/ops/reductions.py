@@ -18,6 +18,7 @@ from skerry.plan import Operands, Operation, Policy, rule
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype, TileFunction
 from skerry.worker.lazy import Local, read
 from skerry.worker.loops import trees
+from skerry.worker.spill import spill
 
 Bounds = Sequence[int]  # a start and a stop for each of some dimensions
 
@@ -48,7 +49,7 @@ class Reduce(Filling):
     monoid: str
     axes: tuple[int, ...]
     neutral: bool = False  # start from -0.0, as a scan's totals must, and not from `np.sum`'s 0.0
-    in_order = reduces = True
+    in_order = reduces = trims = True
     costly = may_raise = False
 
     def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
@@ -67,7 +68,9 @@ class Reduce(Filling):
         (x,), axes = operands, sorted(self.axes)
         if 0 in x.shape:
             monoid = MONOIDS[self.monoid]
-            out[...] = monoid.identity(out.dtype) if self.neutral else monoid.of_nothing(out.dtype)
+            value = monoid.identity(out.dtype) if self.neutral else monoid.of_nothing(out.dtype)
+            for part in spill.parts(out):
+                out[part] = value
             return
         add = self.tiled([x.shape], ShapeDtype(out.shape, out.dtype))
         kept = out.reshape([1 if d in axes else n for d, n in enumerate(x.shape)])

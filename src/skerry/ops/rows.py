@@ -4,18 +4,16 @@ A *pairing* matches rows of one array, *here*, with rows of another, *there*. A 
 the array here, the array there, and then the pairing's own; a result is left out.
 """
 
-import contextlib
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import Any, Protocol
 
 import numpy as np
 
 from skerry.layout import Dim, Factor, Layout, Spec
-from skerry.layout.tiles import TILE, Box, extent, inside, tiles, whole
-from skerry.ops.conservation import account, changing, is_changing, replace, writing_once
+from skerry.layout.tiles import TILE, Box, extent, inside, tiles
 from skerry.ops.group import Group
 from skerry.ops.lookups import combine_at
 from skerry.ops.routing import BUFFERS, ITEM, Batch, Wave, batch_size, budget, numbers, rounds
@@ -182,9 +180,8 @@ class Pull:
     route: Route
     fresh: bool  # the array here is new, and every row of it is paired
     once: bool = False  # no row there is wanted twice, so a donated one is freed once it is sent
-    may_forget = True
+    may_forget = trims = True
 
-    @writing_once
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         route, frees = self.route, self.once and _has_long_rows(shards[0])
         source, *operands = shards[not self.fresh :]
@@ -193,13 +190,13 @@ class Pull:
             out = allocate(route.here.layout.local_shape(worker.rank), source.dtype)
         else:
             out = writable(shards[0])
-        with contextlib.nullcontext() if self.fresh else changing(out):
-            for slab, into in route.slabs(source, out):
-                is_paged = spill.is_crowding(slab) or spill.is_crowding(into)
-                if not (frees or is_paged) and self._is_one_call(slab, operands):
-                    self._take(worker, slab, operands[0], into)
-                else:
-                    self._fetch(worker, slab, operands, into, frees)
+        for slab, into in route.slabs(source, out):
+            spill.trim()
+            is_paged = spill.is_crowding(slab) or spill.is_crowding(into)
+            if not (frees or is_paged) and self._is_one_call(slab, operands):
+                self._take(worker, slab, operands[0], into)
+            else:
+                self._fetch(worker, slab, operands, into, frees)
         return [out]
 
     def _fetch(
@@ -216,7 +213,6 @@ class Pull:
                     sent += [rows] * frees
                 values = fetched if batch.copies is None else fetched[batch.copies]
                 here.set(batch.here, box, values)
-                account(values, 1)
             if frees:
                 memory.usage.adjust(out, len(batch.there) * (size := source[0].nbytes))
                 for row in np.concatenate(sent).tolist():
@@ -243,7 +239,6 @@ class Pull:
             index = index - layout.dims[d].cuts[layout.part(d, worker.rank)]
         if out.size:
             source.take(index, d, out, mode="wrap")  # the default mode buffers `out`
-            account(out, 1)
 
 
 @dataclass(frozen=True)
@@ -257,14 +252,13 @@ class Push:
     route: Route
     combine: np.ufunc | None = None
     ordered: bool = False
-    may_forget = True
+    may_forget = trims = True
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         side, out = self.route.here, writable(shards[1])
         here = Rows(np.broadcast_to(shards[0], side.layout.local_shape(worker.rank)), side.dims)
-        with changing(out):
-            for _ in self.send(worker, here.get, shards[2:], out):
-                pass
+        for _ in self.send(worker, here.get, shards[2:], out):
+            pass
         return [out]
 
     def send(self, worker: Worker, get: Any, operands: Any, out: np.ndarray) -> Iterator[Batch]:
@@ -286,7 +280,6 @@ class Push:
                             there.set(rows[stretch][wins], box, arrived[stretch][wins])
                     else:
                         there.set(rows, box, arrived)
-                        account(arrived, 1)
             yield batch
 
 
@@ -342,20 +335,11 @@ class Rows:
 
     def set(self, rows: np.ndarray | slice, box: Box, values: np.ndarray) -> None:
         for part, key in self._parts(rows, box):
-            if is_changing(self._array):
-                own, places = np.unique(numbers(rows)[part], return_inverse=True)
-                replace(self._array, self._key(own, box), partial(_put, places, values[part]))
-            else:
-                self._array[key] = values[part]
+            self._array[key] = values[part]
 
     def combine(self, ufunc: np.ufunc, rows: np.ndarray, box: Box, values: np.ndarray) -> None:
         for part, key in self._parts(rows, box):
-            if is_changing(self._array):
-                own, places = np.unique(rows[part], return_inverse=True)
-                change = partial(_put, places, values[part], ufunc=ufunc)
-                replace(self._array, self._key(own, box), change)
-            else:
-                self._combine(ufunc, rows[part], key, box, values[part])
+            self._combine(ufunc, rows[part], key, box, values[part])
 
     def _parts(self, rows: np.ndarray | slice, box: Box) -> Iterator[tuple[Any, tuple[Any, ...]]]:
         """Some of the rows at a time if the shard is on disk, each time with their key."""
@@ -384,16 +368,6 @@ class Rows:
         if len(self._lead) == 1:
             return (rows, *box)
         return (*unravel(numbers(rows), self._lead), *box)
-
-
-def _put(
-    rows: np.ndarray, values: np.ndarray, into: np.ndarray, ufunc: np.ufunc | None = None
-) -> None:
-    if ufunc:
-        box = whole(into.shape[1:])
-        Rows(into, [0])._combine(ufunc, rows, (rows, *box), box, values)
-    else:
-        into[rows] = values
 
 
 def unravel(flat: np.ndarray, shape: Sequence[int]) -> list[np.ndarray]:

@@ -17,7 +17,6 @@ from skerry.plan.exchange import Exchange, Source, maps_along
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype
 from skerry.worker.lazy import Local, read, stored
 from skerry.worker.loops import trees
-from skerry.worker.spill import spill
 
 _THINNEST = 8  # with thinner shards than this, the totals are nearly as large as the array
 _WIDE = 512
@@ -77,7 +76,7 @@ class Scan(Filling):
 
     monoid: str
     axis: int
-    in_order = overwrites = True
+    in_order = overwrites = trims = True
     may_raise = False
 
     def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
@@ -90,7 +89,7 @@ class Scan(Filling):
         work = np.promote_types(out.dtype, float) if out.dtype.kind in "fc" else out.dtype
         carry = stored(operands[1]) if len(operands) > 1 else np.empty(0)
         running: dict[tuple[int, ...], np.ndarray] = {}  # each line's total so far
-        for box in spill.in_order(out, tiles(out.shape), operands[0]):
+        for box in tiles(out.shape):
             place = collapsed(box, (axis,))
             key, tile = tuple(side.start for side in place), out[box]
             tile[...] = read(operands[0], box)

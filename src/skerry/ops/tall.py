@@ -149,6 +149,8 @@ class Triangulate(Kernel):
     """Gives the blocks' triangles, stacked. A second result is their Householder vectors, with
     each one's scale in place of its leading 1."""
 
+    trims = True
+
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x,), outs = shards, [memory.empty(*result) for result in wanted]
         for rows, place in blocks(*x.shape):
@@ -165,6 +167,8 @@ class Triangulate(Kernel):
 @dataclass(frozen=True)
 class Project(Kernel):
     """Gives the blocks' triangles, and each one's Q* times its rows of the second operand."""
+
+    trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x, b), (triangles, out) = shards, [memory.empty(*result) for result in wanted]
@@ -186,7 +190,7 @@ class Project(Kernel):
 class Reflect(Kernel):
     """Multiplies each block's Q by its rows of the first operand, over its Householder vectors."""
 
-    accumulates = True
+    accumulates = trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         above, out = stored(shards[0]), writable(shards[1])

@@ -21,6 +21,7 @@ from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunctio
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, writable
 from skerry.worker.loops import products, trees
+from skerry.worker.spill import spill
 
 _LONG = 256  # elements along the long side, at the least
 _SHORT = 64  # terms and rows that a compiled loop takes. It is slower than BLAS on more
@@ -69,7 +70,7 @@ class _ThinProduct(Kernel):
     right: Labels
     result: Labels
     is_left_long: bool = False
-    may_raise = False
+    may_raise, trims = False, True
 
     @property
     def sides(self) -> tuple[Labels, Labels]:
@@ -95,7 +96,9 @@ class _ThinProduct(Kernel):
         fill = self.tiled([a.shape, b.shape], wanted[0])
         pieces = list(tiles([sizes[x] for x in cut], self._tile([sizes[x] for x in inner])))
         if not (out.size and pieces):
-            out[...], pieces = 0, []
+            pieces = []
+            for part in spill.parts(out):
+                out[part] = 0
         arrays = (self.left, a), (self.right, b), (self.result, out)
         for piece in pieces:
             sides = dict(zip(cut, piece))
@@ -103,7 +106,11 @@ class _ThinProduct(Kernel):
             reduced = [sides[x] for x in inner if self.reduces]
             bounds = [end for side in (*boxes[2], *reduced) for end in (side.start, side.stop)]
             fill(bounds, [read(a, boxes[0]), read(b, boxes[1])], inside(out, boxes[2]))
-        return [np.add(total := writable(earlier[0]), out, out=total)] if earlier else [out]
+        if not earlier:
+            return [out]
+        for part in spill.parts(total := writable(earlier[0])):
+            np.add(total[part], out[part], out=total[part])
+        return [total]
 
     @abstractmethod
     def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction: ...

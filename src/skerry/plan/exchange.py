@@ -66,7 +66,7 @@ class Exchange(Step):
     in_place: bool = False  # pieces that stay on their worker need not be copied
     panel: bool = False  # its source outlives it, so rounds need only bound the buffers
 
-    may_forget = True
+    may_forget = trims = True
     lazy = False  # its result is several boxes of the sources, and perhaps a halo
     is_mostly_local = False  # so a stage can read it as a view
     patches: tuple[int, ...] = ()  # about how many boxes of each source that view has on one worker

@@ -103,7 +103,7 @@ class Halo(Step):
 
     exchange: Exchange
 
-    may_forget = True
+    may_forget = trims = True
 
     def __post_init__(self) -> None:
         ((layout, dtype),), exchange = self.exchange.results, self.exchange
@@ -127,7 +127,7 @@ class SlabExchange(Step):
     rows: int
     lanes: int
 
-    reading, may_forget = Reading.IN_ORDER, True
+    reading, may_forget, trims = Reading.IN_ORDER, True, True
 
     def __post_init__(self) -> None:
         ((source, maps),), (result,) = self.exchange.sources, self.exchange.results
@@ -168,7 +168,7 @@ class CombiningExchange(Step):
     sent: tuple[int, ...]  # the transpose of the array that the exchange takes
     beside: tuple[int, ...]  # and the one that is the kernel's other operand
 
-    may_forget = True
+    may_forget = trims = True
     is_stack = False  # then a slice of the leading dimensions needs only that slice of the array
 
     def __post_init__(self) -> None:

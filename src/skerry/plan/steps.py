@@ -44,6 +44,7 @@ class Step:
     moved_is_bound = False  # the data decides what is sent, and `moved` is only the most
     scratch = 0  # held by one worker while the step runs, results aside
     spills_buffers = False  # if its results are on disk, so are its large buffers
+    trims = False  # it writes little between calls of `spill.trim`, so its spill can be shielded
     decoded = 0  # read from files or the store, in all
     costly = False  # it takes much longer than reading its result would
 
@@ -128,7 +129,7 @@ class Compute(Step):
     def __post_init__(self) -> None:
         kernel = self.kernel
         self.costly, self.scratch = kernel.costly, kernel.scratch
-        self.view, self.foreign = kernel.view, kernel.foreign
+        self.view, self.foreign, self.trims = kernel.view, kernel.foreign, kernel.trims
         if not kernel.view:
             self.reading = Reading.IN_ORDER if kernel.in_order else Reading.BOXES
         self.may_raise = kernel.may_raise and not kernel.view
@@ -249,6 +250,10 @@ class Task(Step):
     alone: bool = False
     lag: int | None = None  # it frees a donated first operand, this far behind its result
     spills_buffers: bool = False
+
+    @property
+    def trims(self) -> bool:  # type: ignore[override]
+        return getattr(self.function, "trims", False)
 
     @property
     def may_forget(self) -> bool:  # type: ignore[override]

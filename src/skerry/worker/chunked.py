@@ -14,7 +14,9 @@ from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
 from skerry.plan.steps import Task
 from skerry.units import MiB
 from skerry.worker import memory
+from skerry.worker.copying import assign
 from skerry.worker.lazy import Lazy
+from skerry.worker.spill import failure_of, pages_of, spill
 
 BLOCK = 2 * MiB  # small chunks are taken this many bytes at a time
 _SLAB = 16 * MiB  # of chunks, which a worker may as well hold at a time
@@ -67,6 +69,10 @@ def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]
     return itertools.product(*sides[::-1])
 
 
+def _within(outer: Sequence[slice], box: Box) -> Box:
+    return tuple(slice(c.start + s.start, c.start + s.stop) for c, s in zip(outer, box))
+
+
 class Chunked(Lazy):
     """`window` has its positions in the stored array. A decoded chunk is kept until the reads have
     passed it along the dimension `flow`, so reads that go that way decode none twice."""
@@ -84,8 +90,26 @@ class Chunked(Lazy):
 
     def store(self) -> np.ndarray:
         self._held = {}
-        if (out := memory.empty(self.shape, self.dtype)).size:
-            self._decode(whole(self.shape), out)
+        return self._decoded(whole(self.shape))
+
+    def _decoded(self, box: Box) -> np.ndarray:
+        """On disk, the bits of each block are added up before it is written, and again at the end.
+        Only a chunk that is larger than a block is decoded straight into its place."""
+        with spill.unshielded():
+            out = memory.empty(extent(box), self.dtype)
+        if pages_of(out) is None or failure_of(out):
+            if out.size:
+                self._decode(box, out)
+            return out
+        window, written = tuple(p[side] for p, side in zip(self._window, box, strict=True)), 0
+        for own in blocks(window, self._grain, self.dtype.itemsize):
+            into = inside(out, own)
+            part = into if into.nbytes > BLOCK else np.empty(into.shape, into.dtype)
+            self._decode(_within(box, own), part)
+            written += spill.sum_of_bits(part)
+            if part is not into:
+                assign(into, part)
+        spill.check_sum(out, written)
         return out
 
     def read(self, box: Box) -> np.ndarray:
@@ -120,9 +144,7 @@ class Chunked(Lazy):
         cover = [slice(bounds[r.start], bounds[r.stop]) for bounds, r in zip(self._bounds, ranges)]
         window = tuple(p[side] for p, side in zip(self._window, cover))
         for box in blocks(window, self._grain, self.dtype.itemsize):
-            place = tuple(slice(c.start + s.start, c.start + s.stop) for c, s in zip(cover, box))
-            held = place, memory.empty(extent(place), self.dtype)
-            self._decode(*held)
+            held = (place := _within(cover, box)), self._decoded(place)
             sides = (
                 range(bisect_left(bounds, side.start), bisect_left(bounds, side.stop))
                 for bounds, side in zip(self._bounds, place)

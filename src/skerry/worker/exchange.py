@@ -1,7 +1,6 @@
 """Running one exchange: every collective, halo, slice and assignment comes through here."""
 
 import contextlib
-import math
 from collections.abc import Iterator
 from functools import partial
 from typing import Any
@@ -42,9 +41,6 @@ class Exchanger:
         self._folded_into = {parent for parent, _ in self._foldings}
         embedded = step.sources[0].embedded(layout)
         self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
-        # Then each element of the result is written in one round, and never changed.
-        written = sum(math.prod(x.target.shape) for x in self._incoming if not x.term)
-        self._is_tiled = not (step.onto or self._is_identity) and written == math.prod(self._shape)
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
@@ -132,7 +128,6 @@ class Exchanger:
                 into = piece.target.of(out)[(*before, taken)]
                 if piece.peer == self._rank:
                     assign(into, part.of(slab))
-                    self._finish(into)
                 else:
                     receives.append((piece.peer, memory.empty(into.shape, into.dtype)))
                     arrivals.append(into)
@@ -146,8 +141,7 @@ class Exchanger:
                     add(ends)
                 self._worker.transfer(sends, receives)
                 for into, (_peer, data) in zip(arrivals, receives, strict=True):
-                    into[...] = data
-                    self._finish(into)
+                    assign(into, data)
         return [out]
 
     def combining(
@@ -178,7 +172,6 @@ class Exchanger:
                 chunks = zip(self._arrivals(index, sent), due(index, beside), strict=True)
                 for into, (moved, own) in zip(due(index, out), chunks, strict=True):
                     _combine(step, [own, moved] if step.place else [moved, own], scalars, into)
-                    self._finish(into)
                     memory.usage.adjust(out, into.nbytes if release else 0)
                 if release:
                     release.after_round(turn)
@@ -199,10 +192,6 @@ class Exchanger:
         self._worker.transfer(self._sends(index, [shard]), receives)
         while chunks:
             yield chunks.pop(0)
-
-    def _finish(self, written: np.ndarray) -> None:
-        if self._is_tiled:
-            spill.finish(written)
 
     def _rows_given(self, d: int) -> range:
         """A panel's slabs span what any rank gives to it. To read the rest of them would go back
@@ -253,13 +242,9 @@ class Exchanger:
         for into, part in copies:
             if part is not into:
                 assign(into, part)
-            if not self._foldings:
-                self._finish(into)
         for parent, child in self._foldings:
             for into, term in zip(terms[parent], terms[child], strict=True):
                 _fold(str(self._step.sources[0].layout.monoid), into, term)
-        for into, _ in copies if self._foldings else ():
-            self._finish(into)
 
     def _sends(self, index: int, shards: list[Any]) -> list[tuple[int, np.ndarray]]:
         """The chunks that are due in this round, but for those that were sent ahead."""

@@ -1,5 +1,6 @@
 """Runs batches of instructions, and keeps the values and faults that they leave."""
 
+import contextlib
 import gc
 import math
 import mmap
@@ -14,6 +15,7 @@ import numpy as np
 
 from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError, misuse
 from skerry.layout.tiles import inside, tiles
+from skerry.linux import MAP_NORESERVE
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Reading, Step
@@ -28,7 +30,6 @@ from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
-_NO_RESERVE = 0x4000  # Linux's MAP_NORESERVE, which Python names only from 3.13
 _UNSEALED = 2**19  # bytes that are copied to disk before they get their checksums
 _LEEWAY = 24 * MiB  # by which arrays that the disk has refused may take a worker past its limit
 _NEGLIGIBLE = 1024  # the driver never spills a value that is this many times under the limit
@@ -267,6 +268,8 @@ class Executor:
             return partial(self._failing, crowding)
         if is_spilled and not crowding and self._inherit_stranding(drops, names):
             is_spilled = False
+        if step.trims:
+            run = partial(_shielded, run, donated)
         if footprints.may_stride(self._worker, step, shards):
             run = spill.strided()(run)
         lost = next(filter(None, (failure_of(shards[place]) for place in donated)), None)
@@ -323,7 +326,11 @@ class Executor:
             results = list(map(_sealed, results))
             if spill.error:
                 fault = Fault(self._worker.sequence, self._worker.board[_SITE], spill.error)
-                spoilt = [earlier or fault for earlier in spoilt or [None] * len(results)]
+                # An error that the step itself has raised may be only a sign of the damage.
+                spoilt = [
+                    old if old and old.sequence < fault.sequence else fault
+                    for old in spoilt or [None] * len(results)
+                ]
         return results, spoilt
 
     def _move_to_disk(self, name: int) -> None:
@@ -383,7 +390,7 @@ def _zeros(shape: tuple[int, ...], dtype: np.dtype) -> Any:
     try:
         return _kept(np.zeros(shape, dtype))
     except MemoryError:
-        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _NO_RESERVE
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_NORESERVE
         zeros = np.ndarray(shape, dtype, mmap.mmap(-1, math.prod(shape) * dtype.itemsize, flags))
         zeros.flags.writeable = False
         return zeros
@@ -393,15 +400,21 @@ def _kept(result: Local) -> Any:
     """A result as it is stored. A read-only one is a view of something else, and is copied. So is a
     small part of a donated operand, which would keep all of that alive."""
     if isinstance(result, Lazy):
-        result = result.store()
+        with _shielding_what_spills():
+            result = result.store()
     elif type(result) is not np.ndarray:
         return result
     is_part = 4 * result.nbytes < memory.owner(result).nbytes
     if is_part or not ((flags := result.flags).c_contiguous and flags.writeable):
-        result = memory.copy(result)
+        with _shielding_what_spills():
+            result = memory.copy(result)
     result = memory.usage.count(result).view()
     result.flags.writeable = False
     return result
+
+
+def _shielding_what_spills() -> contextlib.AbstractContextManager[None]:
+    return spill.shielding(()) if spill.is_taking else contextlib.nullcontext()
 
 
 def _sealed(result: np.ndarray) -> np.ndarray:
@@ -416,6 +429,13 @@ def _sealed(result: np.ndarray) -> np.ndarray:
     spill.seal(result)
     spill.nbytes += 0 if failure_of(result) else result.nbytes
     return result
+
+
+def _shielded(
+    run: Any, donated: Sequence[int], step: Step, handler: Any, shards: list[Any], *rest: Any
+) -> Any:
+    with spill.shielding(shards[place] for place in donated):
+        return run(step, handler, shards, *rest)
 
 
 def _resealing(run: Any, *given: Any) -> tuple[Sequence[Any], Sequence[Fault | None]]:

@@ -43,7 +43,10 @@ def read_contiguous(shard: Local, box: Box) -> np.ndarray:
 
 
 def stored(shard: Local) -> np.ndarray:
-    return shard.store() if isinstance(shard, Lazy) else shard
+    """An operand that is to be read whole."""
+    if isinstance(shard, Lazy):
+        spill.settle(shard := shard.store())
+    return shard
 
 
 def writable(shard: Local) -> np.ndarray:

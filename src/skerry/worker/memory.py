@@ -163,7 +163,7 @@ def zeros(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
 
 def poisoned(array: np.ndarray) -> np.ndarray:
     """Under test, fill a contiguous array with huge numbers, which `nanmean` would not skip."""
-    if _POISON and not array.dtype.hasobject:
+    if _POISON and not (array.dtype.hasobject or pages_of(array)):
         ctypes.memset(address(array), 0x7F, array.nbytes)
     return array
 

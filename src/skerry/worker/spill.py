@@ -5,6 +5,7 @@ worker ends. The worker's own memory holds only the pages that it has touched la
 """
 
 import contextlib
+import itertools
 import math
 import mmap
 import os
@@ -22,10 +23,11 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from skerry.errors import StoreError
-from skerry.linux import is_in_memory, map_over, map_singly, sleep_until_used
-from skerry.units import KiB, MiB, format_bytes
+from skerry.layout.tiles import tiles
+from skerry.linux import MAP_NORESERVE, is_in_memory, map_over, map_singly, sleep_until_used
+from skerry.units import MiB, format_bytes
+from skerry.worker.shields import RUN, File, checksums_of_zeros
 
-_RUN = 64 * KiB  # as much as the system usually maps at a fault. Each run has a checksum
 _LEAST_RESIDENT = 32 * MiB  # of spilled pages, which a worker may hold even at its limit
 _FEW = 8 * MiB  # of them, which one step of the work may map without harm
 _MARGIN = 48 * MiB  # of the 64 by which a worker may pass its limit. The pager is late by the rest
@@ -34,16 +36,17 @@ _CACHED = 32  # a file this many times smaller than the free memory will stay in
 _COLD = 64  # faults that went to the disk, after which a file is taken not to be in the cache
 _SPARSE = 8  # times its pages that a view must span, for reading ahead to be mostly waste
 _SHORT = 256  # bytes in a stretch, below which counting stretches takes longer than writing them
-_MAP_NORESERVE = 0x4000
+_ODD = np.uint32(0x9E3779B1)  # so that multiplying by it loses no bit
 _Pages = TypeVar("_Pages", bound=mmap.mmap)
 
 
-class _File(mmap.mmap):
-    address: int
-    checksums: np.ndarray
-    finished: np.ndarray | None = None  # how many bytes of each run the running step is done with
-    early: np.ndarray | None = None  # which runs a kernel has sealed as it went; see `in_order`
+class _File(File):
     faults = math.inf  # that had gone to the disk by the time that it was written
+    is_settled = False
+
+    def __del__(self) -> None:
+        if self.is_shielded:  # It was a step's scratch, and some of it may have been read.
+            spill._note(self.damaged_runs)
 
 
 class _Void(mmap.mmap):
@@ -67,6 +70,10 @@ class Spill:
         self._wanted = threading.Event()
         self._status = -1  # the file that tells how much is resident
         self._others = 0  # how much of that is programs and libraries
+        self._writer = 0  # the thread that is `shielding`, if one is
+        self._shielded, self._shields_new = weakref.WeakSet[_File](), False
+        self._own = 0  # the worker's own bytes, when it last held nothing to write back
+        self._dropping = threading.RLock()  # Dropping the pages of a shielded file would lose them.
 
     def open(self, folder: str) -> int:
         """Choose the folder, and return the bytes that are free there."""
@@ -144,12 +151,14 @@ class Spill:
                 pages = _mapped(file.fileno(), nbytes)
             if self._is_strided:
                 self._map_singly(pages, True)
+            if self._shields_new and self._writer == threading.get_ident():
+                self._shield(pages)
         except OSError as error:
             self.error = StoreError(
                 f"{format_bytes(nbytes)} could not be spilled to {self.folder}: {error.strerror}. "
                 f"Free some of that disk, or open the mesh with spill= on another"
             )
-            pages = _Void(-1, nbytes, flags=mmap.MAP_PRIVATE | _MAP_NORESERVE)
+            pages = _Void(-1, nbytes, flags=mmap.MAP_PRIVATE | MAP_NORESERVE)
             pages.error = self.error
         key, mapped = id(pages), self.mapped
         mapped[key] = weakref.ref(pages, lambda _: mapped.pop(key))
@@ -167,38 +176,82 @@ class Spill:
         if not (self.mapped and written.size and isinstance(file := pages_of(written), _File)):
             return
         reach, repeats = _stretches(written, 0)
-        if repeats and reach < _SHORT:
+        if file.is_shielded or (repeats and reach < _SHORT):
             return
         if file.finished is None:
             file.finished = np.zeros(len(file.checksums), np.int32)
         starts = _starts(file, written, repeats).reshape(-1, 1)
-        runs = starts // _RUN + np.arange(reach // _RUN + 2)
-        shares = np.minimum(starts + reach, (runs + 1) * _RUN) - np.maximum(starts, runs * _RUN)
+        runs = starts // RUN + np.arange(reach // RUN + 2)
+        shares = np.minimum(starts + reach, (runs + 1) * RUN) - np.maximum(starts, runs * RUN)
         runs, shares = runs[shares > 0], shares[shares > 0]
         np.add.at(file.finished, runs, shares.astype(np.int32))
-        whole = np.unique(runs[file.finished[runs] == _RUN])
-        whole = whole if file.early is None else whole[~file.early[whole]]
+        whole = np.unique(runs[file.finished[runs] == RUN])
         file.checksums[whole] = self._checksums(file, whole)
 
-    def in_order(self, out: np.ndarray, boxes: Iterable[Any], operand: object) -> Iterator[Any]:
-        """The boxes, for a kernel that fills a long result from front to back, once. Each run gets
-        its checksum as it is left, and is checked as it is reached if it still holds `operand`."""
-        file = pages_of(out) if self.mapped and out.nbytes > _FEW else None
-        if not (isinstance(file, _File) and out.flags.c_contiguous):
-            yield from boxes
+    @contextlib.contextmanager
+    def shielding(self, arrays: Iterable[object], with_new: bool = True) -> Iterator[None]:
+        """Within it, these arrays may be written in any order, and no damage to them is missed.
+        They must be new or sealed. The same goes for any that are made meanwhile, `with_new`.
+
+        What is written stays in memory until this thread next calls `trim`, so it must do that
+        often, and never while another is writing. Nothing may write to them afterwards.
+        """
+        if self._writer:  # The outer one will do.
+            yield
             return
-        if file.early is None:
-            file.early = np.zeros(len(file.checksums), bool)
-        start, stop = (end - file.address for end in byte_bounds(out))
-        sealed = checked = -(-start // _RUN)  # The runs at its ends may hold other tiles too.
-        for box in boxes:
-            end = byte_bounds(out[box])[1] - file.address
-            if pages_of(operand) is file:
-                ahead = np.arange(checked, checked := min(-(-end // _RUN), stop // _RUN))
-                self.error = self.error or self._damage(file, ahead)
-            yield box
-            behind = np.arange(sealed, sealed := max(sealed, end // _RUN))
-            file.checksums[behind], file.early[behind] = self._checksums(file, behind), True
+        self._writer, self._shields_new = threading.get_ident(), with_new
+        self._own = self._resident()[0]
+        try:
+            for array in arrays:
+                if isinstance(array, np.ndarray) and isinstance(file := pages_of(array), _File):
+                    others = np.ones(len(file.checksums), bool)
+                    others[_runs_of(file, [array])] = False  # The rest of it was never sealed.
+                    file.checksums[others] = self._checksums(file, np.flatnonzero(others))
+                    self._shield(file)
+            yield
+        finally:
+            self._writer, self._shields_new = 0, False
+            for file in list(self._shielded):
+                self._note(file.write_back)
+                self._map(file, is_shielded=False)
+                self._note(file.damaged_runs)
+                file.finished = np.full(len(file.checksums), RUN, np.int32)
+
+    @contextlib.contextmanager
+    def unshielded(self) -> Iterator[None]:
+        """For an array that other threads fill, or that one call fills much of."""
+        before, self._shields_new = self._shields_new, False
+        try:
+            yield
+        finally:
+            self._shields_new = before
+
+    def settle(self, array: np.ndarray) -> None:
+        """It will only be read from now on, perhaps in long calls, so its pages may be dropped."""
+        if isinstance(file := pages_of(array), _File) and file.is_shielded:
+            array.flags.writeable = False
+            self._note(file.write_back)
+            file.is_settled = True
+
+    def _shield(self, file: _File) -> None:
+        if not file.is_shielded and file.can_be_shielded():
+            self._map(file, is_shielded=True)
+
+    def _map(self, file: _File, is_shielded: bool) -> None:
+        with self._dropping:
+            map_over(file.address, len(file), file.descriptor, is_shielded)
+            file.is_shielded, file.is_settled = is_shielded, False
+        (self._shielded.add if is_shielded else self._shielded.discard)(file)
+        _use_small_pages(file)
+        if self._is_strided:
+            self._map_singly(file, True)
+
+    def _note(self, damaged_runs: Callable[[], list[int]]) -> None:
+        try:
+            for run in damaged_runs()[:1]:
+                self.error = self.error or self.damaged(f"its block {run} fails its checksum")
+        except OSError as error:
+            self.error = self.error or self.damaged(f"the system says {error.strerror!r}")
 
     def seal(self, written: np.ndarray) -> None:
         """Take the checksums of the runs that hold these elements, if they are on disk, but for
@@ -206,9 +259,7 @@ class Spill:
         if isinstance(file := pages_of(written), _File):
             runs = _runs_of(file, [written])
             if file.finished is not None:
-                runs, file.finished = runs[file.finished[runs] != _RUN], None
-            if file.early is not None:
-                runs, file.early = runs[~file.early[runs]], None
+                runs, file.finished = runs[file.finished[runs] != RUN], None
             file.madvise(mmap.MADV_NORMAL)  # or what has left the cache comes back page by page
             file.checksums[runs] = self._checksums(file, runs)
             file.faults = _major_faults()
@@ -223,13 +274,31 @@ class Spill:
         """Raise if an operand is damaged in the runs where a result is about to take its place.
         Those that have been `checked` may hold some of the result by now, and these are added."""
         if view.size and isinstance(file := pages_of(view), _File):
-            reach, repeats = _stretches(view, _RUN // 2)
+            reach, repeats = _stretches(view, RUN // 2)
             starts = _starts(file, view, repeats).reshape(-1, 1)
-            runs = starts // _RUN + np.arange(reach // _RUN + 2)
-            new = set(runs[runs * _RUN < starts + reach].tolist()) - checked
+            runs = starts // RUN + np.arange(reach // RUN + 2)
+            new = set(runs[runs * RUN < starts + reach].tolist()) - checked
             checked |= new
             if error := self._damage(file, np.array(sorted(new), np.int64)):
                 raise error
+
+    def sum_of_bits(self, x: np.ndarray) -> int:
+        """It is the same in any order. Each word is scrambled first, or two changes to the same
+        bit of different words could cancel."""
+        total = 0
+        for box in tiles(x.shape):
+            self.trim(is_running=True)
+            words = np.ascontiguousarray(x[box]).reshape(-1).view(f"u{min(4, x.itemsize)}")
+            words = words * _ODD
+            words ^= words >> 15
+            words *= _ODD
+            total += int(words.sum(dtype=np.uint64))
+        return total
+
+    def check_sum(self, out: np.ndarray, written: int) -> None:
+        """For an array that was filled once, in parts whose `sum_of_bits` came to so much."""
+        if self.sum_of_bits(out) != written:
+            self.error = self.error or self.damaged("its elements are not those that were written")
 
     def _damage(self, file: _File, runs: np.ndarray) -> StoreError | None:
         for run in runs[self._checksums(file, runs) != file.checksums[runs]]:
@@ -244,8 +313,8 @@ class Spill:
 
     def _checksums(self, file: _File, runs: np.ndarray) -> np.ndarray:
         everything, checksums = np.frombuffer(file, np.uint8), np.empty(len(runs), np.uint32)
-        for k, start in enumerate((runs * _RUN).tolist()):
-            checksums[k] = google_crc32c.value(everything[start : start + _RUN])
+        for k, start in enumerate((runs * RUN).tolist()):
+            checksums[k] = google_crc32c.value(everything[start : start + RUN])
             if k % 32 == 31:
                 self.trim()
         return checksums
@@ -258,8 +327,17 @@ class Spill:
             return
         if self.error and self._may_forget:
             self._drop_pages(_Void)
-        if self._resident()[1] - self._others > self._allowance():
+        (own, of_files), written = self._resident(), 0
+        if is_writer := self._writer == threading.get_ident() and not is_running:
+            self._own = min(self._own, own)
+            written = own - self._own
+        if of_files - self._others + written > self._allowance():
             self._drop_pages(_File)
+            if is_writer:
+                for file in list(self._shielded):
+                    self._note(file.write_back)
+                    file.madvise(mmap.MADV_DONTNEED)
+                self._own = self._resident()[0]
             if not is_running:
                 self._others = self._resident()[1]
 
@@ -304,10 +382,10 @@ class Spill:
             return
         first: Any = (*[0] * len(key), *box, ...)
         row = array[first]
-        stretches = math.prod(n for _, n in _stretches(row, _RUN)[1])
+        stretches = math.prod(n for _, n in _stretches(row, RUN)[1])
         steps = zip(key, array.shape, array.strides)
         offsets: Any = sum(x.astype(np.intp) % length * abs(stride) for x, length, stride in steps)
-        yield from self.in_turn(offsets // max(_RUN, _FEW // stretches))
+        yield from self.in_turn(offsets // max(RUN, _FEW // stretches))
 
     def in_turn(self, regions: np.ndarray) -> Iterator[np.ndarray]:
         """The places that have each of these numbers, in order, with a trim between them."""
@@ -349,8 +427,10 @@ class Spill:
                     sleep_until_used(clock)
 
     def _drop_pages(self, kind: type[mmap.mmap]) -> None:
-        for pages in self._live(kind):
-            pages.madvise(mmap.MADV_DONTNEED)
+        with self._dropping:
+            for pages in self._live(kind):
+                if not (isinstance(pages, _File) and pages.is_shielded and not pages.is_settled):
+                    pages.madvise(mmap.MADV_DONTNEED)
 
     def _live(self, kind: type[_Pages]) -> list[_Pages]:
         return [x for reference in list(self.mapped.values()) if isinstance(x := reference(), kind)]
@@ -375,8 +455,8 @@ def _prepare(descriptor: int, nbytes: int) -> None:
     """Writing the file in runs has the system cache it in runs, so that one fault maps a whole run.
     Zeros that would be pushed out to the disk before they were replaced would only waste time."""
     if _CACHED * nbytes < os.sysconf("SC_AVPHYS_PAGES") * mmap.PAGESIZE:
-        zeros = bytes(_RUN)
-        for start in range(0, nbytes - _RUN + 1, _RUN):
+        zeros = bytes(RUN)
+        for start in range(0, nbytes - RUN + 1, RUN):
             os.pwrite(descriptor, zeros, start)
 
 
@@ -385,25 +465,41 @@ def is_strided(tile: Sequence[int], shape: Sequence[int], itemsize: int) -> bool
     last_cut = max((d for d, side in enumerate(tile) if side < shape[d]), default=0)
     count, length = math.prod(tile[:last_cut]), math.prod(tile[last_cut:]) * itemsize
     span = sum((side - 1) * math.prod(shape[d + 1 :]) * itemsize for d, side in enumerate(tile))
-    return length < _RUN and min(count * _RUN, span) > _FEW
+    return length < RUN and min(count * RUN, span) > _FEW
 
 
 def _mapped(descriptor: int, nbytes: int) -> _File:
     """Python keeps a descriptor for each mapping, under which the system's tools show the file.
     Once half of the descriptors are taken, the rest are left for sockets and the user's files."""
     keeps = descriptor < resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
-    flags = mmap.MAP_SHARED if keeps else mmap.MAP_PRIVATE | _MAP_NORESERVE
+    flags = mmap.MAP_SHARED if keeps else mmap.MAP_PRIVATE | MAP_NORESERVE
+    os.close(lowest_free := os.dup(descriptor))
     file = _File(descriptor if keeps else -1, nbytes, flags=flags)
     file.address = np.frombuffer(file, np.uint8).ctypes.data
-    file.checksums = np.zeros(-(-nbytes // _RUN), np.uint32)
-    if not keeps:
+    file.checksums = checksums_of_zeros(nbytes)
+    if keeps:
+        file.descriptor = _twin(descriptor, lowest_free)
+    else:
         map_over(file.address, nbytes, descriptor)
+    _use_small_pages(file)
+    return file
+
+
+def _twin(descriptor: int, likely: int) -> int:
+    """The copy that Python has made of it. Another thread may have taken the `likely` number."""
+    for other in itertools.chain([likely], range(resource.getrlimit(resource.RLIMIT_NOFILE)[0])):
+        with contextlib.suppress(OSError):
+            if other != descriptor and os.path.sameopenfile(descriptor, other):
+                return other
+    return -1
+
+
+def _use_small_pages(file: _File) -> None:
     # Reading ahead would bring huge pages, of which a strided pass maps too many at once.
     file.madvise(mmap.MADV_RANDOM)
     # It is turned on again once the file is written, and one fault must still map only small pages.
     with contextlib.suppress(OSError):  # a kernel that has no huge pages
         file.madvise(mmap.MADV_NOHUGEPAGE)
-    return file
 
 
 def _stretches(view: np.ndarray, gap: int) -> tuple[int, list[tuple[int, int]]]:
@@ -455,10 +551,10 @@ def _runs_of(file: _File, views: Sequence[np.ndarray]) -> np.ndarray:
     """The numbers of the runs that hold any element of these views, and perhaps a few more."""
     changes = np.zeros(len(file.checksums) + 1, np.int64)
     for view in (view for view in views if view.size):
-        reach, repeats = _stretches(view, _RUN)
+        reach, repeats = _stretches(view, RUN)
         starts = _starts(file, view, repeats)
-        np.add.at(changes, starts // _RUN, 1)
-        np.add.at(changes, (starts + reach - 1) // _RUN + 1, -1)
+        np.add.at(changes, starts // RUN, 1)
+        np.add.at(changes, (starts + reach - 1) // RUN + 1, -1)
     return np.flatnonzero(changes.cumsum())
 
 

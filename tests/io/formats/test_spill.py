@@ -338,8 +338,10 @@ def test_damage_ahead_of_a_scan_in_place_is_noticed(tmp_path):
     (disk := Spill()).open(str(tmp_path))
     line = np.ndarray(2**21, float, disk.allocate(2**24))
     disk.seal(line)
-    for box in disk.in_order(line, tiles(line.shape), line):
-        line[box], line[2**20] = 1, 5
+    with disk.shielding([line]):
+        for box in tiles(line.shape):
+            line[box] = 1
+            os.pwrite(line.base.descriptor, np.float64(5).tobytes(), 2**23)
     assert "is damaged" in str(disk.error)
 
 
@@ -486,3 +488,15 @@ def test_products_and_histograms_on_disk_have_the_bits_of_those_in_memory(tmp_pa
         for found, want in zip(results(), wanted, strict=True):
             assert np.array_equal(found, want)
         assert mesh.stats().bytes_spilled
+
+
+def test_a_product_on_disk_loses_no_block_when_few_pages_may_be_mapped(tmp_path):
+    """As when a user's library has taken most of the margin over the limit."""
+
+    def crowd(*_):
+        Spill._allowance = lambda _: 8 * MiB
+
+    a, b = np.ones((4000, 256), "f4"), np.ones((256, 2060), "f4")
+    with sk.Mesh(1, memory_limit="16 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(crowd))
+        assert ((sk.asarray(a) @ sk.asarray(b)).persist().to_numpy() == 256).all()

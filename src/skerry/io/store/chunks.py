@@ -23,7 +23,7 @@ from skerry.net.threads import in_parallel
 from skerry.worker import lazy, memory
 from skerry.worker.chunked import Chunked
 from skerry.worker.context import Slot, Worker
-from skerry.worker.spill import spill
+from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.tree import Tree
 
 THREADS = 2  # chunks that one worker has in hand, so that it works while a disk does
@@ -180,9 +180,15 @@ def read(
         {peer: (box, memory.empty(extent(box), dtype)) for peer, box in edges(a, b, rank).items()}
         for a, b in ((stage, layout), (layout, stage))
     )
+    sums = list[int]()  # of the bits that are written to `out`, if it is on disk
+
+    def note(target: np.ndarray, part: np.ndarray) -> None:
+        if target is out and pages_of(out) and not failure_of(out):
+            sums.append(spill.sum_of_bits(part))
+
     try:
         worker.bytes_read += _scatter(
-            worker, source, stage.box(rank), [(mine, out), *spare.values()]
+            worker, source, stage.box(rank), [(mine, out), *spare.values()], note
         )
     except StoreError as error:
         failure = type(error), str(error)  # the other ranks must not be left waiting
@@ -196,6 +202,9 @@ def read(
         raise failure[0](failure[1])
     for box, edge in lacking.values():
         out[relative(box, mine)] = edge
+        note(out, edge)
+    if sums and not worker.has_abandoned:
+        spill.check_sum(out, sum(sums))
     return [out]
 
 
@@ -214,9 +223,14 @@ def carried(source: Source, check: Callable[[], object]) -> Source:
 
 
 def _scatter(
-    worker: Worker, source: Source, wanted: Box, targets: Sequence[tuple[Box, np.ndarray]]
+    worker: Worker,
+    source: Source,
+    wanted: Box,
+    targets: Sequence[tuple[Box, np.ndarray]],
+    note: Callable[[np.ndarray, np.ndarray], None] = lambda *_: None,
 ) -> int:
-    """Read the chunks that `wanted` touches, into each target that they overlap."""
+    """Read the chunks that `wanted` touches, into each target that they overlap. `note` is
+    given each target with each part that goes into it."""
 
     def get(index: Index) -> None:
         place = saved.box(index)
@@ -224,7 +238,8 @@ def _scatter(
         with reader.sound_copy(index) as (_, chunk):
             for box, array in targets:
                 if (both := intersect(place, box)) is not None:
-                    inside(array, relative(both, box))[...] = inside(chunk, relative(both, place))
+                    note(array, part := inside(chunk, relative(both, place)))
+                    inside(array, relative(both, box))[...] = part
         worker.board[Slot.FILED] += math.prod(saved.chunk) * saved.itemsize
 
     saved, indices = source.saved, list(source.saved.indices(wanted))

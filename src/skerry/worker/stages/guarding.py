@@ -21,7 +21,7 @@ class Guard:
         self._is_narrow = not widest.flags.c_contiguous
         self._unread = self._written = 0
         for box in tiles(out.shape) if self._is_narrow and is_over else ():
-            self._unread += _sum_of_bits(part := inside(out, box))
+            self._unread += spill.sum_of_bits(part := inside(out, box))
             spill.check_before_writing(part, set())
 
     def cell(self, index: tuple[np.intp, ...]) -> np.ndarray:
@@ -36,25 +36,15 @@ class Guard:
     def before(self, cell: np.ndarray) -> None:
         if self._is_over:
             spill.check_before_writing(cell, self._checked)
-            self._unread -= _sum_of_bits(cell) if self._is_narrow else 0
+            self._unread -= spill.sum_of_bits(cell) if self._is_narrow else 0
 
     def after(self, cell: np.ndarray) -> None:
         spill.finish(cell)
         self._left -= cell.size
-        self._written += _sum_of_bits(cell) if self._is_narrow else 0
+        self._written += spill.sum_of_bits(cell) if self._is_narrow else 0
 
     def end(self) -> None:
         if self._is_narrow and not self._left:
-            found = sum(_sum_of_bits(inside(self.out, box)) for box in tiles(self.out.shape))
+            found = spill.sum_of_bits(self.out)
             if self._unread or found != self._written:
                 raise spill.damaged("its elements are not those that were written")
-
-
-def _sum_of_bits(x: np.ndarray) -> int:
-    """The words are short, so that a page never adds up to 0."""
-    total = 0
-    for box in tiles(x.shape):
-        spill.trim()
-        words = np.ascontiguousarray(x[box]).reshape(-1).view(f"u{min(4, x.itemsize)}")
-        total += int(words.sum(dtype=np.uint64))
-    return total

@@ -91,23 +91,24 @@ class StageRunner:
         form = self.form(self._extents)
         lowered, nest = form.lowered, form.nest(self.worker)
         blocks = self.blocks(form, [*shards, *outs], arguments)
-        for totals in lowered.totals:
-            totals.start(blocks)
         parts = form.shares(nest)
         runs = [_Run(self, form, nest, blocks, arguments) for _ in parts]
         guards = runs[0].guards = self._guards(lowered, outs) if spill.mapped else []
-        if lowered.calls and released:
-            growing = {k: x for k, x in enumerate(outs) if self.stage.over[k] is None}
-            for tiles in releasing.in_rounds(form, parts, blocks, released, growing):
-                self._share(runs, tiles)
-        elif lowered.calls:
-            self._share(runs, parts)
-        for held, place, dtype in lowered.last_copies:
-            _copy(held.array(blocks, dtype), place.array(blocks, dtype), guards)
-        for guard in guards:
-            guard.end()
-        for totals in lowered.totals:
-            totals.finish(blocks)
+        with _shielding(guards, [*outs, *(blocks[k] for k in lowered.storage.shared)]):
+            for totals in lowered.totals:
+                totals.start(blocks)
+            if lowered.calls and released:
+                growing = {k: x for k, x in enumerate(outs) if self.stage.over[k] is None}
+                for tiles in releasing.in_rounds(form, parts, blocks, released, growing):
+                    self._share(runs, tiles)
+            elif lowered.calls:
+                self._share(runs, parts)
+            for held, place, dtype in lowered.last_copies:
+                _copy(held.array(blocks, dtype), place.array(blocks, dtype), guards)
+            for guard in guards:
+                guard.end()
+            for totals in lowered.totals:
+                totals.finish(blocks)
         return outs, {k: error for run in reversed(runs) for k, error in run.errors.items()}
 
     def _guards(self, lowered: Lowered, outs: list[np.ndarray]) -> list[Guard]:
@@ -210,6 +211,15 @@ class StageRunner:
             if slot in slots:
                 slots.update(self.stage.members[slot - first].operands)
         return slots
+
+
+def _shielding(
+    guards: list[Guard], written: list[np.ndarray]
+) -> contextlib.AbstractContextManager[None]:
+    """Whatever is on disk and has no guard, such as totals, may be written again and again."""
+    if not spill.mapped:
+        return contextlib.nullcontext()
+    return spill.shielding((x for x in written if all(x is not y.out for y in guards)), False)
 
 
 def _copy(held: np.ndarray, cell: np.ndarray, guards: list[Guard]) -> None:

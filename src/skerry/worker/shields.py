@@ -1,0 +1,97 @@
+"""Noticing all damage to a spill file while a step writes it, in any order and any number of times.
+
+The file is mapped privately meanwhile, so the step's writes stay in the worker's own memory, out of
+the disk's reach. The file itself changes only in `write_back`, which checks what it replaces and
+takes the checksum of what it writes. So the checksums are always true, and no damage is hidden.
+"""
+
+import contextlib
+import errno
+import functools
+import mmap
+import os
+import resource
+from collections.abc import Iterator
+
+import google_crc32c
+import numpy as np
+
+from skerry.linux import MAP_NORESERVE
+from skerry.units import KiB
+
+RUN = 64 * KiB  # as much as the system usually maps at a fault. Each run has a checksum
+_PAGES = max(1, RUN // mmap.PAGESIZE)  # in a run
+_SCANNED = 4096  # runs whose pages are looked up at once
+
+
+class File(mmap.mmap):
+    address: int
+    descriptor = -1  # the mapping's own, if it keeps one
+    checksums: np.ndarray
+    finished: np.ndarray | None = None  # how many bytes of each run the running step is done with
+    is_shielded = False
+
+    def can_be_shielded(self) -> bool:
+        """Not if the system will not say which pages are private, or will not overcommit."""
+        is_too_long = 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < len(self)  # for `pwrite`
+        with contextlib.suppress(OSError):
+            if self.descriptor >= 0 and not is_too_long and len(_private_pages(self.address, 1)):
+                mmap.mmap(self.descriptor, len(self), mmap.MAP_PRIVATE | MAP_NORESERVE).close()
+                return True
+        return False
+
+    def write_back(self) -> list[int]:
+        """Returns the runs that it found damaged. Nothing may write to the mapping meanwhile."""
+        damaged, block = list[int](), np.empty(RUN, np.uint8)
+        everything = np.frombuffer(self, np.uint8)
+        for run, is_written in self._written():
+            start = run * RUN
+            data = new = everything[start : start + RUN]
+            if not self._is_sound(run, old := block[: len(new)]):
+                damaged.append(run)
+            if not is_written.all():
+                data = old
+                for first in (np.flatnonzero(is_written) * mmap.PAGESIZE).tolist():
+                    old[first : first + mmap.PAGESIZE] = new[first : first + mmap.PAGESIZE]
+            self.checksums[run] = google_crc32c.value(data)
+            os.pwrite(self.descriptor, data.data, start)
+        return damaged
+
+    def damaged_runs(self) -> list[int]:
+        block = np.empty(RUN, np.uint8)
+        runs = range(len(self.checksums))
+        return [k for k in runs if not self._is_sound(k, block[: len(self) - k * RUN])]
+
+    def _is_sound(self, run: int, into: np.ndarray) -> bool:
+        is_whole = os.preadv(self.descriptor, [into.data], run * RUN) == len(into)
+        return is_whole and bool(google_crc32c.value(into) == self.checksums[run])
+
+    def _written(self) -> Iterator[tuple[int, np.ndarray]]:
+        """Each run that has been written to, with which of its pages have."""
+        for first in range(0, len(self.checksums), _SCANNED):
+            count = min(_SCANNED * _PAGES, -(-len(self) // mmap.PAGESIZE) - first * _PAGES)
+            is_written = np.zeros((-(-count // _PAGES), _PAGES), bool)
+            is_written.reshape(-1)[:count] = _private_pages(self.address + first * RUN, count)
+            for k in np.flatnonzero(is_written.any(1)).tolist():
+                yield first + k, is_written[k]
+
+
+def _private_pages(address: int, count: int) -> np.ndarray:
+    """Which pages are in memory or in swap, and are not those of a file."""
+    with open("/proc/self/pagemap", "rb", buffering=0) as table:
+        entries = os.pread(table.fileno(), 8 * count, address // mmap.PAGESIZE * 8)
+    if len(entries) != 8 * count:
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+    states = np.frombuffer(entries, np.uint64) >> 61  # its bits: present, swapped, of a file
+    return (states == 0b100) | (states == 0b010)
+
+
+def checksums_of_zeros(nbytes: int) -> np.ndarray:
+    checksums = np.full(-(-nbytes // RUN), _of_zeros(RUN), np.uint32)
+    checksums[-1] = _of_zeros(nbytes % RUN or RUN)
+    return checksums
+
+
+@functools.lru_cache(maxsize=16)
+def _of_zeros(nbytes: int) -> int:
+    return int(google_crc32c.value(bytes(nbytes)))

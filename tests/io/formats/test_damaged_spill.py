@@ -1,0 +1,107 @@
+"""Damage to spill, at any moment of the step that writes it, raises or changes nothing."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.api.grouping import reduce_groups
+from skerry.plan.steps import Task
+from skerry.worker.spill import Spill
+from tests.support.workloads import noise, stop_the_pager
+
+N = 2**21
+MOMENTS = 6
+windows = np.lib.stride_tricks.sliding_window_view
+
+
+def assigned(x, _):
+    (y := x.copy())[::3] = x[::-3]
+    return y
+
+
+WORK = {
+    "groups": lambda x, _: reduce_groups(x, sk.arange(N) * 7919 % N, N, "sum"),
+    "totals": lambda x, _: sk.broadcast_to(x, (3, N)).sum(0),
+    "qr": lambda x, _: sk.linalg.qr(x.reshape(-1, 8))[0],
+    "windows": lambda x, _: windows(x, 50_000).max(-1),
+    "function": lambda x, _: sk.apply_gufunc(
+        np.sort, "(n)->(n)", x.reshape(-1, 64), output_dtypes=float
+    ),
+    "overlap": lambda x, _: sk.map_overlap(np.negative, x, depth=2, dtype=float),
+    "scan": lambda x, _: sk.cumsum(sk.cumsum(x)),
+    "short rows": lambda x, _: x.reshape(-1, 8).redistribute([sk.Shard(1)]).T.copy(),
+    "transpose": lambda x, _: (y := x.reshape(128, 128, 128)) + y.T,
+    "assignment": assigned,
+    "mask": lambda x, _: x[x > 0.1],
+    "gather": lambda x, _: x[sk.arange(N) * 7919 % N],
+    "unique": lambda x, _: sk.unique(x),
+    "generated": lambda *_: noise(N),
+    "zarr": lambda _, folder: sk.open_zarr(folder / "x.zarr"),
+    "load": lambda *_: sk.load("x"),
+}
+
+
+def damage_at(mesh, folder, moment):
+    """At that one of the first worker's pauses between pieces of work, a bit changes in every
+    256 KiB of each spill file that is newer than this call. Gives the pauses since the last."""
+
+    def arm(worker, _):
+        def files():
+            for path in Path("/proc/self/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if os.readlink(path).startswith(folder):
+                        yield int(path.name)
+
+        def damaging(self, is_running=False):
+            Spill.pauses += 1
+            for file in files() if Spill.pauses == moment and not worker.rank else ():
+                status = os.fstat(file)
+                for place in range(5, status.st_size * (status.st_ino not in old), 2**18):
+                    os.pwrite(file, bytes([os.pread(file, 1, place)[0] ^ 16]), place)
+            Spill.sound_trim(self, is_running)
+
+        old, worker.reply = {os.fstat(x).st_ino for x in files()}, getattr(Spill, "pauses", 0)
+        Spill.sound_trim = getattr(Spill, "sound_trim", Spill.trim)
+        Spill.trim, Spill.pauses = damaging, 0
+        return []
+
+    return mesh._program.ask(Task(arm, replies=True))[0]
+
+
+@pytest.fixture(scope="module")
+def crowded(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("damage")
+    options = {"spill": folder / "spill", "store": f"file://{folder}/store"}
+    with sk.Mesh(2, memory_limit="4 MiB", **options) as mesh:
+        stop_the_pager(mesh)
+        sk.to_zarr(x := noise(N, seed=1).persist(), folder / "x.zarr", chunks=(2**15,))
+        sk.save(x, "x")
+        yield mesh, x, folder
+
+
+@pytest.mark.parametrize("name", WORK)
+def test_damage_at_any_moment_never_becomes_a_value(crowded, name):
+    mesh, x, folder = crowded
+
+    def attempt(moment):
+        mesh.wait()
+        damage_at(mesh, str(folder / "spill"), moment)
+        result = WORK[name](x, folder).persist()
+        return result, damage_at(mesh, str(folder / "spill"), 0)
+
+    with mesh.as_default():
+        sound, pauses = attempt(0)
+        want, noticed = sound.to_numpy(), 0
+        del sound
+        for k in range(MOMENTS):
+            try:
+                got = attempt(1 + pauses * (2 * k + 1) // (2 * MOMENTS))[0].to_numpy()
+            except sk.StoreError as error:
+                noticed += "is damaged" in str(error)
+            else:
+                assert np.array_equal(got, want), f"damage {k} of {MOMENTS} went unnoticed"
+    assert noticed
