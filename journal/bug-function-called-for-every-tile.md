@@ -19,8 +19,9 @@ in a schedule's traffic, so one that streams and repeats is no longer preferred 
 
 At first that refused a job whose disk had room for a reordered copy of the source, but not for the result too. Such a batch is now planned once more, with the repeats.
 
-Still open: with `spill=False`, or too little disk, the repeats remain, since to store the result would refuse work that now ends. The cure is a tiling
-that never cuts inside a block. That changes the scratch, and so the refusals, of every stage with a reshape, and was not attempted.
+Still open: with `spill=False`, or too little disk, the repeats remain, since to store the result would refuse work that now ends. A tiling
+that never cuts inside a block was tried, and removed the repeats from the plan. But bounds inference cannot tell that such tiles lie on the chunks' edges, so it counts a second slab of the file:
+38 MiB in the case, under a limit of 30. That would refuse work that now ends, so it was taken out again.
 Up to 8 calls on a block are still allowed; 3.6 were seen for chunks of time series.
 
 ## Cost

@@ -1,6 +1,6 @@
 # A mesh that recovers while its spill disk is full never spills again
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -12,13 +12,12 @@ Each worker's share of the disk is measured as it starts, and never again.
 
 ## Fix
 
-None yet. Keeping the larger of the old share and the new is wrong where the workers now share fewer machines: a clear refusal would become a disk that fills
-in the middle of the recovery. The driver should ask again before it refuses, but it refuses while it is planning a batch, and cannot send another then.
+A recovery keeps the earlier share if that is larger, as a mesh that had not failed would. If more workers now share a machine, the earlier share is divided among them first.
 
 ## Cost
 
-None.
+If the disk is still full, or the new machines have smaller ones, the result that has no room raises `StoreError`, where the work used to be refused beforehand.
 
 ## Tests
 
-`tests/plan/cases_bounds.py`: `a_mesh_that_recovers_without_its_spill_disk_never_spills_again`, which is expected to fail.
+`tests/plan/cases_bounds.py`: `a_mesh_that_recovers_without_its_spill_disk_never_spills_again`.

@@ -1,6 +1,6 @@
 # More room can store an array that crowds out the next
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 ## How it showed
 
@@ -19,8 +19,8 @@ since it is better than a loss.
 At first it was given up even for work that was then refused all the same, so that a refusal could cost an array whose file was removed later.
 It now goes only if all that can go would make up the lack. An array that took an exchange, such as an anomaly, goes like any other.
 
-Still open: a write straight from a file holds the buffers of both at once. If a shard is about one chunk, storing it first would take less, but no such schedule
-is tried. So a limit under which it happened to be stored can succeed where a larger one is refused. That needs a new kind of schedule, and was not attempted.
+A write straight from a file holds the buffers of both at once. If a shard is about one chunk, storing it first takes less, so a limit under which it
+happened to be stored could succeed where a larger one was refused. That schedule is now the last to be tried before a refusal.
 
 ## Cost
 
@@ -30,6 +30,6 @@ overwritten, even by Skerry, reading the array raises.
 ## Tests
 
 `tests/plan/cases_bounds.py`: `more_room_stores_an_array_that_crowds_out_the_next`, `more_room_stores_a_moved_array_that_crowds_out_the_next`,
-and `more_room_leaves_a_file_to_be_copied_with_more_buffers`, which is expected to fail.
+and `more_room_leaves_a_file_to_be_copied_with_more_buffers`.
 `tests/plan/test_limit.py`: `test_an_array_from_a_file_makes_way_and_says_so`, `test_it_stays_if_that_could_lose_it`, `test_it_stays_while_its_own_file_is_being_written`,
 `test_it_stays_if_the_work_is_refused_all_the_same`.

@@ -402,14 +402,9 @@ def more_room_stores_a_moved_array_that_crowds_out_the_next():
     assert not (refused := refused_under(range(40, 200, 8), program, 2, spill=False)), refused
 
 
-@known_bug
 @case("promise", seconds=90)
 def more_room_leaves_a_file_to_be_copied_with_more_buffers():
-    """docs/memory.md: "More room should never make a program fail". This is seed 57000079.
-
-    Cause: a write straight from a file has the buffers of both at once, and no schedule is tried
-    that stores a shard of one chunk first. Under the smaller limit it happened to be stored.
-    """
+    """docs/memory.md: "More room should never make a program fail". This is seed 57000079."""
     from tests.programs import campaign  # which adds a verifier that other cases do not want
 
     kind, shape, program, _ = campaign.parse(Path(campaign.__file__).parent / "open/57000079.txt")
@@ -429,14 +424,10 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
         assert float(sk.open_zarr("maps").max()) == 1
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_mesh_that_recovers_without_its_spill_disk_never_spills_again():
-    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can".
-
-    Cause: the disk's free room is measured only as workers start. A file in the folder's place
-    stands in for a disk that is full just then.
-    """
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can". A file in
+    the folder's place stands in for a disk that is full just as the mesh recovers."""
     with sk.Mesh(2, memory_limit=4 * MiB, spill=(folder := Path("spill").absolute())) as mesh:
         folder.rmdir()
         folder.touch()

@@ -199,6 +199,7 @@ class Mesh:
             folder = None if spill is False else "" if spill in (None, True) else str(spill)
             awaits_links = recovers and transport == "tcp"
             start = Start(self.shape, (), 0, transport, bool(encrypt), folder, awaits_links)
+            self._last_spill_share = 0, 1  # and the most workers that a machine had then
             try:
                 self._open(partial(self._new_session, start, deadline), recovers)
             except BaseException:
@@ -251,8 +252,17 @@ class Mesh:
                 "skerry: memory_limit is lowered to %s, which is all that the cluster gave",
                 format_bytes(ledger.limit),
             )
-        ledger.disk = None if start.spill is None else session.disk_per_worker
+        ledger.disk = None if start.spill is None else self._spill_share(session)
         return session
+
+    def _spill_share(self, session: Session) -> int:
+        """A disk may be full just as the mesh recovers, if only of the old workers' files. So the
+        earlier share stands, less what it must give to workers that now share a machine."""
+        share, sharers = self._last_spill_share
+        crowd = max(len(agent.workers) for agent in session.agents)
+        share = max(session.disk_per_worker, share * min(sharers, crowd) // crowd)
+        self._last_spill_share = share, crowd
+        return share
 
     @property
     def memory_limit(self) -> int | None:

@@ -50,9 +50,9 @@ class File(mmap.mmap):
             if not self._is_sound(run, old := block[: len(new)]):
                 damaged.append(run)
             if not is_written.all():
-                data = old
+                data, into, source = old, old.data, new.data
                 for first in (np.flatnonzero(is_written) * mmap.PAGESIZE).tolist():
-                    old[first : first + mmap.PAGESIZE] = new[first : first + mmap.PAGESIZE]
+                    into[first : first + mmap.PAGESIZE] = source[first : first + mmap.PAGESIZE]
             self.checksums[run] = google_crc32c.value(data)
             os.pwrite(self.descriptor, data.data, start)
         return damaged

@@ -327,19 +327,28 @@ class Spill:
             return
         if self.error and self._may_forget:
             self._drop_pages(_Void)
-        (own, of_files), written = self._resident(), 0
-        if is_writer := self._writer == threading.get_ident() and not is_running:
-            self._own = min(self._own, own)
-            written = own - self._own
-        if of_files - self._others + written > self._allowance():
+        is_writer = (
+            bool(self._shielded) and self._writer == threading.get_ident() and not is_running
+        )
+        if self._held(is_writer) > (allowance := self._allowance()):
             self._drop_pages(_File)
             if is_writer:
+                if 4 * self._held(is_writer) <= 3 * allowance:  # Those were far cheaper to lose.
+                    return
                 for file in list(self._shielded):
                     self._note(file.write_back)
                     file.madvise(mmap.MADV_DONTNEED)
                 self._own = self._resident()[0]
             if not is_running:
                 self._others = self._resident()[1]
+
+    def _held(self, with_written: bool) -> int:
+        """The spilled bytes that are resident. What has been written to shielded files is taken to
+        be all that the worker's own memory has grown by."""
+        own, of_files = self._resident()
+        if with_written:
+            self._own = min(self._own, own)
+        return of_files - self._others + with_written * (own - self._own)
 
     def gathered(self, view: np.ndarray) -> np.ndarray:
         """`view`, or a copy if it is small but lies on more pages than may be held at once."""

@@ -49,7 +49,17 @@ def fit_without_spill(batch: Batch, room: int, rereadable: Collection[int]) -> P
         ways.append(fit(batch._replace(may_spill=False, limit=limit), room, rereadable))
         if ways[-1][1].peak <= room:
             break
+    else:  # A write straight from a file has the buffers of both, which may be more than a shard.
+        if not batch.may_spill and (taken := _taken_as_computed(batch)):
+            ways.append(fit(batch._replace(required=batch.required | taken), room, rereadable))
     return _best(ways, room)
+
+
+def _taken_as_computed(batch: Batch) -> set[int]:
+    """The operands, not yet stored, of the required calls that have no results, such as writes."""
+    calls = (batch.calls[k] for k in batch.required)
+    takers = (x for x in calls if not (isinstance(x.step, Spec) or x.step.results))
+    return {k for x in takers for k in x.operands if not isinstance(batch.calls[k].step, Spec)}
 
 
 def _is_in_memory(planned: Planned, room: int) -> bool:
