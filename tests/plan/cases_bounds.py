@@ -481,15 +481,27 @@ def a_write_of_one_chunk_for_each_worker_passes_two_shards():
     assert shards < 2, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def adding_a_transpose_of_short_rows_passes_two_shards():
-    """The bound, for `x = x + x.T` of blocks whose rows have under a page.
+    """The bound, for `x = x + x.T` of blocks whose rows have under a page."""
+    with sk.Mesh(4) as mesh:
+        base, x = idle(mesh), noise((64, 8000, 64), ROWS[:1])
+        mesh.wait()
+        x = x + x.T
+        mesh.wait()
+        shards = grown(mesh, base) / (x.nbytes / mesh.size)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def adding_a_transpose_of_a_few_matrices_of_short_rows_passes_two_shards():
+    """The same, where the dimensions that stay in place are too short for the rounds to follow.
 
     Cause: memory goes back in whole pages, and each page has elements that the last round needs.
     """
     with sk.Mesh(4) as mesh:
-        base, x = idle(mesh), noise((64, 8000, 64), ROWS[:1])
+        base, x = idle(mesh), noise((1600, 6, 1600), ROWS[:1])
         mesh.wait()
         x = x + x.T
         mesh.wait()

@@ -264,3 +264,13 @@ def test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a
         assert mesh.stats().bytes_moved / x.nbytes == 511 / 512
     (step,) = {step for schedule in seen for step in steps(schedule, Exchange)}
     assert step.rounds.phases >= 8 and step.scratch <= shard_bytes(x) / 16
+
+
+@pytest.mark.parametrize("shape", [(7, 100_001, 7), (21, 30, 401, 21)], ids=str)
+def test_a_transpose_round_its_middle_is_right(meshes, shape):
+    """Its rounds follow the middle dimensions, since its rows are short."""
+    data = np.random.default_rng(0).random(shape)
+    for placements in [sk.Shard(0), sk.Shard(0)], [sk.Shard(len(shape) - 1), sk.Shard(1)]:
+        x = sk.asarray(data, device=meshes((2, 2)), placements=placements)
+        x = x - x.swapaxes(0, -1)
+        assert np.array_equal(x.persist().to_numpy(), data - data.swapaxes(0, -1))

@@ -15,6 +15,7 @@ from skerry.plan.rounds import in_pairs
 from skerry.plan.steps import Compute, Reading, Step
 
 _SHORTEST_STACK = 8
+_PAGE = 4096
 
 
 class Member(NamedTuple):
@@ -170,6 +171,7 @@ class CombiningExchange(Step):
 
     may_forget = trims = True
     is_stack = False  # then a slice of the leading dimensions needs only that slice of the array
+    order: tuple[int, ...] = ()  # of the dimensions, as the rounds take them, if it is not C order
 
     def __post_init__(self) -> None:
         self.results, self.moved = self.compute.results, self.exchange.moved
@@ -184,6 +186,13 @@ class CombiningExchange(Step):
 
         leading = itertools.takewhile(stays, range(len(maps)))
         self.is_stack = math.prod(new.dims[d].longest for d in leading) >= _SHORTEST_STACK
+        staying = [d for d in range(len(maps) - 1) if stays(d) and not any(maps)]
+        row = min(old.dims[-1].longest, new.dims[-1].longest) * dtype.itemsize
+        is_long = math.prod(new.dims[d].longest for d in staying) >= _SHORTEST_STACK
+        # Every page has short rows for several peers, so all of those must go in the same round.
+        if not self.is_stack and is_long and row < _PAGE and old.plain and new.plain:
+            self.is_stack = True
+            self.order = (*staying, *(d for d in range(len(maps)) if d not in staying))
         paired = in_pairs(old, new, dtype.itemsize, buffer)
         if paired and not (any(maps) or self.is_stack):
             exchange.rounds, exchange.scratch = paired

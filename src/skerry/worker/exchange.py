@@ -26,7 +26,9 @@ from skerry.worker.stages.views import halo_pieces
 
 
 class Exchanger:
-    def __init__(self, step: Exchange, worker: Worker) -> None:
+    def __init__(self, step: Exchange, worker: Worker, order: tuple[int, ...] = ()) -> None:
+        """Pieces are cut into chunks along their dimensions in that `order`, or else in C order."""
+        self._order = order
         self._step, self._worker, self._rank = step, worker, worker.rank
         ((layout, self._dtype),) = step.results
         self._shape = layout.local_shape(worker.rank)
@@ -282,7 +284,12 @@ class Exchanger:
 
     def _boxes(self, shape: tuple[int, ...], index: int) -> list[Box]:
         rounds = self._step.rounds
-        return pieces.chunk(shape, index // rounds.phases, rounds.slices)
+        if not self._order:
+            return pieces.chunk(shape, index // rounds.phases, rounds.slices)
+        turned = tuple(shape[d] for d in self._order)
+        boxes = pieces.chunk(turned, index // rounds.phases, rounds.slices)
+        sides = (dict(zip(self._order, box)) for box in boxes)
+        return [tuple(x.get(d, slice(0, n)) for d, n in enumerate(shape)) for x in sides]
 
     def _is_due(self, peer: int, index: int) -> bool:
         phases = self._step.rounds.phases

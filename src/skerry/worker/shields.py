@@ -5,7 +5,6 @@ the disk's reach. The file itself changes only in `write_back`, which checks wha
 takes the checksum of what it writes. So the checksums are always true, and no damage is hidden.
 """
 
-import contextlib
 import errno
 import functools
 import mmap
@@ -34,11 +33,14 @@ class File(mmap.mmap):
     def can_be_shielded(self) -> bool:
         """Not if the system will not say which pages are private, or will not overcommit."""
         is_too_long = 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < len(self)  # for `pwrite`
-        with contextlib.suppress(OSError):
-            if self.descriptor >= 0 and not is_too_long and len(_private_pages(self.address, 1)):
-                mmap.mmap(self.descriptor, len(self), mmap.MAP_PRIVATE | MAP_NORESERVE).close()
-                return True
-        return False
+        if self.descriptor < 0 or is_too_long:
+            return False
+        try:
+            trial = mmap.mmap(self.descriptor, len(self), mmap.MAP_PRIVATE | MAP_NORESERVE)
+            (first := np.frombuffer(trial, np.uint8))[0] = 1
+            return bool(_private_pages(first.ctypes.data, 1)[0])
+        except OSError:
+            return False
 
     def write_back(self) -> list[int]:
         """Returns the runs that it found damaged. Nothing may write to the mapping meanwhile."""

@@ -22,7 +22,7 @@ import google_crc32c
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from skerry.errors import StoreError
+from skerry.errors import Cancelled, StoreError
 from skerry.layout.tiles import tiles
 from skerry.linux import MAP_NORESERVE, is_in_memory, map_over, map_singly, sleep_until_used
 from skerry.units import MiB, format_bytes
@@ -200,7 +200,7 @@ class Spill:
             yield
             return
         self._writer, self._shields_new = threading.get_ident(), with_new
-        self._own = self._resident()[0]
+        self._own, is_wanted = self._resident()[0], True
         try:
             for array in arrays:
                 if isinstance(array, np.ndarray) and isinstance(file := pages_of(array), _File):
@@ -209,12 +209,16 @@ class Spill:
                     file.checksums[others] = self._checksums(file, np.flatnonzero(others))
                     self._shield(file)
             yield
+        except Cancelled:
+            is_wanted = False  # Reading all of a large file would only hold up the cancellation.
+            raise
         finally:
             self._writer, self._shields_new = 0, False
             for file in list(self._shielded):
-                self._note(file.write_back)
+                if is_wanted:
+                    self._note(file.write_back)
+                    self._note(file.damaged_runs)
                 self._map(file, is_shielded=False)
-                self._note(file.damaged_runs)
                 file.finished = np.full(len(file.checksums), RUN, np.int32)
 
     @contextlib.contextmanager
