@@ -5,7 +5,7 @@ Kind: promise. State: partly fixed.
 ## How it showed
 
 - A write in which each writer has only one chunk takes 3.5 shards.
-- `x = x + x.T` took 2.1 to 2.3 if the rows of a block have under a page, as for a shape of (64, 8000, 64). It still takes about 2.1 for (1600, 6, 1600), and 2.0 for small blocks on a mesh of 2 x 8.
+- `x = x + x.T` took 2.1 to 2.3 if the rows of a block have under a page, as for a shape of (64, 8000, 64). It still takes 2.2 for (1000, 12, 1000) on a mesh of 2 x 2, and 2.0 for small blocks on a mesh of 2 x 8.
 - An all-to-all of 2 MiB shards among 256 workers takes 8.7 MiB, where the bound and its floor allow 7. A run of moves of several shapes
   among 512, with shards of 8 MiB, peaked at 17.4 to 18.4 MiB, where 15.9 is allowed. Each is within the bound but for the cipher's 4 MiB of code.
 

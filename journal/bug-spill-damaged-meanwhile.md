@@ -35,7 +35,8 @@ nor where the system hides `/proc/self/pagemap` or refuses to overcommit. Such a
 
 Each step checks its spilled operands twice, and a shielded file is read once more. 106 workloads on 64 MiB a worker, under a limit of 16 MiB, had the same bits
 as before the shield, and grew a worker by at most 55 MiB, where it was 54. Most took up to a third longer, on a busy machine, once each. A plain move took up to twice as long,
-as did totals of four million scattered groups (35 s against 18). A step that finds damage only through a collective, such as a sort, may end the workers, who are then recovered.
+as did totals of four million scattered groups (35 s against 18). A `bincount` of eight million scattered bins, whose result is four times the limit, took 8 s of
+processor time in place of 1.5. A step that finds damage only through a collective, such as a sort, may end the workers, who are then recovered.
 
 ## Tests
 

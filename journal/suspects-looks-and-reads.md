@@ -3,7 +3,7 @@
 | Suspect | Verdict | Evidence |
 |---|---|---|
 | `x.setflags(write=False)` within `explain` changes the real array | Real, and fixed | `test_what_an_explained_function_reaches_by_closure_is_unharmed` |
-| Spill that is damaged while a long operation reads it goes unseen | Real, and fixed for operands. Open for some results | [Its entry](bug-spill-damaged-meanwhile.md) |
+| Spill that is damaged while a long operation reads it goes unseen | Real, and fixed | [Its entry](bug-spill-damaged-meanwhile.md) |
 | After a cancel, new checksums may be taken without checking the old | Real, and fixed | By reading: `_move_to_disk` leaves alone what is on disk, all of a donated operand is checked before its step, and a cancelled step's result is void |
 | `concat` reads files again after `persist()` | Real, and fixed | `test_slices_and_joins_come_from_memory_and_lie_as_the_files_would` |
 | A change within one tick of the kernel's clock is not seen | Real, and fixed. The test's sleep has gone | [Its entry](bug-stale-description.md) |

@@ -165,6 +165,10 @@ def map_singly(start: int, nbytes: int, singly: bool) -> None:
     _libc.ioctl(_userfaultfd(), ctypes.c_ulong(request), (ctypes.c_uint64 * 4)(*span, _UFFD_WATCH))
 
 
+def can_map_singly() -> bool:
+    return _userfaultfd() >= 0
+
+
 @functools.cache
 def _userfaultfd() -> int:
     call = {"x86_64": 323, "aarch64": 282}.get(os.uname().machine, -1)

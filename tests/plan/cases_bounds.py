@@ -19,6 +19,7 @@ import pytest
 import zarr
 
 import skerry as sk
+from skerry import linux
 from skerry.plan.steps import Task
 from tests.support.cases import Skipped, case, known_bug, main
 
@@ -500,13 +501,33 @@ def adding_a_transpose_of_a_few_matrices_of_short_rows_passes_two_shards():
 
     Cause: memory goes back in whole pages, and each page has elements that the last round needs.
     """
-    with sk.Mesh(4) as mesh:
-        base, x = idle(mesh), noise((1600, 6, 1600), ROWS[:1])
+    with sk.Mesh((2, 2)) as mesh:
+        base, x = idle(mesh), noise((1000, 12, 1000), (sk.Shard(0), sk.Shard(1)))
         mesh.wait()
         x = x + x.T
         mesh.wait()
         shards = grown(mesh, base) / (x.nbytes / mesh.size)
     assert shards < 2, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel():
+    """The limit, before Linux 6.7, on a machine so busy that the pager is late.
+
+    Cause: one tile's compiled loop reads a little of each map, and each fault maps 64 KiB.
+    """
+
+    def make_old(*_):
+        from skerry.worker.spill import Spill
+
+        linux._userfaultfd, Spill._page_out = lambda: -1, lambda *_: None
+
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        mesh._program.tell(Task(make_old))
+        base, x = idle(mesh), sk.ones((3000, 100, 100)).persist()
+        sk.lib.stride_tricks.sliding_window_view(-x[:, :9], 1500, 0).max(-1).persist()
+        assert grown(mesh, base) <= (8 + 64) * MiB
 
 
 def check_calls_on_chunks(use, **options):

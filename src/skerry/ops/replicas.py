@@ -12,6 +12,7 @@ from skerry.plan.steps import Step, Task, rechecked
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
+from skerry.worker.spill import spill
 from skerry.worker.tree import Tree
 
 
@@ -45,7 +46,10 @@ def _first_copy(axes: tuple[int, ...], worker: Worker, shards: list[Any]) -> lis
     shard = shards[0] if memory.is_donated(shards[0]) else memory.copy(shards[0])
     shard = np.asarray(shard, order="C")
     data = shard.reshape(-1).view(np.uint8)
-    digest = np.frombuffer(hashlib.sha256(data.data).digest(), np.uint8)
+    hasher = hashlib.sha256()
+    for piece in spill.parts(data):
+        hasher.update(data[piece].data)
+    digest = np.frombuffer(hasher.digest(), np.uint8)
     tree = Tree(worker, axes, np.bitwise_or, True)
     with worker.uncounted():
         # Only if all digests are equal is no bit set both in one of them and in a complement.

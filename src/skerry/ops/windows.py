@@ -24,6 +24,7 @@ from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored
 from skerry.worker.loops import trees
+from skerry.worker.spill import spill
 
 Windows = tuple[tuple[int, int], ...]  # each window's axis and length
 
@@ -189,8 +190,11 @@ class OverWindows(Filling):
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim), TILE, self.cell):
-            out[box] = self._of(np.ascontiguousarray(read(operands[0], wider), out.dtype))
-            trees.tidy(out[box])
+            block = self._of(np.asarray(read_contiguous(operands[0], wider), out.dtype))
+            for part in spill.parts(into := out[box]):
+                into[part] = block[part]
+                trees.tidy(into[part])
+            del block  # which the next one would otherwise join
 
 
 @dataclass(frozen=True)
@@ -277,7 +281,8 @@ class Overlapped(Filling):
             (result,) = function(*blocks)
             if result.shape != (shape := blocks[0].shape):
                 raise ValueError(f"the function returned shape {result.shape}, not {shape}")
-            out[box] = result[tuple(middle)]
+            for part in spill.parts(into := out[box]):
+                into[part] = result[tuple(middle)][part]
             del blocks, result  # which the next block's would otherwise join
 
 

@@ -351,10 +351,10 @@ class Executor:
         memory.pool.clear()
 
     def _check(self, name: int, digests: bytes | None) -> None:
-        digest, worker = (
-            DIGEST.pack(zlib.crc32(self._values[name].reshape(-1).view(np.uint8))),
-            self._worker,
-        )
+        data, checksum = self._values[name].reshape(-1).view(np.uint8), 0
+        for part in spill.parts(data):
+            checksum = zlib.crc32(data[part], checksum)
+        digest, worker = DIGEST.pack(checksum), self._worker
         is_spoilt = name in self._faults and isinstance(self._faults[name].error, StoreError)
         if digests is None:  # Nobody can read a value that has a fault, so it may yet change.
             worker.digests[name] = b"" if name in self._faults else digest

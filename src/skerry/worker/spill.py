@@ -24,7 +24,14 @@ from numpy.lib.array_utils import byte_bounds
 
 from skerry.errors import Cancelled, StoreError
 from skerry.layout.tiles import tiles
-from skerry.linux import MAP_NORESERVE, is_in_memory, map_over, map_singly, sleep_until_used
+from skerry.linux import (
+    MAP_NORESERVE,
+    can_map_singly,
+    is_in_memory,
+    map_over,
+    map_singly,
+    sleep_until_used,
+)
 from skerry.units import MiB, format_bytes
 from skerry.worker.shields import RUN, File, checksums_of_zeros
 
@@ -532,10 +539,11 @@ def _span(view: np.ndarray) -> int:
     return high - low
 
 
-def _paged(view: np.ndarray) -> int:
-    """The bytes of the pages that a view lies on."""
-    reach, repeats = _stretches(view, mmap.PAGESIZE)
-    return (reach + mmap.PAGESIZE) * math.prod(n for _, n in repeats)
+def _paged(view: np.ndarray, page: int = 0) -> int:
+    """The bytes of the pages that a view lies on. By default, of the least that it takes to map."""
+    page = page or (mmap.PAGESIZE if can_map_singly() else RUN)
+    reach, repeats = _stretches(view, page)
+    return (reach + page) * math.prod(n for _, n in repeats)
 
 
 def _starts(file: _File, view: np.ndarray, repeats: list[tuple[int, int]]) -> np.ndarray:
@@ -554,7 +562,7 @@ def _prefetch(file: _File, view: np.ndarray) -> None:
     """Ask the disk for just the pages of a sparse view. At a fault the system reads megabytes
     around the page, so each time series would read all of a file of maps."""
     (low, high), (reach, repeats) = byte_bounds(view), _stretches(view, mmap.PAGESIZE)
-    if view.size and high - low > _SPARSE * _paged(view):
+    if view.size and high - low > _SPARSE * _paged(view, mmap.PAGESIZE):
         for start in _starts(file, view, repeats).ravel().tolist():
             lead = start % mmap.PAGESIZE
             file.madvise(mmap.MADV_WILLNEED, start - lead, reach + lead)

@@ -212,8 +212,7 @@ def test_damage_is_seen_by_whatever_reads_it_however_lately_it_was_sound(tmp_pat
 
 @pytest.mark.measured
 def test_time_series_from_spilled_maps_keep_to_the_limit():
-    """Each series touches every map. Where the kernel cannot be told to map pages singly, only a
-    race with the pager keeps those within the limit."""
+    """Each series touches every map."""
     data = np.random.default_rng(0).random((2000, 32, 1024), np.float32)
     with sk.Mesh(2, memory_limit="8 MiB") as mesh:
         x = sk.asarray(data, placements=(sk.Shard(1),))
@@ -221,8 +220,7 @@ def test_time_series_from_spilled_maps_keep_to_the_limit():
         before = status(mesh, "VmRSS")
         assert (sk.argmax(x, axis=0).to_numpy() == data.argmax(axis=0)).all()
         assert (x[:, 5, 7].to_numpy() == data[:, 5, 7]).all()
-        if linux._userfaultfd() >= 0:
-            assert status(mesh, "VmHWM") - before <= (8 + 64) * MiB
+        assert status(mesh, "VmHWM") - before <= (8 + 64) * MiB
 
 
 def test_more_arrays_spill_than_files_can_be_open(tmp_path):
@@ -500,3 +498,26 @@ def test_a_product_on_disk_loses_no_block_when_few_pages_may_be_mapped(tmp_path)
     with sk.Mesh(1, memory_limit="16 MiB", spill=tmp_path) as mesh:
         mesh._program.tell(Task(crowd))
         assert ((sk.asarray(a) @ sk.asarray(b)).persist().to_numpy() == 256).all()
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize(
+    "work",
+    [
+        lambda x: sk.apply_gufunc(np.negative, "(n)->(n)", x, output_dtypes=float),
+        lambda x: sk.apply_gufunc(np.negative, "(n)->(n)", x[:, :9], axis=0, output_dtypes=float),
+    ],
+    ids=["rows", "series"],
+)
+def test_the_limit_holds_on_an_older_kernel_with_a_late_pager(work):
+    """Before Linux 6.7 a fault maps 64 KiB, however little of that is wanted."""
+
+    def make_old(*_):
+        linux._userfaultfd, Spill._page_out = lambda: -1, lambda *_: None
+
+    with sk.Mesh(1, memory_limit="8 MiB") as mesh:
+        mesh._program.tell(Task(make_old))
+        x = sk.ones((1700, 100, 100)).persist()
+        before = status(mesh, "VmRSS")
+        assert float(work(x).persist().max()) == -1
+        assert status(mesh, "VmHWM") - before <= (8 + 64) * MiB

@@ -1,0 +1,23 @@
+# Moves, the limit and spill, read again
+
+Read: `worker/spill.py`, the executor, exchanges and their rounds, the stages that release their inputs, `liveness`, `thick_moves`, `fitting`, `residency`, and every kernel that makes a result on disk.
+
+## What held
+
+- **738 random chains** of five moves, assignments, scans, sorts and products matched NumPy, on meshes of 1 to 6 workers. Every phased all-to-all was made a crowded one.
+  Three quarters ran under a limit, with only 256 KiB of spill allowed to be mapped, so that results were written back all the time.
+- **Fifteen kinds of work on 183 MiB of spill,** mostly along time, grew a worker by at most 62 MiB under a limit of 16.
+- **Damage at ten moments of each of 34 more operations** raised or changed nothing, once the fixes below were in.
+- Cancelling, Ctrl-C and recovery during a release were only read. A cancelled step's donated operand is dropped before the step begins, so no half-released array can be counted as whole.
+
+## What broke
+
+- [A product on disk lost blocks](bug-product-on-disk-lost-blocks.md), with no error. So did 212931b. Fixed.
+- [Damage went unnoticed](bug-spill-damaged-meanwhile.md) in more steps than were known: users' functions, scans, selections by a mask, `unique`, and reads of files and saves. Fixed.
+- [A function's result, and time series, needed the pager](bug-late-pager-passes-the-limit.md). Partly fixed.
+
+## Changed tests
+
+`test_damage_ahead_of_a_scan_in_place_is_noticed` used `Spill.in_order`, which has gone. It now damages the file itself beneath a shield.
+`test_time_series_from_spilled_maps_keep_to_the_limit` no longer skips its bound on an older kernel. The earlier changes to these tests have
+their verdicts in [the](reading-limit-design.md) [two](reading-moves-design.md) readings before this one, and were not judged again.
