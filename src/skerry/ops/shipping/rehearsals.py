@@ -51,6 +51,9 @@ class Call(NamedTuple):
 class Verdict(enum.Enum):
     ALLOW = enum.auto()
     PREVENT = enum.auto()  # A write seems to succeed, and anything else fails.
+    FEIGN = (
+        enum.auto()
+    )  # A file or a folder seems to be made. Before Linux 5.9, this stops the copy.
     STOP = enum.auto()
     CONNECT = enum.auto()  # Only this lets it reach the network.
 
@@ -112,6 +115,7 @@ _CHANGES = {
         _Syscall((88, None), Act.CREATE, ((None, 1),)),  # symlink
         _Syscall((266, 36), Act.CREATE, ((1, 2),)),  # symlinkat
     ],
+    "connect": [_Syscall(_SYSCALLS["connect"].numbers, Act.CONNECT, ())],
 }
 _FORBIDDEN = {
     "kill": (62, 129),
@@ -214,7 +218,8 @@ def _install(steps: list[tuple[int, int, int, int]]) -> int:
 
 def hold_changes(writing: int) -> int:
     """From now on this thread, and whatever it starts, waits for `answer_change` before it changes
-    a name, or opens a file with any of the flags `writing`. Returns the listener, or else -1."""
+    a name, connects, or opens a file with any of the flags `writing`. Returns the listener, or else
+    -1. The newer ways to open a file fail as on an older kernel, so that programs do without."""
     if _PROCESSOR is None:
         return -1
     allow, notify = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _NOTIFY)
@@ -229,6 +234,8 @@ def hold_changes(writing: int) -> int:
         if syscall.flags:
             own = [(_LOAD, 0, 0, 16 + 8 * syscall.flags), (_IF_ANY_BIT, 0, 1, writing), *own, allow]
         steps += [] if number is None else [(_IF_EQUAL, 0, len(own), number), *own]
+    for name in "openat2", "io_uring_setup":
+        steps += (_IF_EQUAL, 0, 1, _FORBIDDEN[name][_PROCESSOR]), (_RETURN, 0, 0, _FAIL)
     return _install([*steps, allow])
 
 
@@ -362,6 +369,10 @@ def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool
         answer = 0, 0, _CONTINUE
         if syscall.act is Act.CONNECT and {*verdicts} - {Verdict.CONNECT}:
             answer = 0, -errno.ENOSYS, 0
+        elif Verdict.FEIGN in verdicts:
+            flags = arguments[syscall.flags] if syscall.flags else os.O_WRONLY
+            is_opening = syscall.act is Act.OPEN or syscall is _SYSCALLS["creat"]
+            answer = _open_for(listener, number, os.devnull, flags) if is_opening else 0, 0, 0
         elif Verdict.PREVENT in verdicts:
             answer = (arguments[syscall.size], 0, 0) if syscall.size else (0, -errno.EROFS, 0)
         fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
