@@ -341,11 +341,12 @@ class Spill:
         is_writer = (
             bool(self._shielded) and self._writer == threading.get_ident() and not is_running
         )
-        if self._held(is_writer) > (allowance := self._allowance()):
+        written = self._written() if is_writer else 0
+        if self._resident()[1] - self._others + written > (allowance := self._allowance(written)):
             self._drop_pages(_File)
             if is_writer:
-                if 4 * self._held(is_writer) <= 3 * allowance:  # Those were far cheaper to lose.
-                    return
+                if 8 * (self._resident()[1] - self._others + written) <= 7 * allowance:
+                    return  # The pages that have just gone were far cheaper to lose.
                 for file in list(self._shielded):
                     self._note(file.write_back)
                     file.madvise(mmap.MADV_DONTNEED)
@@ -353,13 +354,10 @@ class Spill:
             if not is_running:
                 self._others = self._resident()[1]
 
-    def _held(self, with_written: bool) -> int:
-        """The spilled bytes that are resident. What has been written to shielded files is taken to
-        be all that the worker's own memory has grown by."""
-        own, of_files = self._resident()
-        if with_written:
-            self._own = min(self._own, own)
-        return of_files - self._others + with_written * (own - self._own)
+    def _written(self) -> int:
+        """Whatever the worker's own memory has gained is taken to wait for `write_back`."""
+        self._own = min(self._own, own := self._resident()[0])
+        return own - self._own
 
     def gathered(self, view: np.ndarray) -> np.ndarray:
         """`view`, or a copy if it is small but lies on more pages than may be held at once."""
@@ -422,11 +420,12 @@ class Spill:
         marks = self.gathered(table[:: _FEW // table.itemsize])
         yield from self.in_turn(marks.searchsorted(values))
 
-    def _allowance(self) -> int:
+    def _allowance(self, written: int = 0) -> int:
         """The spilled bytes that may be resident. Other libraries' code and buffers take from the
         same margin over the limit. If they have taken it all, thrashing would not win it back."""
         usual = _LEAST_RESIDENT + self.room() // 2
         left = self.limit + _MARGIN - (self._resident()[0] + self._others - self._at_start)
+        left += written  # which the worker's own bytes include
         return min(usual, max(_FEW, left)) if left > -2 * _FEW else usual
 
     def _resident(self) -> tuple[int, int]:

@@ -492,7 +492,7 @@ def test_a_product_on_disk_loses_no_block_when_few_pages_may_be_mapped(tmp_path)
     """As when a user's library has taken most of the margin over the limit."""
 
     def crowd(*_):
-        Spill._allowance = lambda _: 8 * MiB
+        Spill._allowance = lambda *_: 8 * MiB
 
     a, b = np.ones((4000, 256), "f4"), np.ones((256, 2060), "f4")
     with sk.Mesh(1, memory_limit="16 MiB", spill=tmp_path) as mesh:
