@@ -33,10 +33,11 @@ nor where the system hides `/proc/self/pagemap` or refuses to overcommit. Such a
 
 ## Cost
 
-Each step checks its spilled operands twice, and a shielded file is read once more. 106 workloads on 64 MiB a worker, under a limit of 16 MiB, had the same bits
-as before the shield, and grew a worker by at most 55 MiB, where it was 54. Most took up to a third longer, on a busy machine, once each. A plain move took up to twice as long,
-as did totals of four million scattered groups (35 s against 18). A `bincount` of eight million scattered bins, whose result is four times the limit, took 8 s of
-processor time in place of 1.5. A step that finds damage only through a collective, such as a sort, may end the workers, who are then recovered.
+Each step checks its spilled operands twice, and a shielded file is read once more. These times were taken once each, on a very busy machine, with 64 MiB a worker under a limit of 16.
+An early form of the shield gave the same bits as before in 106 workloads, and most took up to a third longer. In the final form a `roll` took 0.7 s against 0.3,
+an assignment to scattered places 42 s against 26, and totals of four million scattered groups 58 s against 36. Workers grew no more than before.
+Scattered writes to an array far larger than these may lose more, since 64 KiB is checked and written for each page that changes; that was not measured.
+A step that finds damage only through a collective, such as a sort, may end the workers, who are then recovered.
 
 ## Tests
 
