@@ -133,23 +133,31 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes that had had none](reading-last-design.md)
 - [A reading of the fixes to the memory limit](reading-limit-design.md)
 - [A reading of the filter on a look's programs, and of the sums that guard spill](reading-look-programs-design.md)
+- [Reading the looks again](reading-looking-again.md)
 - [Reading the fixes for looks, persist, reads and spill](reading-looking-fixes.md)
 - [A reading of the fixes to looks, persisting, stale files and damaged spill](reading-looks-design.md)
+- [Moves, the limit and spill, read again](reading-memory-again.md)
 - [Reading the fixes to the memory of moves](reading-moves-design.md)
 - [Reading the fixes for options set at import](reading-preamble-fixes.md)
 - [A reading of the fixes that the first readings made](reading-second-fixes.md)
 - [A second reading of the security fixes](reading-security-fixes.md)
+- [Reading the shipping of functions again](reading-shipping-again.md)
 - [Trying to break the shipping of state](reading-shipping-design.md)
 - [Reading the fixes for users' functions](reading-shipping-fixes.md)
 - [A reading of the last small fixes](reading-small-fixes.md)
+- [The store and the nodes, read again](reading-store-again.md)
 - [A reading of the joining of stores, and attacks from second accounts](reading-store-design.md)
 - [A reading of the store's fixes](reading-store-fixes.md)
+- [Reading the values and the readers again](reading-values-again.md)
 - [Reading the fixes to values](reading-values-fixes.md)
+- [A third reading of waiting, signals and recovery](reading-waiting-again.md)
 - [A second reading of the driver's waiting, its recovery, and the fixes to values](reading-waiting-design.md)
 - [Reading the fixes to waiting, signals, cancelling and recovery](reading-waiting-fixes.md)
 - [A second reading of the protocol for writing Zarr and NetCDF](reading-writer-fixes.md)
+- [A third reading of the write protocol](reading-writers-again.md)
 - [A reading of the write protocol's design](reading-writers-design.md)
 - [Carrying the state of packages, and not the lines that set it](state-not-lines.md)
+- [The rows of the ledger that had no verdict](suspects-ledger.md)
 - [Suspects and ledger rows on the memory limit](suspects-limit.md)
 - [Suspects and loosened promises: looks, persist, reads and spill](suspects-looks-and-reads.md)
 - [Loosened tests of the memory of moves](suspects-moves.md)
@@ -162,6 +170,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md). **Partly fixed.**
+- [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
@@ -171,11 +181,14 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
 - [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
+- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
-- [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md)
+- [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
+- [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
+- [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
@@ -183,6 +196,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Blank machines that started first founded a second store](bug-second-store.md)
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
 - [A colleague could have a write or a look delete your closed folder](bug-swapped-folder-is-deleted.md)
+- [A temporary file that was still open read as empty after `to_netcdf`](bug-temporary-file-reads-as-empty.md)
 - [Opening a folder another way hid every save in it](bug-two-kinds-in-one-folder.md)
 - [`verify` passed a store that one more lost machine would destroy](bug-verify-passes-a-store-at-risk.md)
 - [A colleague could have my Zarr or NetCDF write replace, delete or publish my closed files](bug-write-led-to-closed-files.md)
@@ -192,9 +206,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
-- [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
-- [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
 - [A script gives other bits inside a Slurm job than on the login node](bug-bits-in-a-slurm-job.md)
@@ -205,6 +217,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
+- [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
 - [A view's flags can be wrong just after its base has been deleted](bug-flags-of-a-lone-view.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
 - [A function gets other chunks than those asked for](bug-function-gets-other-chunks.md)
@@ -215,7 +228,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Every worker repeats what a module does as it is imported](bug-lines-before-an-option-run-again.md)
 - [`<store>/<name>` led to an older version](bug-link-to-an-old-version.md)
 - [`map_blocks` drops what its function does to coordinates](bug-map-blocks-coordinates.md)
+- [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
+- [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
+- [A product of matrices that spills could have blocks of zeros](bug-product-on-disk-lost-blocks.md)
 - [A product with a zero in it is NaN](bug-product-overflows-in-a-branch.md)
 - [A write to a region goes on into a store that has replaced its own](bug-region-write-into-a-replaced-store.md)
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
@@ -226,32 +242,36 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
 - [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md)
+- [A NetCDF variable that ends before its unlimited dimension is scrambled](bug-short-variable-is-scrambled.md)
 - [Small differences from NumPy and xarray](bug-small-differences.md)
 - [Sparse weights for each depth give NaN everywhere](bug-sparse-weights-made-dense.md)
 - [`x = sin(x)` on damaged spill gives NaN](bug-spill-damaged-beneath-a-buffer.md)
+- [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md)
 - [The spread of a large group of singles is wrong near zero](bug-spread-by-group.md)
 - [A file that was replaced after opening is decoded with the old scale](bug-stale-description.md)
 - [A function runs with other code or settings than the script has](bug-stale-settings.md)
 - [A function forgets what the script's caches, contexts and registries hold](bug-state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
+- [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)
 - [Values that were packed for one Zarr store were written into its replacement](bug-write-packed-for-another-store.md)
 
 ### Security
 
-- [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Open.**
-- [A store's folder that someone else made first counts as shared](bug-store-folder-made-by-another.md). **Open.**
+- [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Partly fixed.**
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bug-endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bug-imports-from-current-folder.md)
 - [Idle connections locked the live page](bug-live-page-locked.md)
 - [Text in a Slurm job's log could send my arrays to another person's workers](bug-log-poses-as-pilot.md)
 - [One person's long request stopped the store for everybody](bug-long-call-passes-for-stuck.md)
+- [One person's made-up metadata ended the store's listing, or forged lines in it](bug-made-up-metadata.md)
 - [One person's strange record broke everybody's listing and repair](bug-made-up-records.md)
 - [A NetCDF write opened private files to colleagues](bug-netcdf-draft-is-open-to-others.md)
 - [Another member of a Ray cluster could run code in my own account](bug-pickles-from-the-cluster.md)
 - [A planted Zarr group learns a private store's attributes](bug-planted-group-reads-private-attributes.md)
 - [A Zarr group that a colleague left above my store read its attributes, or stopped my writes](bug-planted-group.md)
 - [A save that was committing undid `sk.share`](bug-save-undoes-sharing.md)
+- [A store's folder that someone else made first counted as shared](bug-store-folder-made-by-another.md)
 - [Others could read or delete saves that were closed to them](bug-store-more-open-than-made.md)
 - [With both systemd units, every analyst could read everybody's saves](bug-units-share-a-secret.md)
 
@@ -259,8 +279,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [A dead worker goes unreported while the driver plans or opens a file](bug-driver-did-not-watch-while-busy.md). **Partly fixed.**
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bug-function-called-for-every-tile.md). **Partly fixed.**
+- [A write to a store or a file system that had stopped answering was late to raise, or never did](bug-write-to-a-silent-store.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bug-cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bug-closing-held-up-the-error.md)
+- [A delayed NetCDF write hung for ever under a Dask `Client`](bug-delayed-write-deadlocks-a-client.md)
 - [Disks that copied from one another hung the store](bug-disks-deadlock.md)
 - [A forked child could hang on a lock that another thread had held](bug-fork-inherits-a-held-lock.md)
 - [A function that holds a large table hangs the driver](bug-large-table-hung-the-driver.md)
@@ -269,13 +291,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)
 - [`svd` or `pinv` of a matrix with an infinity never ends](bug-svd-of-an-infinity.md)
 - [A large mesh took 41 to 52 s to hear that its store was silent](bug-waits-for-disks-add-up.md)
-- [A write to a store or a file system that had stopped answering was late to raise, or never did](bug-write-to-a-silent-store.md)
 - [A write that waits for another writer does not tell of a dead worker](bug-write-waits-past-a-dead-worker.md)
 
 ### Crashes
 
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
-- [Before Linux 6.15, a cut that heals in time can still end a job](bug-short-cut-on-an-older-kernel.md). **Open.**
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
@@ -293,27 +313,29 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A very large save could fail on the limits that `disks://` sets for one person](bug-one-persons-limits-fail-a-large-save.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
 - [`to_zarr` of an array and a scalar from one file raises `IndexError`](bug-scalar-beside-an-array.md)
+- [Before Linux 6.15, a cut that heals in time can still end a job](bug-short-cut-on-an-older-kernel.md)
 - [A short suspension of a Slurm job ends the mesh](bug-short-suspension-ended-the-job.md)
 - [A signal's handler ends the mesh, or Ctrl-C is lost](bug-signal-taken-for-a-fault.md)
 - [A slow link is taken for a mesh that is stuck](bug-slow-link-was-a-false-alarm.md)
 - [A stand-in disk's server vanished, and the save failed](bug-stand-in-server-vanished.md)
+- [Stores with unusual rights, which used to work, were refused](bug-store-refused-unusual-rights.md)
 - [A script that is suspended in a request to S3 is told that the store has stopped answering](bug-suspended-driver-blames-the-bucket.md)
 - [A difference of a long series took sixteen shards](bug-tiles-of-one-element.md)
+- [A drive that was no longer mounted stopped the other drives of its machine](bug-unmounted-drive-stops-its-disk.md)
 - [A job whose output goes to a pager loses a worker](bug-unread-output-ends-the-mesh.md)
 
 ### Other broken promises
 
+- [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
+- [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
-- [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Open.**
-- [A mesh that recovers while its spill disk is full never spills again](bug-spill-room-is-measured-once.md). **Open.**
-- [More room can store an array that crowds out the next](bug-stored-array-crowds-out-the-next.md). **Partly fixed.**
+- [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
+- [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
 - [A sound disk was given up because 512 workers called it at once](bug-crowd-gives-up-a-disk.md)
-- [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
-- [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md)
 - [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)
 - [A diagonal stored all of an operand that did not fit](bug-diagonal-stores-its-operand.md)
 - [Each checkpoint left a record in the store for ever](bug-each-checkpoint-left-a-record.md)
@@ -347,14 +369,17 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
 - [After a group-by that imports flox, work is refused where it should spill](bug-refused-beside-a-library.md)
 - [Repair began minutes late in a large store](bug-repair-begins-late.md)
+- [A recovery took more memory than its limit, and blamed a full disk on the sources](bug-replay-forgot-imports-and-blamed-sources.md)
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md)
 - [`unique` of a small array held more than its dry run said](bug-scratch-of-a-short-sort.md)
 - [A cancelled Slurm job sometimes printed `Terminated` in the notebook](bug-shell-says-terminated.md)
 - [A short pause of a disk or of the head failed a save](bug-short-pause-fails-a-save.md)
 - [A redistribution just after other work held two shards](bug-spare-pages-in-a-redistribution.md)
+- [A mesh that recovers while its spill disk is full never spills again](bug-spill-room-is-measured-once.md)
 - [A large mesh's load ran a stand-in disk out of open files](bug-stand-in-disk-out-of-files.md)
 - [The store did not follow the cluster to its new head](bug-store-stays-with-the-old-head.md)
+- [More room can store an array that crowds out the next](bug-stored-array-crowds-out-the-next.md)
 - [A submission that timed out left a job behind](bug-submission-that-timed-out.md)
 - [A tall matrix is refused on a mesh of one worker](bug-tall-matrix-on-one-worker.md)
 - [A partial could have two values, and a maximum the wrong zero](bug-terms-combined-between-workers.md)
