@@ -360,5 +360,32 @@ def delayed_netcdf_write_that_times_out_brings_the_old_file_back():
     assert (xr.load_dataset("seen.nc").sst == 0).all(), "the blank template is still there"
 
 
+@known_bug
+@case("lost", seconds=120)
+def delayed_write_does_not_go_on_beside_another_threads_dask_work():
+    """A delayed write that times out must not land later, though another thread is using Dask."""
+    import dask
+
+    def other_work():
+        has_begun.set()
+        world.until(Path("go").exists, 60)
+
+    def write(dataset, **options):
+        delayed = dataset.to_zarr("ocean.zarr", mode="r+", **options)
+        threading.Thread(target=dask.delayed(other_work)().compute, daemon=True).start()
+        assert has_begun.wait(30), "the case was not set up"
+        return delayed
+
+    has_begun = threading.Event()
+    xr.Dataset({"sst": (DIMS, np.zeros((8, 6)))}).to_zarr("ocean.zarr")
+    with sk.Mesh(2, shard_above=0) as mesh:
+        time_out_a_delayed_write(write)
+        xr.Dataset({"sst": (DIMS, np.full((8, 6), 2.0))}).to_zarr("ocean.zarr", mode="r+")
+        Path("go").touch()
+        mesh.wait()
+        world.until(lambda: (zarr.open_array("ocean.zarr/sst")[...] != 2).any(), 20)
+    assert (zarr.open_array("ocean.zarr/sst")[...] == 2).all(), "the write that raised came later"
+
+
 if __name__ == "__main__":
     main()
