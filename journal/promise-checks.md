@@ -248,14 +248,22 @@ It was made by someone who wrote none of the library. Up to five runs at a time 
 | 6014 | Trial, cae357a | `rivals` | 5 | 108, 111 | `raise`, the analyst that recovers | 533 | 56 | None |
 | 6015 | Trial, cae357a | The campaign: `cluster`, `cluster-mpi` | 5 | 86, 113 | Two in each | 610 | 26 | `unreached`: 2 |
 | 6016 | Trial, 8a8d361 | `bucket` | 6 | 91, 122 | Both analysts, with every episode of writing | 225 | 44 | **P56: 1, P76: 1** |
+| 6017 | Trial, 5cb5b5c | `slurm` | 6 | 109, 98 | Both analysts | 23 | 8 | None |
+| 6018 | Trial, a7bcf68 | `cluster` | 6 | 113, 87 | `recover`, the analyst that recovers; only the longer faults of machines | 393 | 62 | None |
+| 6019 | Trial, 4ff0f21 | The campaign: `spill` | 5 | 102, 78 | Three | 499 | 15 | `unreached`: 2 |
+| 6020 | Trial, fb42324 | `servers` | 5 | 101, 83 | `tight`, `analyst` | 536 | 76 | None |
+| 6021 | Trial, b62a9c7 | `folder` | 4 | 78, 83 | Both analysts | 305 | 64 | None |
+| 6022 | Trial, b62a9c7 | `folder` | 5 | 86, 78 | Both analysts, with delayed writes | 454 | 88 | None |
+| 6023 | 1c0d429 | `standins` | 3 | 73, 75 | `tight`, `recover`, `analyst` | 1,046 | 58 | None |
 
 - **Seed 6008 found [a delayed write that fills another program's store](bug-delayed-write-into-a-replaced-store.md).** The run itself printed no violation, since the first form of the rule
   allowed that. The documents do not, so the rule was made stricter, and the count is that of the same record checked again. The P56 of seed 6016 is what was left of that bug in an object store.
-- **The P76 of seed 6016 is [a delayed write that goes on after a timeout](bug-delayed-write-goes-on.md).**
+- **The P76 of seed 6016 is [a delayed write that goes on after a timeout](bug-delayed-write-goes-on.md).** Seed 6022 ran after its fix. Scripts that then tried to break the fix found three ways in which it still goes on.
 - At seed 6007 the new episodes asked for the truth of a `Delayed`, which raises. At seed 6009 the harness loaded a set-aside save as if it had other arrays than it had.
   Its audit also left the added machine with a list of heads that were all off, so two machines were away at once. Seed 6011 had that second flaw too, and was stopped as it
   reached it, after four joins and the loading of every name.
 - **Each `unreached` comes of so short a campaign.** `release` was never drawn at seeds 6012 and 6015. The write of seed 6010 was drawn twice and that of seed 6015 once, and a machine was lost or cut off in each.
+  Seed 6019 drew no `redistribution`, and its one plain `xarray r+` met a full spill disk.
 - In seed 6005, nine time limits of Slurm's were outlived. In `pair`, only 4 saves were acknowledged and 37 refused, while voters were replaced seven times.
 
 ### What was added
@@ -284,5 +292,5 @@ then run singly. Three on clusters had passed their 150 s, and then took 36 to 8
 
 ### What it still cannot see
 
-A real loss of power, faults within S3, a join of three stores or under another head's name, removals beside a join, a Dask `Client`, and xarray's trees. With so few cores each lane met only 10 to 20 faults,
+A real loss of power, faults within S3, a join of three stores or under another head's name, removals beside a join, a Dask `Client`, and xarray's trees. With so few cores each lane met only about 10 to 20 faults,
 so many of the campaign's harms were never dealt.
