@@ -6,9 +6,9 @@ Read: `worker/spill.py`, the executor, exchanges and their rounds, the stages th
 
 - **738 random chains** of five moves, assignments, scans, sorts and products matched NumPy, on meshes of 1 to 6 workers. Every phased all-to-all was made a crowded one.
   Three quarters ran under a limit, with only 256 KiB of spill allowed to be mapped, so that results were written back all the time.
-- **Fifteen kinds of work on 183 MiB of spill,** mostly along time, grew a worker by at most 62 MiB under a limit of 16.
+- **Sixteen kinds of work on 183 MiB of spill,** mostly along time, grew a worker by at most 61 MiB under a limit of 16.
 - **Damage at ten moments of each of 34 more operations** raised or changed nothing, once the fixes below were in.
-- Cancelling, Ctrl-C and recovery during a release were only read. A cancelled step's donated operand is dropped before the step begins, so no half-released array can be counted as whole.
+- **192 cancels, Ctrl-Cs and killed workers,** aimed at moves and assignments that give up their source, in memory and on disk, lost nothing. 126 cut the work short.
 
 ## What broke
 
