@@ -1,6 +1,6 @@
 """Holding signals' handlers, Ctrl-C's among them, back from a moment that they would spoil."""
 
-import _signal  # type: ignore[import-not-found]  # `signal` makes each call ten times as slow.
+import _signal  # `signal` makes each call ten times as slow.
 import contextlib
 import ctypes
 import signal
