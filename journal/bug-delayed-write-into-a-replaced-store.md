@@ -1,6 +1,6 @@
 # A write with `compute=False` fills a store that has replaced its template
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 ## How it showed
 
@@ -17,6 +17,8 @@ The write learnt which store it was in only when it was computed, and not when i
 `io/formats/identity.py`. Once a template is published, the driver notes each unfilled array's folder, and the values and units of its coordinates in the region to be filled.
 It compares them once the drafts are begun, which any later replacement takes away. An append, a new variable or a new attribute changes neither.
 
+Dask's variables are filled only after ours; see [the templates of NetCDF](bug-netcdf-template-outlives-its-failure.md).
+
 An object store has no folders. So there a replacement with the same coordinates, chunks and encoding is filled, as a write to a region of it would be.
 A mark in the store would tell them apart, but every template that is filled by regions would leave one for good.
 
@@ -27,4 +29,5 @@ A delayed write reads its coordinates twice. It is refused if they have been cha
 ## Tests
 
 `tests/history/cases_found.py`: `delayed_write_does_not_fill_a_store_that_replaced_its_template`.
+Still failing there, as seed 6016 showed: `delayed_write_does_not_fill_a_bucket_that_replaced_its_template`.
 `tests/io/formats/test_leftovers.py`: `test_a_delayed_write_does_not_fill_*`, `test_a_template_may_be_added_to_before_it_is_filled`.

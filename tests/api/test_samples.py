@@ -163,3 +163,50 @@ def test_a_constant_that_changed_after_numba_froze_it_is_noticed(tmp_path):
         except RuntimeError as error: print(error)
     """
     assert "Define a Numba function again" in printed_by(lines, PYTHONPATH=str(tmp_path))
+
+
+def test_a_packages_setting_that_looks_like_its_own_state_is_noticed(tmp_path):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "single.py").write_text(
+        "class One(type):\n _all = {}\n"
+        " def __call__(c): return c._all.setdefault(c, super().__call__())\n"
+        "class Options(metaclass=One):\n def __init__(s): s.n = 1"
+    )
+    lines = """
+        import single
+        for n in (1, 2):
+            single.Options().n = n
+            try: print(float(applied(lambda a: a * single.Options().n).max()))
+            except RuntimeError as error: print(2.0 * ("private state" in str(error)))
+    """
+    assert printed_by(lines, PYTHONPATH=str(folder)).split() == ["1.0", "2.0"]
+
+
+def test_memory_that_a_function_leaves_unfilled_is_no_result():
+    lines = """
+        def only_for_ones(a):
+            out = np.empty(3000)
+            if (a == 1).all(): out[:] = 3 * scaled(1)
+            return a + out[4:8]
+        ctypes.CDLL(None).mallopt(-6, 0xBF)  # Each new block of the script's now looks used.
+        print(float(applied(only_for_ones).max()))
+    """
+    assert printed_by(lines).split() == ["4.0"]
+
+
+def test_an_object_that_loading_would_change_is_noticed(tmp_path):
+    (tmp_path / "units.py").write_text(
+        "import collections\n"
+        "class Kilo(float):\n def __new__(c, x): return super().__new__(c, 1000 * x)\n"
+        "class Doubled(dict):\n def __setitem__(s, k, x): super().__setitem__(k, 2 * x)\n"
+        "class Table(collections.defaultdict): gain = 1"
+    )
+    lines = """
+        import units
+        length, doubled, table = units.Kilo(1), units.Doubled(x=1), units.Table()
+        table.gain = 2
+        for f in (lambda a: a * length, lambda a: a * doubled["x"], lambda a: a * table.gain):
+            try: print(float(applied(f).max()) == f(1))
+            except RuntimeError as error: print("another result" in str(error))
+    """
+    assert printed_by(lines, PYTHONPATH=str(tmp_path)).split() == ["True"] * 3

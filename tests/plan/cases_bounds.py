@@ -19,6 +19,7 @@ import pytest
 import zarr
 
 import skerry as sk
+from skerry import linux
 from skerry.plan.steps import Task
 from tests.support.cases import Skipped, case, known_bug, main
 
@@ -402,14 +403,9 @@ def more_room_stores_a_moved_array_that_crowds_out_the_next():
     assert not (refused := refused_under(range(40, 200, 8), program, 2, spill=False)), refused
 
 
-@known_bug
 @case("promise", seconds=90)
 def more_room_leaves_a_file_to_be_copied_with_more_buffers():
-    """docs/memory.md: "More room should never make a program fail". This is seed 57000079.
-
-    Cause: a write straight from a file has the buffers of both at once, and no schedule is tried
-    that stores a shard of one chunk first. Under the smaller limit it happened to be stored.
-    """
+    """docs/memory.md: "More room should never make a program fail". This is seed 57000079."""
     from tests.programs import campaign  # which adds a verifier that other cases do not want
 
     kind, shape, program, _ = campaign.parse(Path(campaign.__file__).parent / "open/57000079.txt")
@@ -429,14 +425,10 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
         assert float(sk.open_zarr("maps").max()) == 1
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_mesh_that_recovers_without_its_spill_disk_never_spills_again():
-    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can".
-
-    Cause: the disk's free room is measured only as workers start. A file in the folder's place
-    stands in for a disk that is full just then.
-    """
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can". A file in
+    the folder's place stands in for a disk that is full just as the mesh recovers."""
     with sk.Mesh(2, memory_limit=4 * MiB, spill=(folder := Path("spill").absolute())) as mesh:
         folder.rmdir()
         folder.touch()
@@ -490,13 +482,9 @@ def a_write_of_one_chunk_for_each_worker_passes_two_shards():
     assert shards < 2, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def adding_a_transpose_of_short_rows_passes_two_shards():
-    """The bound, for `x = x + x.T` of blocks whose rows have under a page.
-
-    Cause: memory goes back in whole pages, and each page has elements that the last round needs.
-    """
+    """The bound, for `x = x + x.T` of blocks whose rows have under a page."""
     with sk.Mesh(4) as mesh:
         base, x = idle(mesh), noise((64, 8000, 64), ROWS[:1])
         mesh.wait()
@@ -504,6 +492,42 @@ def adding_a_transpose_of_short_rows_passes_two_shards():
         mesh.wait()
         shards = grown(mesh, base) / (x.nbytes / mesh.size)
     assert shards < 2, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def adding_a_transpose_of_a_few_matrices_of_short_rows_passes_two_shards():
+    """The same, where the dimensions that stay in place are too short for the rounds to follow.
+
+    Cause: memory goes back in whole pages, and each page has elements that the last round needs.
+    """
+    with sk.Mesh((2, 2)) as mesh:
+        base, x = idle(mesh), noise((1000, 12, 1000), (sk.Shard(0), sk.Shard(1)))
+        mesh.wait()
+        x = x + x.T
+        mesh.wait()
+        shards = grown(mesh, base) / (x.nbytes / mesh.size)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel():
+    """The limit, before Linux 6.7, on a machine so busy that the pager is late.
+
+    Cause: one tile's compiled loop reads a little of each map, and each fault maps 64 KiB.
+    """
+
+    def make_old(*_):
+        from skerry.worker.spill import Spill
+
+        linux._userfaultfd, Spill._page_out = lambda: -1, lambda *_: None
+
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        mesh._program.tell(Task(make_old))
+        base, x = idle(mesh), sk.ones((3000, 100, 100)).persist()
+        sk.lib.stride_tricks.sliding_window_view(-x[:, :9], 1500, 0).max(-1).persist()
+        assert grown(mesh, base) <= (8 + 64) * MiB
 
 
 def check_calls_on_chunks(use, **options):

@@ -1,0 +1,24 @@
+# Reading the looks again
+
+Read whole: `driver/looks.py`, `look_files.py`, `look_programs.py`, `look_remote.py`, `dry_writing.py`, `imagined.py`, the filter in
+`rehearsals.py`, `skerry explain`, and `running.py` and `twins.py` of `tools/explaining`. What broke is in [the bug's entry](bug-looking-writes.md).
+
+## What held
+
+Thirty ordinary scripts were run under `skerry explain` at 212931b, and now under the command, `sk.explain` and a block. These ran as before:
+`copytree`, tar and zip archives, file locks, `shelve`, shared memory, managers, a Dask client, Numba's cache, matplotlib, signal handlers, git, gcc,
+asyncio's subprocesses, h5netcdf, gsw and a new Icechunk repository.
+
+## Whether the tests can fail
+
+28 guards were broken, one at a time, and the test of each was run. 22 failed. Three more passed only because a later guard does the same work, and fail on
+the source from before their fix: those on `atexit`, on a zip file, and on a program's own environment. The other three pass there too:
+
+- `test_but_not_change_what_a_real_job_has_put_there_since` and `test_a_program_that_starts_after_a_look_is_not_marked` show that a fix does not go too far.
+- `test_zarrs_own_thread_serves_a_real_job_though_a_look_started_it` holds with or without its guard, since each of zarr's tasks has its caller's context.
+
+## Changed tests
+
+`test_a_daemon_may_write_once_the_command_that_started_it_has_ended` asked for the very write that
+`a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing` forbids. It now asks that the daemon may make a new file, and is told why it may change no old one.
+What it used to ask is the case `a_server_that_a_look_has_started_may_write_for_a_real_job`.
