@@ -130,7 +130,7 @@ A job that is written out in the block's own lines, and notes its progress in a 
 What a C library or a pool has put in the look's folder is removed only in pretence.
 
 A helper that a look starts, and that a real job goes on using, gets `EROFS` for old files. A look cannot fetch its input by `scp` or `aws`.
-`skerry explain` starts one more small process, and its script cannot use `sudo`.
+`skerry explain` starts one more small process, which takes about 0.1 s, and its script cannot use `sudo`.
 A program that a look starts cannot gain privileges, as `sudo` does, and waits for the driver at each change of a file. A look refuses
 even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is writing it.
 
