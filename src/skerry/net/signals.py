@@ -1,6 +1,8 @@
 """Holding signals' handlers, Ctrl-C's among them, back from a moment that they would spoil."""
 
+import _signal  # type: ignore[import-not-found]  # `signal` makes each call ten times as slow.
 import contextlib
+import ctypes
 import signal
 import sys
 import threading
@@ -8,7 +10,9 @@ import time
 import traceback
 from collections.abc import Callable, Iterator
 from types import FrameType
-from typing import Any
+from typing import Any, NamedTuple
+
+from skerry.errors import Unwinding
 
 OnError = Callable[[BaseException, FrameType | None], None]
 
@@ -18,6 +22,16 @@ _SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
 _LOCKING = {f"{x}.__{y}__" for x in ("Condition", "_AcquireFutures") for y in ("enter", "exit")}
 _LOCKING |= {"Condition._acquire_restore"}
 _PAUSE = 0.01  # seconds before a signal is sent again
+_Action = ctypes.c_char * 256  # It has room for a `struct sigaction`.
+_sigaction = ctypes.PyDLL(None).sigaction
+
+
+def _swap(number: int, handler: Any) -> None:
+    """Put one Python handler in the place of another, and leave the kernel's action as it is. That
+    may be a C library's, such as `faulthandler`'s, or may restart system calls, as asyncio asks."""
+    _sigaction(number, None, action := _Action())
+    _signal.signal(number, handler)
+    _sigaction(number, action, None)
 
 
 def held_back() -> contextlib.AbstractContextManager[None]:
@@ -75,17 +89,60 @@ def _diverted(
         for number in _SIGNALS:
             if callable(handler := signal.getsignal(number)):
                 handlers[number] = handler
-                signal.signal(number, note)
+                _swap(number, note)
         yield
     finally:
         is_holding = False
         for number, handler in handlers.items():
             if signal.getsignal(number) is note:  # The block may have set another.
-                signal.signal(number, handler)
+                _swap(number, handler)
         with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
                     stack.callback(signal.raise_signal, number)
+
+
+class _Carrier(NamedTuple):
+    handler: Callable[[int, FrameType | None], object]
+    lock: Any
+
+    def __call__(self, number: int, frame: FrameType | None) -> None:
+        try:
+            self.handler(number, sys._getframe())  # `refuse_handlers` knows it by that.
+        except BaseException as error:
+            is_carried = isinstance(error, Exception) and self.lock._is_owned()
+            vars(raised := Unwinding(error) if is_carried else error)["_skerry_signal"] = number
+            if is_carried:
+                raise raised from None
+            raise
+
+
+def carry_errors(lock: object) -> dict[int, _Carrier]:
+    """Until `stop_carrying`, a handler's error comes inside an `Unwinding` while `lock` is held.
+
+    An alarm's `TimeoutError`, say, would otherwise be taken for a fault of whatever it interrupted.
+    """
+    carriers = {}
+    for number in _SIGNALS:
+        handler = _signal.getsignal(number)
+        if callable(handler) and handler is not signal.default_int_handler:
+            if threading.current_thread() is not threading.main_thread():
+                break
+            carriers[number] = _Carrier(handler, lock)
+            _swap(number, carriers[number])
+    return carriers
+
+
+def signal_behind(error: BaseException | None) -> int | None:
+    """The signal whose handler raised this, if that is known."""
+    usual = signal.SIGINT if type(error) is KeyboardInterrupt else None
+    return getattr(error, "_skerry_signal", usual)
+
+
+def stop_carrying(carriers: dict[int, _Carrier]) -> None:
+    for number, carrier in carriers.items():
+        if _signal.getsignal(number) is carrier:  # Another may have been set meanwhile.
+            _swap(number, carrier.handler)
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:

@@ -24,6 +24,7 @@ from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored
 from skerry.worker.loops import trees
+from skerry.worker.spill import spill
 
 Windows = tuple[tuple[int, int], ...]  # each window's axis and length
 
@@ -172,6 +173,7 @@ class OverWindows(Filling):
     windows: Windows
     cell: int = field(default=_CELL, kw_only=True)  # see `_blocks`
     scratch: int = field(default=0, kw_only=True)
+    trims = True
     may_raise = False
 
     @abstractmethod
@@ -188,8 +190,11 @@ class OverWindows(Filling):
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim), TILE, self.cell):
-            out[box] = self._of(np.ascontiguousarray(read(operands[0], wider), out.dtype))
-            trees.tidy(out[box])
+            block = self._of(np.asarray(read_contiguous(operands[0], wider), out.dtype))
+            for part in spill.parts(into := out[box]):
+                into[part] = block[part]
+                trees.tidy(into[part])
+            del block  # which the next one would otherwise join
 
 
 @dataclass(frozen=True)
@@ -257,7 +262,7 @@ class Overlapped(Filling):
     # For each dimension: 0 if the operands are padded; else its length, where the blocks stop.
     ends: tuple[int, ...]
     scratch: int = 0
-    foreign = True
+    foreign = trims = True
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         function: Any = operands.pop()
@@ -276,7 +281,8 @@ class Overlapped(Filling):
             (result,) = function(*blocks)
             if result.shape != (shape := blocks[0].shape):
                 raise ValueError(f"the function returned shape {result.shape}, not {shape}")
-            out[box] = result[tuple(middle)]
+            for part in spill.parts(into := out[box]):
+                into[part] = result[tuple(middle)][part]
             del blocks, result  # which the next block's would otherwise join
 
 

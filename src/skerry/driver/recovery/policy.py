@@ -78,29 +78,42 @@ class CheckpointPolicy:
         return self.restartable(attempt)
 
     def persisting(self, node: Node) -> None:
-        """The user may now delete the files that this came from."""
+        """The user may now delete the files that this came from.
 
-        def attempt() -> None:
-            if node.name is None:
-                return
-            # The job's own save must still fit beside the checkpoint.
-            large = bool(self._shelve) and (
-                is_small(node.spec) or self._has_room(2 * node.spec.nbytes)
+        A mesh that is to outlast its workers refuses if no copy can be kept. Others go on, since
+        most jobs persist only for speed, and end with the first worker that they lose.
+        """
+        if not (error := self.restartable(partial(self._copy_persisted, node))):
+            return
+        if self._supervisor.automatic:
+            raise PlanError(
+                f"persist() could keep no copy of this array, which a recovery would need once its "
+                f"files had gone: {error}. Give the mesh a store= that has room for it, or keep "
+                f"the files and leave out persist()"
             )
-            self._checkpoint([node], large)
-            if not is_safe(node):
-                with self._program.aside():
-                    errors = checkpoint(
-                        self._program, self.lineage, [node], copies.shelve, math.inf
-                    )
-                if errors:
-                    _log.warning(
-                        "skerry: no copy of a persisted array could be kept, so a recovery would "
-                        "need its files. Give the mesh a store= with room for it twice over (%s)",
-                        errors[node],
-                    )
+        _log.warning(
+            "skerry: no copy of a persisted array could be kept, so a recovery would need its "
+            "files. Give the mesh a store= with room for it twice over (%s)",
+            error,
+        )
 
-        self.restartable(attempt)
+    def _copy_persisted(self, node: Node) -> Exception | None:
+        """Returns why there is no copy, if there is none."""
+
+        def fits_store(times: int) -> bool:
+            is_tiny = is_small(node.spec)
+            return bool(self._shelve) and (is_tiny or self._has_room(times * node.spec.nbytes))
+
+        if node.name is None:
+            return None
+        self._checkpoint([node], fits_store(2))  # The job's own save must still fit beside it.
+        if is_safe(node):
+            return None
+        with self._program.aside():
+            errors = checkpoint(self._program, self.lineage, [node], copies.shelve, math.inf)
+        if errors and self._supervisor.automatic and fits_store(1):
+            errors = self._checkpoint([node])
+        return errors.get(node)
 
     def saving(self, name: str, values: list[Value], save: Callable[[bool], list[Source]]) -> None:
         """Do a save, and make it the point from which the job is redone.
@@ -166,7 +179,8 @@ class CheckpointPolicy:
 
     def _forget_unreadable(self) -> None:
         """Read back what the store holds of the live values, while the workers have them too. It
-        may have been damaged or purged since it was written, and must then be written again."""
+        may have been damaged or purged since it was written, and must then be written again.
+        Until it has been, the old copy is kept, since its disk may only be away for a while."""
         program = self._program
 
         def can_read(fetch: Callable[[Program], Value]) -> bool:
@@ -182,7 +196,8 @@ class CheckpointPolicy:
             return True
 
         for node in self.lineage.stored():
-            node.sources = tuple(x for x in node.sources if not x.pin or can_read(x.fetch))
+            for source in node.sources:
+                source.is_doubted = bool(source.pin) and not can_read(source.fetch)
             if node.rereadable and not is_safe(node):
                 loads = (x for x in ancestors([node], lambda _: False) if x.renew)
                 node.is_loaded = all(can_read(partial(_loaded_again, x)) for x in loads)
@@ -274,8 +289,10 @@ class CheckpointPolicy:
         self._measure()
         self._move_copies_to_disk()
         if own.fullness > 0.75:
+            in_memory = [x for x in own.stored() if _size(x)]
             with self._program.aside():
-                checkpoint(self._program, own, self._unsourced(), copies.shelve, math.inf)
+                nodes = [*self._unsourced(), *in_memory]
+                checkpoint(self._program, own, nodes, copies.shelve, math.inf)
             self._measure()
         if own.fullness > 0.75:
             _log.info("skerry: the lineage was too large to keep, so recover() may refuse")
@@ -297,9 +314,11 @@ class CheckpointPolicy:
         self._measure()
 
     def _with_spare_copies(self) -> list[Node]:
-        """Largest first. A pending node's copy is not spare, as the workers have no other."""
+        """Largest first. A pending node's copy is not spare, as the workers have no other. Nor is
+        a small checkpoint, which may be a persisted array's. Those have a bound of their own."""
         nodes, pending = self.lineage.nodes(), self._program.graph.pending
-        return sorted((x for x in nodes if _size(x) and x not in pending), key=_size, reverse=True)
+        given = (x for x in nodes if any(source.move_to_disk for source in x.sources))
+        return sorted((x for x in given if x not in pending), key=_size, reverse=True)
 
     def _unsourced(self) -> list[Node]:
         return [x for x in self.lineage.stored() if not x.sources and not x.rereadable]
