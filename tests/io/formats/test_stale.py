@@ -214,7 +214,8 @@ def test_a_change_within_one_tick_of_a_coarse_clock_is_noticed(tmp_path, monkeyp
 
 
 def replace_netcdf(path, value, scale):
-    packed(value, scale).to_netcdf(f"{path}.new", engine="netcdf4")
+    ds = xr.Dataset({"area": ("x", np.ones(5)), **packed(value, scale)})  # chunked first
+    ds.to_netcdf(f"{path}.new", engine="netcdf4")
     os.replace(f"{path}.new", path)
 
 

@@ -12,6 +12,7 @@ import pickle
 import sys
 import time
 import traceback
+import weakref
 from collections.abc import Iterable, Mapping
 from functools import partial
 from pathlib import Path
@@ -53,6 +54,7 @@ _FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"
 _REPLACED = "{} has been replaced since it was opened; open it again"
 _numbers = itertools.count(1)
 _in_sandbox: dict[int, Any] = {}
+_once_closed = weakref.WeakSet[Any]()  # xarray's managers of files
 
 
 class Wrapped(File):
@@ -322,8 +324,9 @@ def _check_is_current(data: Any) -> None:
     elif type(backend).__name__ in _HOLD_DESCRIPTORS and (path := path_behind(backend)):
         if backend.datastore._manager._kwargs.get("memory"):
             return
-        is_open = _has_descriptor(backend)
-        if (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(data, path, is_open):
+        if not (is_open := _has_descriptor(backend)):
+            _once_closed.add(backend.datastore._manager)  # Chunking a variable opens it again.
+        if (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(data, path):
             raise StoreError(_REPLACED.format(path))
 
 
@@ -336,7 +339,7 @@ def _has_descriptor(backend: Any) -> bool:
     return not getattr(_opened_by_xarray(backend), "closed", False)
 
 
-def _is_packed_otherwise(data: Any, path: str, is_open: bool) -> bool:
+def _is_packed_otherwise(data: Any, path: str) -> bool:
     """Descriptors tell nothing of a file that was closed, or written over. But the layers that
     `open_dataset` made, which end with one that copies on writing, still decode as for the old."""
     backend, *above = reversed(_layers(data))
@@ -366,7 +369,8 @@ def _is_packed_otherwise(data: Any, path: str, is_open: bool) -> bool:
     if gained - decoded - variable.attrs.keys():
         return True
     # A script may correct an attribute before it decodes, so an open descriptor is trusted more.
-    carried = {} if is_open else _keywords_of(above) | variable.attrs
+    was_closed = backend.datastore._manager in _once_closed
+    carried = _keywords_of(above) | variable.attrs if was_closed else {}
     names = carried.keys() & (_SCALES | _FILLS)
     return any(_listed(carried[name]) != _listed(attributes.get(name)) for name in names)
 
