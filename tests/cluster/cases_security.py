@@ -347,7 +347,7 @@ def no_folder_that_another_made_first_overrides_the_umask():
         for name, mode in ("scratch", 0o1777), ("team", 0o3770):
             lab.group_folder(name).chmod(mode)
         line = f"""cd ../scratch; mkdir -m 770 group listed ../team/.skerry; chgrp {LAB} group
-            mkdir -m 777 above disks strangers; mkdir -m 1777 common"""
+            mkdir -m 777 above disks strangers; mkdir -m 1777 common; mkdir -m 3777 his"""
         assert not lab.shell(BOB, line)
         set_acl(lab.top / "scratch/listed", ANN, 7, group=0)
 
@@ -358,10 +358,11 @@ def no_folder_that_another_made_first_overrides_the_umask():
 
         refusals = [save(f"scratch/{x}") for x in ("group", "listed", "above/ann/saves")]
         refusals += save("team"), save("scratch/disks", machines=2)
-        refusals += [save("scratch/strangers", umask=0o027)]
+        refusals += [save(f"scratch/{x}", umask=0o027) for x in ("strangers", "his/ann")]
         for said in refusals:
             assert "more open than your umask" in said, said
-        assert not (said := save("scratch/common/ann")), said
+        for umask in 0o077, 0o027:
+            assert not (said := save(f"scratch/common/{umask}", umask)), said
         assert not lab.shell(BOB, "find ../scratch ../team -name 'c.*' -readable 2>/dev/null")
         assert not lab.shell(ANN, "ln -s ../scratch/group shared")
         for said in save("ann/shared"), save("scratch/group", 0o027), save("scratch/above", 0o022):
@@ -370,7 +371,8 @@ def no_folder_that_another_made_first_overrides_the_umask():
 
 @case("promise", seconds=120)
 def folders_of_unusual_rights_take_saves_as_they_did():
-    """Ann is no longer in her store's group. And all share a folder like /tmp, with the umask 0."""
+    """Ann is no longer in her store's group. All share a folder like /tmp, with the umask 0.
+    Bob loads from a folder that he may enter, but not list."""
     with Lab() as lab:
         lab.group_folder("left"), lab.group_folder("common").chmod(0o1777)
 
@@ -384,6 +386,9 @@ def folders_of_unusual_rights_take_saves_as_they_did():
             save(ANN, "left", 0o022)
             save(user, "common", 0)
         assert len(os.listdir("left/.skerry/versions")) == 1
+        save(ANN, "ann", 0o022)
+        code = f"sk.Mesh(1, store='{lab.top}/ann'); print(int(sk.load('x{ANN}').sum()))"
+        assert (said := lab.python(BOB, code)) == "3", last(said)
 
 
 @case("lost", seconds=90)
