@@ -25,6 +25,10 @@ MISTAKES = {
     "np.average(k, weights=k * 0)": ZeroDivisionError,
     "k ** (k - 1)": ValueError,
     "np.power(2, k - 1)": ValueError,
+    "np.power.reduce(-k)": ValueError,
+    "k**-1": ValueError,
+    "np.digitize(k, k % 3)": ValueError,
+    "np.quantile(k, 0.5, weights=k - 3, method='inverted_cdf')": ValueError,
     "z[k + 1]": IndexError,
     "np.take_along_axis(z, z.astype(int) + 3, 2)": IndexError,
     "np.unravel_index(k, (2, 2))": ValueError,
@@ -286,6 +290,13 @@ def test_looking_for_handlers_keeps_no_array_alive(mesh):
             return alive() is None
 
     assert job(Stopwatch())
+
+
+def test_and_leaves_a_dictionary_of_variables_whole(mesh, manager=Stopwatch()):  # noqa: B008
+    variables = locals()
+    with manager:
+        invert(sk.ones((9, 1, 1)))
+    assert variables["manager"] is manager
 
 
 @pytest.mark.parametrize("function", [np.linalg.inv, np.linalg.cholesky])

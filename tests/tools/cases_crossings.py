@@ -266,7 +266,7 @@ _WRITE = "import skerry as sk; sk.to_zarr(sk.ones(4), 'out.zarr')"
 @case("lost", seconds=60)
 def a_c_library_that_is_not_wrapped_changes_nothing_in_a_look():
     """Cause: one such as Arrow raises no audit event, and a seccomp filter cannot be lifted from
-    the caller's thread. Fix: run the job in a thread that has one, judged by another process."""
+    the caller's thread. Fix: only `skerry explain` has one. Another thread broke ordinary jobs."""
     Path("old.txt").write_text("old")
     with sk.Mesh(1), contextlib.suppress(*REFUSALS):
         sk.explain(lambda: ctypes.CDLL(None).unlink(b"old.txt"), show=False)
@@ -291,9 +291,9 @@ def a_c_library_and_a_shell_change_nothing_in_a_look():
 @known_bug
 @case("lost", seconds=60)
 def a_job_that_a_look_hands_to_a_running_server_writes_nothing():
-    """Here that is a shell, which stands for `sshd` and for Slurm with `--export=NONE`.
+    """Here that is a shell, which was running before the look.
 
-    Cause: the job inherits nothing from the look. Fix: none is known.
+    Cause: the job inherits nothing from the look. Fix: none, as its bytes might be any question.
     """
     with subprocess.Popen("sh", stdin=subprocess.PIPE, text=True) as server, sk.Mesh(1):
         sk.explain(lambda: server.communicate(f'{sys.executable} -c "{_WRITE}"'), show=False)
@@ -319,6 +319,38 @@ def a_server_that_a_look_has_started_may_write_for_a_real_job():
         server = subprocess.Popen("sh", stdin=subprocess.PIPE)
     server.communicate(b"printf real > old.txt")
     assert Path("old.txt").read_text() == "real", "it was refused"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_file_that_was_open_before_a_look_gets_no_zeros():
+    """Cause: only openings are judged. Fix: none, as a real thread may be writing to it too."""
+    np.save("totals.npy", np.ones(4))
+    totals = np.load("totals.npy", mmap_mode="r+")
+    with sk.Mesh(1), contextlib.suppress(*REFUSALS):
+        sk.explain(lambda: np.copyto(totals, sk.ones(4).to_numpy()), past_reads=True, show=False)
+    assert np.load("totals.npy").all(), "the last output has gone"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_folder_that_an_explained_job_remembers_is_there_for_the_real_run():
+    """Cause: an explanation removes what it has made. Fix: none that leaves nothing behind."""
+    make = functools.cache(lambda: os.mkdir("results"))
+    with sk.Mesh(1):
+        sk.explain(make, show=False)
+    make()
+    assert os.path.isdir("results"), "the real run has no folder to write to"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_block_that_has_planned_to_replace_a_store_finds_the_new_one():
+    """Cause: a block is left to read its last output. Fix: a way to say which is meant."""
+    xr.Dataset({"sst": ("x", np.ones(4))}).to_zarr("stage.zarr")
+    with sk.Mesh(1, dry_run=True):
+        xr.Dataset({"salt": ("x", sk.ones(4))}).to_zarr("stage.zarr", mode="w")
+        assert "salt" in xr.open_zarr("stage.zarr", **SKERRY), "it has found the old one"
 
 
 @case("promise", seconds=60)

@@ -22,6 +22,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar, cast
 
 from skerry.driver import current, hooks
 from skerry.errors import Cancelled, MeshError, Unwinding
+from skerry.linux import end_awaited_program
 from skerry.net.catching import insist, would_swallow
 from skerry.net.signals import held_back_at_locks, is_at_a_lock
 from skerry.net.threads import in_background
@@ -158,7 +159,10 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
             except (MeshError, Cancelled):
                 has_failed = True
                 for entry in entries[:1]:
-                    _break_in(_BreakIn(entry, Unwinding(), patience.expired()))
+                    is_unheard = any(request.entry is entry for request in _requests[:])
+                    _break_in(_BreakIn(entry, Unwinding(), is_urgent := patience.expired()))
+                    if is_urgent and is_unheard:
+                        _end_program_of(entry)
 
     def on_error(error: BaseException, frame: FrameType | None) -> None:
         """Nor may the function take Ctrl-C for a failure of its own."""
@@ -237,6 +241,14 @@ def _break_in(request: _BreakIn) -> None:
     if signal.getsignal(_NUDGE) is _on_nudge:
         _requests[:] = [request]
         signal.pthread_kill(threading.main_thread().ident or 0, _NUDGE)
+
+
+def _end_program_of(entry: FrameType) -> None:
+    """`os.system` waits on through signals. Ctrl-C would end its program, and so do we."""
+    main = threading.main_thread()
+    frames = _up_to(entry, sys._current_frames().get(main.ident or 0))
+    if frames and not _is_delicate(frames):
+        end_awaited_program(main.native_id or 0)
 
 
 def _on_nudge(_: int, frame: FrameType | None) -> None:

@@ -201,7 +201,8 @@ class Mesh:
             start = Start(self.shape, (), 0, transport, bool(encrypt), folder, awaits_links)
             self._last_spill_share = 0, 1  # and the most workers that a machine had then
             try:
-                self._open(partial(self._new_session, start, deadline), recovers)
+                with program.interruptible(), program.lock:
+                    self._open(partial(self._new_session, start, deadline), recovers)
             except BaseException:
                 self._launcher.end_last_session()
                 self._launcher.close()

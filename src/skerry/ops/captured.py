@@ -183,11 +183,12 @@ class Guarded:
         if samples.differs(self.function, self.sample):
             raise RuntimeError(
                 f"{self.function.name} gives another result on a worker than in your script, for "
-                f"the same data. It calls a compiled library, and what the script has set or "
-                f"loaded in that cannot be sent. Set it up inside the function, each time or in a "
-                f"function with `functools.cache`, and not behind a flag. Define a Numba function "
-                f"again if a module's constant has changed. If the function is meant to differ "
-                f"from one machine to another, use sk.local_map"
+                f"the same data. The script has set or loaded something, in a compiled library or "
+                f"in a package's private state, that cannot be sent, or pickling changes one of "
+                f"its objects. Set it up inside the function, each time or in a function with "
+                f"`functools.cache`, and not behind a flag. Define a Numba function again if a "
+                f"module's constant has changed. If the function is meant to differ from one "
+                f"machine to another, use sk.local_map"
             )
         _agreed.append(self.application)
 
@@ -294,8 +295,17 @@ class Restored:
             return returned
         several = isinstance(returned, tuple)
         pairs = zip(returned if several else [returned], np.ravel(self.dtypes), strict=True)
-        cast = tuple(np.asarray(x).astype(dtype)[()] for x, dtype in pairs)
+        cast = tuple(_stored_as(x, np.dtype(dtype)) for x, dtype in pairs)
         return cast if several else cast[0]
+
+
+def _stored_as(result: Any, dtype: np.dtype) -> Any:
+    """By assignment, which refuses a scalar that does not fit. xarray reads a mask as NaN."""
+    if np.ma.is_masked(result):
+        return result.astype(dtype).filled(np.nan)[()] if dtype.kind in "fc" else result
+    stored = np.empty(np.shape(result), dtype)
+    stored[...] = result
+    return stored[()]
 
 
 def name_of(function: Callable[..., Any]) -> str:

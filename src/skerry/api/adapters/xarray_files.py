@@ -12,8 +12,11 @@ import pickle
 import sys
 import time
 import traceback
+import weakref
+from collections.abc import Iterable, Mapping
 from functools import partial
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 import cloudpickle
@@ -34,6 +37,7 @@ from skerry.io.formats.base import (
     contiguous_grain,
     location_of_file,
     span,
+    stamp_of_entry,
     stamp_of_path,
 )
 from skerry.io.formats.netcdf import NetcdfFile
@@ -47,8 +51,10 @@ _HOLD_DESCRIPTORS = (*_USE_HDF5, "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
 _FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"}
+_REPLACED = "{} has been replaced since it was opened; open it again"
 _numbers = itertools.count(1)
 _in_sandbox: dict[int, Any] = {}
+_once_closed = weakref.WeakSet[Any]()  # xarray's managers of files
 
 
 class Wrapped(File):
@@ -59,7 +65,7 @@ class Wrapped(File):
     _number = 0  # of its copy in the sandbox
 
     def __init__(self, array: Any, grain: tuple[int, ...], source: File | None, path: Any) -> None:
-        self.array, self.grain, self.shape, self._path = array, grain, tuple(array.shape), path
+        self.array, self.grain, self.shape, self.path = array, grain, tuple(array.shape), path
         self.dtype = np.dtype(np.int64 if array.dtype.kind in "mM" else array.dtype)
         self.name = source.name if source else str(path or type(array).__name__)
         self.locations = source.locations if source else (location_of_file(path),) if path else ()
@@ -101,7 +107,40 @@ class Wrapped(File):
             self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
 
     def stamp(self, part: tuple[int, ...]) -> int:
-        return stamp_of_path(self._path) if self._path else 0
+        return stamp_of_path(self.path) if self.path else 0
+
+
+class _Remote(File):
+    """A file that xarray was handed open, by fsspec. It is only watched, as xarray reads it."""
+
+    def __init__(self, opened: Any, backend: Any) -> None:
+        self._fs, self.name = opened.fs, opened.path
+        self.shape, self.dtype = backend.shape, backend.dtype
+        self.grain = self.part_shape
+
+    def read(self, key: Key) -> np.ndarray:
+        raise NotImplementedError
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        try:
+            return stamp_of_entry(self._entry())
+        except FileNotFoundError:
+            return 0
+
+    def differs_from(self, details: Mapping[str, Any]) -> bool:
+        """Those of an open file may say less than its file system does, as they do over HTTP."""
+        now = self._entry()
+        return stamp_of_entry({key: now.get(key) for key in details}) != stamp_of_entry(details)
+
+    def _entry(self) -> Any:
+        self._fs.invalidate_cache(self.name)
+        return self._fs.info(self.name)
+
+
+def _remote_behind(backend: Any) -> _Remote | None:
+    opened, fsspec = _opened_by_xarray(backend), sys.modules.get("fsspec.spec")
+    is_remote = fsspec and isinstance(opened, fsspec.AbstractBufferedFile)
+    return _Remote(opened, backend) if is_remote else None
 
 
 def _sliced(array: Any, key: Key) -> np.ndarray:
@@ -139,7 +178,7 @@ class OnDriver(BackendArray):
         if not source and (path := path_behind(backend)):  # Another engine reads it.
             chunks = backend.shape if _has_index(backend) else None
             source = NetcdfFile(path, _place_of(backend), backend.shape, backend.dtype, chunks)
-        self._file = Wrapped(data, data.shape, source, None)
+        self._file = Wrapped(data, data.shape, source or _remote_behind(backend), None)
         self._untried = source if isinstance(source, NetcdfFile) else None
         self.shape, self.dtype = data.shape, data.dtype
         self._elements: np.ndarray | None = None
@@ -230,7 +269,8 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
         isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
     )
     grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
-    wrapped = Wrapped(data, grain, file, path_behind(backend))
+    wrapped = Wrapped(data, grain, file or _remote_behind(backend), path_behind(backend))
+    wrapped.path = wrapped.path or _path_given_to_another_engine(backend)
     wrapped.has_index = bool(data.shape) and _has_index(backend)
     return wrapped, ...
 
@@ -244,7 +284,7 @@ def _layers(data: Any) -> list[Any]:
 
 def _backend_file(data: Any) -> File | None:
     kind = type(backend := innermost(data)).__name__
-    if not _is_being_opened():
+    if not _opening():
         _check_is_current(data)
     if kind == "ZarrArrayWrapper":
         return plain.file_of(backend.get_array())
@@ -261,23 +301,42 @@ def _backend_file(data: Any) -> File | None:
     return None
 
 
-def _is_being_opened() -> bool:
-    """Whether xarray's `open_dataset` is chunking what it has only just described."""
-    frames = traceback.walk_stack(sys._getframe())
-    return any(frame.f_code.co_name == "_chunk_ds" for frame, _ in frames)
+def _opening() -> FrameType | None:
+    """In which xarray's `open_dataset` is chunking what it has only just described, if it is."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe().f_back))
+    return next((frame for frame in frames if frame.f_code.co_name == "_chunk_ds"), None)
+
+
+def _path_given_to_another_engine(backend: Any) -> str | None:
+    """Such as one for GRIB or for a model's own binaries, whose arrays we know nothing about."""
+    if type(backend).__module__.startswith("xarray.") or not (frame := _opening()):
+        return None
+    return _local_file(frame.f_locals.get("filename_or_obj"))
 
 
 def _check_is_current(data: Any) -> None:
     """Workers open the file by its name, but decode it as xarray found it when it was opened."""
     if type(backend := innermost(data)).__name__ == "ZarrArrayWrapper":
         zarrs.check_is_current(backend.get_array())
+    elif remote := _remote_behind(backend):
+        if remote.differs_from(_opened_by_xarray(backend).details):
+            raise StoreError(_REPLACED.format(remote.name))
     elif type(backend).__name__ in _HOLD_DESCRIPTORS and (path := path_behind(backend)):
-        manager = backend.datastore._manager
-        if any(map(manager._kwargs.get, ("diskless", "memory", "driver"))):
+        if backend.datastore._manager._kwargs.get("memory"):
             return
-        is_open = manager._key in manager._cache
+        if not (is_open := _has_descriptor(backend)):
+            _once_closed.add(backend.datastore._manager)  # Chunking a variable opens it again.
         if (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(data, path):
-            raise StoreError(f"{path} has been replaced since it was opened; open it again")
+            raise StoreError(_REPLACED.format(path))
+
+
+def _has_descriptor(backend: Any) -> bool:
+    manager = backend.datastore._manager
+    if any(map(manager._kwargs.get, ("diskless", "driver"))):
+        return False
+    if hasattr(manager, "_cache"):
+        return manager._key in manager._cache
+    return not getattr(_opened_by_xarray(backend), "closed", False)
 
 
 def _is_packed_otherwise(data: Any, path: str) -> bool:
@@ -292,9 +351,8 @@ def _is_packed_otherwise(data: Any, path: str) -> bool:
     has_shrunk = len(shape) != len(backend.shape) or any(np.less(shape, backend.shape))
     if has_shrunk or dtype.name != backend.dtype.name:
         return True
-    used: dict[str, Any] = {}
-    for layer in itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above):
-        used |= getattr(getattr(layer, "func", None), "keywords", {})
+    first = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
+    used = _keywords_of(first)
     times = (name for name in ("units", "calendar") if used.get(name) and name in attributes)
     if any(_listed(used[name]) != _listed(attributes[name]) for name in times):
         return True
@@ -304,8 +362,22 @@ def _is_packed_otherwise(data: Any, path: str) -> bool:
             _listed(used.get(name)) != _listed(attributes.get(name)) for name in _SCALES
         )
     # Either the old file had none, or it was opened with `mask_and_scale=False`.
+    if os.stat(path).st_ctime <= _process_began() or (variable := _being_chunked()) is None:
+        return False
     gained = attributes.keys() & (_SCALES | _FILLS if fills else _SCALES)
-    return bool(gained - _described_names(gained)) and os.stat(path).st_ctime > _process_began()
+    decoded = {name for name in gained if _listed(variable.encoding.get(name, np.nan)) != "[nan]"}
+    if gained - decoded - variable.attrs.keys():
+        return True
+    # A script may correct an attribute before it decodes, so an open descriptor is trusted more.
+    was_closed = backend.datastore._manager in _once_closed
+    carried = _keywords_of(above) | variable.attrs if was_closed else {}
+    names = carried.keys() & (_SCALES | _FILLS)
+    return any(_listed(carried[name]) != _listed(attributes.get(name)) for name in names)
+
+
+def _keywords_of(layers: Iterable[Any]) -> dict[str, Any]:
+    functions = (getattr(layer, "func", None) for layer in layers)
+    return {name: x for own in functions for name, x in getattr(own, "keywords", {}).items()}
 
 
 def _place_of(backend: Any) -> str:
@@ -322,17 +394,13 @@ def _bits(fills: Any, dtype: np.dtype) -> set[Any]:
     return {x % 256**dtype.itemsize if dtype.kind in "iu" else x for x in numbers}
 
 
-def _described_names(names: set[str]) -> set[str]:
-    """Those that the variable which xarray is chunking has a value for, decoded or not."""
+def _being_chunked() -> Variable | None:
     for frame, _ in traceback.walk_stack(sys._getframe()):
         if frame.f_code.co_name in ("_maybe_chunk", "chunk"):
             variable = frame.f_locals.get("var", frame.f_locals.get("self"))
             if isinstance(variable, Variable):
-                return {
-                    *variable.attrs,
-                    *(k for k in names if _listed(variable.encoding.get(k, np.nan)) != "[nan]"),
-                }
-    return names
+                return variable
+    return None
 
 
 def _process_began() -> float:
@@ -358,9 +426,20 @@ def _is_replaced(backend: Any, path: str) -> bool:
     return repr(in_hand) != repr(netcdf.described_now(path, in_hand[0]))
 
 
-def path_behind(backend: Any) -> str | None:
+def _opened_by_xarray(backend: Any) -> Any:
+    """The path or the file object."""
     manager = getattr(getattr(backend, "datastore", None), "_manager", None)
-    path = next(iter(getattr(manager, "_args", ())), None)
+    return next(iter(getattr(manager, "_args", ())), None)
+
+
+def path_behind(backend: Any) -> str | None:
+    path = _opened_by_xarray(backend)
+    if type(path).__name__ == "LocalFileOpener" and path.mode == "rb" and not path.compression:
+        path = path.path  # which fsspec opens again on each worker
+    return _local_file(path)
+
+
+def _local_file(path: Any) -> str | None:
     named = isinstance(path, (str, os.PathLike)) and os.path.isfile(path)
     return os.path.abspath(str(path)) if named else None
 
