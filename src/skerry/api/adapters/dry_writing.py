@@ -20,7 +20,7 @@ from skerry.driver import look_remote, looks
 from skerry.errors import PlanError
 from skerry.io.formats import zarrs
 
-_TOO_LATE = "this write comes from a dry run, so nothing would be written"
+_TOO_LATE = "this comes from a dry run that has ended, so nothing would be written, or read"
 
 
 def unless_looking(wrapper: Function) -> Function:
@@ -111,28 +111,36 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
 
     place = read_only_place(call["store"], call["storage_options"])
     root = zarrs.location(type(place)(place.store))
-    store = look.written.get(root) or Imagined(place.store)
+    store = look.files.written.get(root) or Imagined(place.store)
     # The script may go on to read a new store of its own data, and that destroys nothing.
     path = zarrs.location(place).rstrip("/")
     if is_removed := look.files.restore(path):
         zarrs.sync(store.delete_dir(place.path))
-    is_planned = arrays or look.made_up or root in look.written or is_removed
+    is_planned = arrays or look.made_up or root in look.files.written or is_removed
     if not is_planned and _may_write_store(look, call, place, store):
         with look_remote.allowed():
             return original(**call)
     _begin_pretending(look, arrays, place)
     if arrays and path in look.files.made and not are_read_from(arrays, f"{path}/"):
         look.files.unwanted.add(path)  # It was the job's template.
-    look.written[root], store.check = store, functools.partial(_check_is_planned, look)
+    look.files.written[root], store.check = store, functools.partial(_check_is_planned, look)
+    store.lacks_values |= bool(arrays)
     if call["mode"] == "w":
         refuse_to_clear_a_source(arrays, place / (call["group"] or ""))
     target = type(place)(store, place.path) if place.path else store
     return original(**call | {"store": target, "storage_options": None})
 
 
+def _copy_for_input(look: looks.Look, path: str, call: Any) -> str | None:
+    """A job that makes its own input again must then find the new one."""
+    if look.made_up or call.get("multifile") or not call["compute"]:
+        return None
+    return look.files.copy_to_write(path, next(iter(call.values())).nbytes, call["mode"])
+
+
 def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any]) -> Any:
     """How NetCDF is written depends on the file, so a plan ends here as it does at a read."""
-    path = call["filepath" if "filepath" in call else "path_or_file"]
+    path = call[keyword := "filepath" if "filepath" in call else "path_or_file"]
     is_named = isinstance(path, (str, os.PathLike))  # or else the job has opened it itself
     if path is None or not (arrays or look.made_up or is_named or look.explains):
         return original(**call)
@@ -143,8 +151,11 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
             return original(**call)
         finally:
             end_change()
-    _begin_pretending(look, arrays, path)
+    _begin_pretending(look, arrays, real or path)
+    if is_named and not arrays and (copy := _copy_for_input(look, real, call)):
+        return original(**call | {keyword: copy})
     look.files.restore(real)
+    look.files.imagine(real)
     if arrays and real in look.files.made and not are_read_from(arrays, f"{real}/"):
         look.files.unwanted.add(real)
 
