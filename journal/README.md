@@ -170,6 +170,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md). **Partly fixed.**
 - [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md). **Partly fixed.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
@@ -181,7 +182,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
 - [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
-- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
