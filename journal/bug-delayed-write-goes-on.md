@@ -1,6 +1,6 @@
 # A write with `compute=False` goes on after `compute()` has raised
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 ## How it showed
 
@@ -13,15 +13,17 @@ Dask runs the write on a thread of its pool. A signal's handler unwinds only the
 
 ## Fix
 
-Dask's local schedulers call a hook before each task, on the thread that called `compute()`. The write is made there, so a signal stops it as it does any other write.
-If it fails, the NetCDF templates of the same graph that are still unfilled give way to their old files. Dask hides its hooks while another thread is computing, and the write is then made on the pool, as before.
-So it is with `compute(callbacks=...)`, and if `optimization.fuse.delayed` joins the write to another task. In all three it still lands later.
+`api/adapters/dask_graph.py`. The write is not a task but a node of data, for which Dask's local schedulers ask on the thread that called `compute()`.
+So a signal stops it as it does any other write. Two tasks depend on the node, which keeps Dask from fusing it into one of them.
+If it fails, the NetCDF templates of the same graph that are still unfilled give way to their old files.
+
+The first fix was a global callback before each task. Dask hides those while another thread is computing, and when it is given `callbacks=`, and a fused task hid the write from it.
 
 ## Cost
 
-Delayed writes of one graph are made one after another. Once a script has made one, each of its Dask tasks costs one more call.
+Delayed writes of one graph are made one after another, and before its tasks, so a progress bar stands at nought meanwhile.
 
 ## Tests
 
-`tests/history/cases_found.py`: `delayed_write_does_not_go_on_once_a_timeout_has_been_raised`, `delayed_netcdf_write_that_times_out_brings_the_old_file_back`.
-Still failing there: `delayed_write_does_not_go_on_beside_another_threads_dask_work`.
+`tests/history/cases_found.py`: `delayed_write_does_not_go_on_once_a_timeout_has_been_raised`, `delayed_netcdf_write_that_times_out_brings_the_old_file_back`,
+`delayed_write_does_not_go_on_beside_another_threads_dask_work`. `tests/io/formats/test_leftovers.py`: `test_a_delayed_write_is_made_where_a_signal_can_stop_it`.

@@ -1,6 +1,6 @@
 # A write with `compute=False` fills a store that has replaced its template
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 ## How it showed
 
@@ -15,19 +15,20 @@ The write learnt which store it was in only when it was computed, and not when i
 ## Fix
 
 `io/formats/identity.py`. Once a template is published, the driver notes each unfilled array's folder, and the values and units of its coordinates in the region to be filled.
-It compares them once the drafts are begun, which any later replacement takes away. An append, a new variable or a new attribute changes neither.
+It notes them while it still has its claim. It compares them before the values are worked out, and again under the claim with which they are published.
+An append, a new variable or a new attribute changes neither.
 
 Dask's variables are filled only after ours; see [the templates of NetCDF](bug-netcdf-template-outlives-its-failure.md).
 
-An object store has no folders. So there a replacement with the same coordinates, chunks and encoding is filled, as a write to a region of it would be.
-A mark in the store would tell them apart, but every template that is filled by regions would leave one for good. An object's time has only whole seconds, and an append changes it too.
+An object store has no folders, and an object's time has only whole seconds. So there each unfilled array gets a *mark*, an empty draft, which any replacement takes away.
+Marks are deleted when the template is filled, or when the script ends. A write that is computed a second time has only the coordinates to go by there.
 
 ## Cost
 
-A delayed write reads its coordinates twice. It is refused if they have been changed in place, or if the store has been replaced by a copy of itself.
+A delayed write reads its coordinates three times. It is refused if they have been changed in place, or if the store has been replaced by a copy of itself.
+In an object store it makes four more requests for each array, and is refused if its marks are deleted as litter. A script that is killed leaves them, and one that ends waits up to 5 s to delete them.
 
 ## Tests
 
-`tests/history/cases_found.py`: `delayed_write_does_not_fill_a_store_that_replaced_its_template`.
-Still failing there, as seed 6016 showed: `delayed_write_does_not_fill_a_bucket_that_replaced_its_template`.
-`tests/io/formats/test_leftovers.py`: `test_a_delayed_write_does_not_fill_*`, `test_a_template_may_be_added_to_before_it_is_filled`.
+`tests/history/cases_found.py`: `delayed_write_does_not_fill_a_store_that_replaced_its_template`, `delayed_write_does_not_fill_a_bucket_that_replaced_its_template`.
+`tests/io/formats/test_leftovers.py`: `test_a_delayed_write_does_not_fill_*`, `test_a_template_may_be_added_to_before_it_is_filled`, `test_the_marks_of_a_template_*`.

@@ -30,13 +30,14 @@ it stays on the caller's thread, as one under the mesh's lock does. So does a wr
 It does not cover a library that keeps Python's lock while it hangs, as h5py may. Nor does it cover one file that hangs while its folder
 answers, though Ctrl-C then works unless publishing has begun. Nothing tells that from the long sync of a large file.
 
-To stop xarray between NumPy's variables takes a patch to its `ArrayWriter`, and the list of patches may not grow. An exception that was thrown into the errand's thread could leave xarray's lock held.
+xarray writes NumPy's variables one after another and calls nothing of ours. So its `ArrayWriter.add` is wrapped, to raise once the errand has been given up.
+That took `MOST_PATCHES` from 50 to 51.
 
 ## Cost
 
 A thread for each step. With the other changes to publishing, a tiny Zarr write of five variables took 107 to 123 ms, against 90 to 100, on a busy machine.
 Litter may stay in a store that was silent. A NetCDF write that was left behind keeps HDF5's lock
-until the thaw. Ctrl-C cannot stop xarray between NumPy's variables. It waits for those for up to 15 s, and they then go on into a draft
+until the thaw. Ctrl-C cannot stop xarray within one of NumPy's variables. It waits for that for up to 15 s, and it then goes on into a draft
 that is never published. While a template takes an old file's place, it waits until that is made.
 
 ## Tests
@@ -47,4 +48,4 @@ that is never published. While a template takes an old file's place, it waits un
 `tests/io/formats/test_crossed_writes.py`: `test_ctrl_c_as_a_template_is_made_brings_the_old_file_back`,
 `test_ctrl_c_stops_dasks_part_of_a_netcdf_write`, `test_netcdf_is_written_while_h5py_visits_a_file`.
 `tests/io/formats/test_leftovers.py`: `test_a_netcdf_write_may_need_a_lock_that_its_caller_holds`. `tests/io/formats/cases_writes.py`:
-`ctrl_c_stops_a_netcdf_write_between_numpy_variables` and `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises`, which are expected to fail.
+`ctrl_c_stops_a_netcdf_write_between_numpy_variables`, and `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises`, which is expected to fail.

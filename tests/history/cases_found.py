@@ -22,7 +22,7 @@ import zarr
 import skerry as sk
 from tests.history import functions, world, writes
 from tests.io.formats.cases_files import s3_server
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -287,7 +287,6 @@ def delayed_write_does_not_fill_a_store_that_replaced_its_template():
             assert not has_returned, "a write that is not there returned"
 
 
-@known_bug
 @case("lost", seconds=120)
 def delayed_write_does_not_fill_a_bucket_that_replaced_its_template():
     """The same in an object store, where the two have the same coordinates, here none."""
@@ -360,7 +359,6 @@ def delayed_netcdf_write_that_times_out_brings_the_old_file_back():
     assert (xr.load_dataset("seen.nc").sst == 0).all(), "the blank template is still there"
 
 
-@known_bug
 @case("lost", seconds=120)
 def delayed_write_does_not_go_on_beside_another_threads_dask_work():
     """A delayed write that times out must not land later, though another thread is using Dask."""

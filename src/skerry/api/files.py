@@ -259,11 +259,15 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
             attempt.reads_itself |= sinks.is_read_from(value, locations)
             staged.append(sinks.Job(value, target_there, ranges))
         stores = {id(target.store): target.store for _, target, _ in jobs}
-        for template in (x for x in stores.values() if isinstance(x, MetadataLast)):
+        templates = [x for x in stores.values() if isinstance(x, MetadataLast) and not x.is_holding]
+        for template in templates:
             template.check_template()
         sinks.write(*staged)
         for attempt in own.values():
+            attempt.fills = templates
             attempt.commit()
+        for template in templates:
+            template.note_filled()
 
 
 @operation

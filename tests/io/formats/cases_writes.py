@@ -58,10 +58,9 @@ def the_old_file_comes_back_if_a_dask_clients_part_of_a_template_fails():
     assert xr.load_dataset("ocean.nc").equals(old), "the old file has gone"
 
 
-@known_bug
 @case("promise", seconds=60)
 def ctrl_c_stops_a_netcdf_write_between_numpy_variables():
-    """Cause: xarray writes them one after another on our thread, and calls nothing of ours."""
+    """xarray writes them one after another, on a thread where no signal lands."""
     wrapper, written = xr.backends.netCDF4_.NetCDF4ArrayWrapper, []
     put = wrapper.__setitem__
 

@@ -1,12 +1,17 @@
 """What is left of a write that went wrong, such as a worker or a template, does no harm later."""
 
+# ruff: noqa: F811
+
 import contextlib
+import json
 import os
+import secrets
 import signal
 import subprocess
 import sys
 import tempfile
 import threading
+from pathlib import Path
 
 import dask.array
 import netCDF4
@@ -19,6 +24,7 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.driver.data import sinks
 from skerry.io.formats import folders, trees
+from tests.io.formats import sweep
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
@@ -168,12 +174,70 @@ def test_a_delayed_write_does_not_fill_a_store_for_other_dates(mesh, anywhere, o
 
 
 @pytest.mark.parametrize("other", [ours, dataset])
-def test_a_delayed_write_does_not_fill_a_new_folder_with_the_same_dates(mesh, tmp_path, other):
-    later = ours(OLD + 20).to_zarr(target := tmp_path / "out", mode="w", compute=False)
+@pytest.mark.parametrize("how", [{"mode": "w"}, {"region": {"time": slice(0, 5)}}])
+def test_a_delayed_write_does_not_fill_a_new_store_with_the_same_dates(mesh, anywhere, other, how):
+    later = ours(OLD + 20).to_zarr(target := archive(anywhere), compute=False, **how)
     other(OLD + 21).to_zarr(target, mode="w", **CHUNKS)
     with pytest.raises(sk.StoreError, match="replaced the template"):
         later.compute()
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
+
+
+def test_a_delayed_write_does_not_fill_a_store_whose_replacement_was_under_way(
+    mesh, objects, monkeypatch
+):
+    """That has listed what to delete before our drafts were begun, so they are still there."""
+    later = ours(OLD + 20).to_zarr(objects, mode="w", compute=False)
+    tree, write = trees.tree_of(objects), sinks.write
+    old = [key for key in tree.keys("") if "skerry" in key]
+
+    def replace_and_write(*jobs):
+        tree.delete("", old)
+        zarr.open_array(objects, path="sst")[...] = OLD + 21
+        return write(*jobs)
+
+    monkeypatch.setattr(sinks, "write", replace_and_write)
+    with pytest.raises(sk.StoreError, match="replaced the template"):
+        later.compute()
+    assert_array_equal(zarr.open_array(objects, path="sst")[...], OLD + 21)
+
+
+def test_the_marks_of_a_template_go_once_it_is_filled(mesh, objects):
+    later = ours(OLD).to_zarr(objects, mode="w", compute=False)
+    for _ in range(2):
+        later.compute()
+        assert not [key for key in trees.tree_of(objects).keys("") if "skerry" in key]
+    xr.testing.assert_identical(xr.open_zarr(objects, chunks=None), dataset(OLD))
+
+
+def test_the_marks_of_a_template_go_when_its_script_ends(s3):
+    script = (
+        "import sys, json, skerry as sk\n"
+        "from tests.io.formats import sweep\n"
+        "with sk.Mesh(1):\n"
+        "    store = sweep.store_at('s3', sys.argv[1], json.loads(sys.argv[2]))\n"
+        "    sweep.template(sk, store)\n"
+        "assert any('skerry' in key for key in sweep.trees.tree_of(store).keys(''))\n"
+    )
+    command = [sys.executable, "-c", script, path := secrets.token_hex(4), json.dumps(s3)]
+    subprocess.run(command, cwd=Path(__file__).parents[3], check=True)
+    keys = trees.tree_of(sweep.store_at("s3", path, s3)).keys("")
+    assert "sst/zarr.json" in keys and not [key for key in keys if "skerry" in key]
+
+
+@pytest.mark.parametrize("is_fused", [False, True])
+@pytest.mark.parametrize("options", [{}, {"callbacks": []}])
+def test_a_delayed_write_is_made_where_a_signal_can_stop_it(
+    mesh, tmp_path, monkeypatch, is_fused, options
+):
+    later, write, threads = ours(OLD).to_zarr(tmp_path / "out", compute=False), sinks.write, []
+    monkeypatch.setattr(
+        sinks, "write", lambda *jobs: threads.append(threading.get_ident()) or write(*jobs)
+    )
+    with dask.config.set({"optimization.fuse.delayed": is_fused}):
+        later.compute(**options)
+    assert threads == [threading.get_ident()]
+    xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), dataset(OLD))
 
 
 @pytest.mark.parametrize("version", [2, 3])

@@ -1,7 +1,6 @@
 """`target[region] = x`, for other libraries' files. The workers write wherever they can."""
 
 import contextlib
-import importlib
 import os
 import sys
 import threading
@@ -59,10 +58,12 @@ def store(
     template = file_drafts.templates.pop(path or "", None)
     write = _filling(template, targets[0], write_all) if template else write_all
     write = partial(as_errand, path, sources, write)
-    file = getattr(targets[0], "datastore", None) if targets else None
     if HAS_DASK:
-        importlib.import_module("dask.callbacks").Callback.active.add(_ON_CALLERS_THREAD)
-    return delayed(DelayedWrite(write, template), file and file.close)
+        from skerry.api.adapters import dask_graph
+
+        return dask_graph.delayed(DelayedWrite(write, template))
+    file = getattr(targets[0], "datastore", None) if targets else None
+    return delayed(write, file and file.close)
 
 
 def as_errand(
@@ -193,23 +194,6 @@ class DelayedWrite:
             except Exception as error:
                 self._error = error
         return _report, (self._error,)
-
-
-def _write_before_task(key: Any, graph: Any, _: Any) -> None:
-    """Dask's local schedulers call this on the thread that computes, where a signal can stop it.
-    A task on one of their own threads would go on after `compute()` had raised, and land later."""
-    if isinstance(write := getattr(task := graph[key], "func", None), DelayedWrite):
-        try:
-            write()
-        except BaseException as error:
-            for other in (getattr(x, "func", None) for x in graph.values()):
-                if isinstance(other, DelayedWrite) and other.template:
-                    other.template.give_up(error)
-            raise
-        graph[key] = type(task)(key, _report(None))
-
-
-_ON_CALLERS_THREAD = None, None, _write_before_task, None, None
 
 
 @contextlib.contextmanager

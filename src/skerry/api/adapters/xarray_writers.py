@@ -158,7 +158,6 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
             refuse_a_template_over_a_source(arrays, overwritten)
             _spare_sources([data], overwritten)
         store.commit()
-        store.note_template()
     return result
 
 
@@ -186,6 +185,7 @@ def _replace_zarr(
         metadata_last.make_parents(target, version)
         if consolidates and not is_root:
             metadata_last.consolidate(root, target, version)
+        store.note_template()
 
     meshes = {x.mesh for x in arrays}
     with replacing.draft_for(target, parents, meshes) as new, store.abandoned_on_error():
@@ -198,7 +198,6 @@ def _replace_zarr(
             zarr.consolidate_metadata(draft, zarr_format=version)
         store.commit(draft.path)
         new.swap_in(lambda: None, finish)
-        store.note_template()
     if not call["compute"]:
         return result
     return type(result)(zarr.Group.open(target, version), close_store_on_close=False)
@@ -230,6 +229,13 @@ class _StagingWriter:
 def staging_writer(store: Any, writer: Any) -> Any:
     """The writer to use for the variables that xarray puts in a Zarr `store`."""
     return _StagingWriter(writer) if getattr(store, "is_holding", False) else writer
+
+
+@wraps("xarray.backends.common:ArrayWriter.add", always=True)
+def _add(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """It writes a NumPy variable at once. No signal lands on an errand's thread, to stop that."""
+    errands.check_is_wanted()
+    return original(*args, **kwargs)
 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)

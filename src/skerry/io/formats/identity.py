@@ -1,15 +1,18 @@
 """Telling the Zarr array that a delayed write was meant for from one that has taken its place.
 
-The two may have the same metadata. But the other is in a new folder, or else, in a store that has
-no folders, it matters only if it has other coordinates. An append changes neither.
+The two may have the same metadata. But the other is in a new folder. Where there are no folders, it
+lacks the *mark*, an empty draft that we leave in the array until it is filled or the script ends.
+The coordinates are compared too, as they may be changed in place. An append changes none of these.
 """
 
+import asyncio
+import atexit
 import contextlib
 import fcntl
 import hashlib
 import os
 import posixpath
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -18,9 +21,35 @@ from zarr.storage import StorePath
 
 from skerry.io.formats import zarrs
 from skerry.io.formats.base import span
+from skerry.io.formats.folders import UNTOUCHED
 from skerry.io.formats.trees import Disk, Tree, chain_to, join
 
 _FS_IOC_GETVERSION = 0x80087601
+_TO_UNMARK = 5.0  # seconds, after which marks are left as litter
+_marks: dict[str, Any] = {}  # the store of each that this process has left, by its key
+os.register_at_fork(after_in_child=_marks.clear)
+
+
+def mark(tree: Tree, folders: Iterable[str]) -> list[str]:
+    """It gives the keys of the marks."""
+    keys = []
+    for folder in () if isinstance(tree, Disk) else folders:
+        keys.append(key := join(tree.begin_draft(folder, may_be_kept=False), UNTOUCHED))
+        _marks[key] = tree.store
+    return keys
+
+
+def unmark(keys: Iterable[str]) -> None:
+    async def together() -> None:
+        deletions = (zarrs.delete_key(store, key) for key, store in stores.items())
+        await asyncio.wait_for(asyncio.gather(*deletions, return_exceptions=True), _TO_UNMARK)
+
+    if stores := {key: _marks.pop(key) for key in list(keys) if key in _marks}:
+        with contextlib.suppress(Exception):
+            zarrs.sync(together())
+
+
+atexit.register(unmark, _marks)
 
 
 class Identities:

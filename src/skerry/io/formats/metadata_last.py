@@ -20,9 +20,18 @@ from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath, WrapperStore
 
 from skerry.errors import StoreError
-from skerry.io.formats import discretion, errands, groups, packing, staging, trees, zarrs
+from skerry.io.formats import (
+    discretion,
+    errands,
+    groups,
+    identity,
+    leases,
+    packing,
+    staging,
+    trees,
+    zarrs,
+)
 from skerry.io.formats.folders import UNDO, planted_link
-from skerry.io.formats.identity import Identities
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, join
 from skerry.io.formats.zarrs import METADATA, metadata_in_order
@@ -54,6 +63,8 @@ class MetadataLast(WrapperStore[Any]):
         self._drafts: dict[str, ChunkDraft] = {}  # by their arrays' folders
         self.unfilled: list[tuple[Any, Region]] = []  # what a template leaves for later
         self._identities: list[list[object]] = []  # of those, once it has been committed
+        self._marks: list[str] = []  # in those, until they are filled
+        self.fills: list[MetadataLast] = []  # the templates that this attempt is to fill
         self._replacement: tuple[str, str, SyncedStore] | None = None
 
     def __reduce__(self) -> Any:
@@ -104,17 +115,25 @@ class MetadataLast(WrapperStore[Any]):
         return zarrs.placed_at(array, StorePath(self._store, path))
 
     def note_template(self) -> None:
-        """It has just been published."""
+        """It has just been published, and the caller still has any claim."""
         if self.unfilled:
-            self._identities = self.tree.attend(self._identify)
+            self._marks = identity.mark(self.tree, {self.settled(x).path for x, _ in self.unfilled})
+            self._identities = self._identify()
+            for lease in leases.held():  # after a pause, those may have been another's arrays
+                lease.keep()
+
+    def note_filled(self) -> None:
+        marks, self._marks = self._marks, []
+        identity.unmark(marks)
 
     def check_template(self) -> None:
-        """For a write that fills it, and has begun its drafts. Those go with any later change."""
+        """For a write that fills it."""
         if self._identities:
             with contextlib.suppress(FileNotFoundError):
                 now = self.tree.attend(self._identify)
                 pairs = (zip(*x, strict=True) for x in zip(self._identities, now, strict=True))
-                if all(old in (None, new) for pair in pairs for old, new in pair):
+                is_marked = all(self.tree.version(key) is not None for key in self._marks)
+                if is_marked and all(old in (None, new) for pair in pairs for old, new in pair):
                     return
             raise StoreError(
                 f"another program has replaced the template in {self.tree.name_of('')}, or changed "
@@ -122,7 +141,7 @@ class MetadataLast(WrapperStore[Any]):
             )
 
     def _identify(self) -> list[list[object]]:
-        identities = Identities(self.tree)
+        identities = identity.Identities(self.tree)
         return [identities.of(self.settled(array), region) for array, region in self.unfilled]
 
     async def _answer(self, call: Any) -> Any:
@@ -217,7 +236,12 @@ class MetadataLast(WrapperStore[Any]):
             # Down to the arrays' own group, which another job may have as the root of its store.
             with trees.claimed(self.tree, [*self._drafts] or nodes, groups.outside(self._store)):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
+                for template in self.fills:  # a replacement may have been under way until now
+                    template.check_template()
                 self._publish()
+                self.note_template()
+        else:  # as for a region of a template, which changes nothing yet
+            self.note_template()
 
     def _publish(self) -> None:
         self._is_publishing = True
