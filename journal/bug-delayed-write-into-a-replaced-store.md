@@ -20,13 +20,14 @@ An append, a new variable or a new attribute changes neither.
 
 Dask's variables are filled only after ours; see [the templates of NetCDF](bug-netcdf-template-outlives-its-failure.md).
 
-An object store has no folders, and an object's time has only whole seconds. So there each unfilled array gets a *mark*, an empty draft, which any replacement takes away.
+An object store has no folders, and an object's time has only whole seconds. NFS and overlayfs tell no inode's generation, and on overlayfs a new folder had the old one's number, and was filled, in one try of eight.
+So there each unfilled array gets a *mark*, an empty draft, which any replacement takes away.
 Marks are deleted when the template is filled, or when the script ends. A write that is computed a second time has only the coordinates to go by there.
 
 ## Cost
 
 A delayed write reads its coordinates three times. It is refused if they have been changed in place, or if the store has been replaced by a copy of itself.
-In an object store it makes four more requests for each array, and is refused if its marks are deleted as litter. A script that is killed leaves them, and one that ends waits up to 5 s to delete them.
+Where it needs marks, it makes a few more requests for each array, and is refused if its marks are deleted as litter. A script that is killed leaves them, and one that ends waits up to 5 s to delete them.
 
 ## Tests
 

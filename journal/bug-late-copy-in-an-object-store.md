@@ -32,6 +32,9 @@ Conditional puts were rejected: all the data would pass through the driver, and 
 Three siblings went with it. A renewal that landed too late still counted. Consolidation checked no lease at all. And a
 writer whose request had timed out withdrew its lease, so nobody took its draft away.
 
+A writer that was paused as it *waited* could wake and get in just as another, which had found it silent, deleted its lease. Both then published at once.
+It now takes a new name after any such pause, as a holder does.
+
 ## Cost
 
 Up to four more small writes to each lease. To take a draft away copies it within the store. A script that is killed on

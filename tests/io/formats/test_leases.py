@@ -21,7 +21,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import folders, leases, metadata_last, trees, zarrs
+from skerry.io.formats import errands, folders, leases, metadata_last, trees, zarrs
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
@@ -298,3 +298,58 @@ def test_a_writer_whose_claim_on_a_disk_was_taken_over_goes_no_further(
         ours(OLD + 10).to_zarr(target, mode=mode)
     xr.testing.assert_identical(stored(target), dataset(OLD + 20))
     assert folders.CLAIM not in os.listdir(target)
+
+
+def test_a_writer_that_was_paused_as_it_waited_does_not_get_in_beside_another(
+    monkeypatch, unrenewed
+):
+    """It wakes just as the other, which has found it silent, is about to delete its lease."""
+    store, slept, now = zarr.storage.ObjectStore(obstore.store.MemoryStore()), [0], folders.now
+    first, second = (leases.Lease(trees.tree_of(store), "") for _ in range(2))
+    first._names, second._names = ["a"], ["b"]
+    is_paused, woken, is_in, may_leave = (threading.Event() for _ in range(4))
+    wait, fence_off, main = errands.wait_for_claim, second._fence_off, threading.current_thread()
+
+    def pause(seconds):
+        if threading.current_thread() is not main and not woken.is_set():
+            is_paused.set()
+            assert woken.wait(60)
+        elif is_in.is_set():  # the second waits its turn, as it should
+            may_leave.set()
+        wait(seconds)
+
+    def wake_and_fence_off(*arguments):
+        if not woken.is_set():
+            slept[0] = 21
+            woken.set()
+            assert is_in.wait(60)
+        fence_off(*arguments)
+
+    def hold():
+        with first.held():
+            is_in.set()
+            assert may_leave.wait(60)
+            is_in.clear()
+
+    def delete_then_look(key, delete=second._delete):
+        delete(key)
+        if key.endswith("/a"):
+            is_alone.append(not is_in.is_set() or bool(first._tree.version(first._key)))
+
+    is_alone = []
+    monkeypatch.setattr(folders, "now", lambda: now() + slept[0])
+    monkeypatch.setattr(errands, "wait_for_claim", pause)
+    monkeypatch.setattr(second, "_fence_off", wake_and_fence_off)
+    monkeypatch.setattr(second, "_delete", delete_then_look)
+    first._tree.write(earlier := f"{leases.LEASES}/c", b"")
+    with ThreadPoolExecutor(1) as thread:
+        holding = thread.submit(hold)
+        try:
+            assert is_paused.wait(60)
+            first._tree.delete_unannounced(earlier)
+            with second.held():
+                assert is_alone == [True], "the lease of a writer that had got in was deleted"
+        finally:
+            woken.set()
+            may_leave.set()
+    holding.result()

@@ -6,6 +6,7 @@ import contextlib
 import json
 import os
 import secrets
+import shutil
 import signal
 import subprocess
 import sys
@@ -23,7 +24,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.driver.data import sinks
-from skerry.io.formats import folders, trees
+from skerry.io.formats import folders, identity, trees
 from tests.io.formats import sweep
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
@@ -202,18 +203,37 @@ def test_a_delayed_write_does_not_fill_a_store_whose_replacement_was_under_way(
     assert_array_equal(zarr.open_array(objects, path="sst")[...], OLD + 21)
 
 
-def test_the_marks_of_a_template_go_once_it_is_filled(mesh, objects):
-    later = ours(OLD).to_zarr(objects, mode="w", compute=False)
+def test_a_delayed_write_does_not_fill_a_new_folder_with_the_old_ones_number(
+    mesh, tmp_path, monkeypatch
+):
+    """To empty a folder is the sure way to have that."""
+    monkeypatch.setattr(identity, "_FS_IOC_GETVERSION", 0)  # as on NFS, there are no generations
+    later = ours(OLD + 20).to_zarr(target := tmp_path / "out", mode="w", compute=False)
+    for inner in filter(Path.is_dir, list(target.glob("s*/*"))):
+        shutil.rmtree(inner)
+    dataset(OLD + 21).to_zarr(target, mode="r+")
+    with pytest.raises(sk.StoreError, match="replaced the template"):
+        later.compute()
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
+
+
+def test_the_marks_of_a_template_go_once_it_is_filled(mesh, anywhere, monkeypatch):
+    monkeypatch.setattr(identity, "_FS_IOC_GETVERSION", 0)
+    later = ours(OLD).to_zarr(anywhere, mode="w", compute=False)
+    tree = trees.tree_of(zarr.open_group(anywhere).store)
+    assert any(map(trees.is_ours, tree.names("sst")))
     for _ in range(2):
         later.compute()
-        assert not [key for key in trees.tree_of(objects).keys("") if "skerry" in key]
-    xr.testing.assert_identical(xr.open_zarr(objects, chunks=None), dataset(OLD))
+        assert not any(map(trees.is_ours, tree.names("sst") + tree.names("salt")))
+    xr.testing.assert_identical(xr.open_zarr(anywhere, chunks=None), dataset(OLD))
 
 
 def test_the_marks_of_a_template_go_when_its_script_ends(s3):
     script = (
         "import sys, json, skerry as sk\n"
         "from tests.io.formats import sweep\n"
+        "from skerry.io.formats import identity\n"
+        "identity._AT_EXIT = 60\n"
         "with sk.Mesh(1):\n"
         "    store = sweep.store_at('s3', sys.argv[1], json.loads(sys.argv[2]))\n"
         "    sweep.template(sk, store)\n"
@@ -260,6 +280,20 @@ def test_a_temporary_file_that_is_still_open_shows_what_was_written(mesh, tmp_pa
         (tmp_path / "second.nc").write_bytes(file.read())
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "first.nc"), dataset(OLD)[["sst"]])
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "second.nc"), dataset(OLD))
+
+
+def test_a_temporary_file_that_has_been_closed_leaves_its_number_alone(mesh, tmp_path, monkeypatch):
+    """As when a write is given up as it publishes, and finishes at the thaw."""
+    (holder, path), replace = tempfile.mkstemp(".nc", dir=tmp_path), os.replace
+    with folders.closing(holder), open(tmp_path / "log", "wb") as log:
+
+        def reuse_and_replace(*arguments, **options):
+            os.dup2(log.fileno(), holder)
+            replace(*arguments, **options)
+
+        monkeypatch.setattr(os, "replace", reuse_and_replace)
+        ours(OLD).to_netcdf(path)
+        assert os.path.sameopenfile(holder, log.fileno())
 
 
 @pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT"])

@@ -80,8 +80,8 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
             folders.check_claims()
             holders = _held_by_tempfile(final)
             os.replace(own, name, src_dir_fd=folder, dst_dir_fd=parent)
-            for holder in holders:
-                _reopen(holder, parent, name, new)
+            for holder, held in holders.items():
+                _reopen(holder, held, parent, name, new)
         with contextlib.suppress(PermissionError):  # a folder that we may write in, but not list
             folders.sync_path(".", parent)
 
@@ -250,20 +250,21 @@ def _is_tempfiles(descriptor: str) -> bool:
     return False
 
 
-def _held_by_tempfile(final: str) -> list[int]:
+def _held_by_tempfile(final: str) -> dict[int, os.stat_result]:
     """This process's descriptors of that kind. Such a file is private, so few need the search."""
     with contextlib.suppress(OSError):
-        if stat.S_IMODE(os.stat(final).st_mode) == 0o600:
+        if stat.S_IMODE((held := os.stat(final)).st_mode) == 0o600:
             found = filter(_is_tempfiles, _writers_in("self", final))
-            return [int(os.path.basename(descriptor)) for descriptor in found]
-    return []
+            return {int(os.path.basename(descriptor)): held for descriptor in found}
+    return {}
 
 
-def _reopen(holder: int, parent: int, name: str, new: int) -> None:
-    """Or the script would read the empty file that has been replaced, and perhaps upload that."""
+def _reopen(holder: int, held: os.stat_result, parent: int, name: str, new: int) -> None:
+    """Or the script would read the empty file that has been replaced, and perhaps upload that.
+    If it has closed that meanwhile, the number may be another file's."""
     flags = os.O_RDWR | os.O_NOFOLLOW
     with contextlib.suppress(OSError), closing(os.open(name, flags, dir_fd=parent)) as file:
-        if os.path.sameopenfile(file, new):
+        if os.path.sameopenfile(file, new) and os.path.samestat(os.fstat(holder), held):
             os.lseek(file, os.lseek(holder, 0, os.SEEK_CUR), os.SEEK_SET)
             os.dup2(file, holder, inheritable=False)
 

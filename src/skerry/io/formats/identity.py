@@ -1,11 +1,10 @@
 """Telling the Zarr array that a delayed write was meant for from one that has taken its place.
 
-The two may have the same metadata. But the other is in a new folder. Where there are no folders, it
+The two may have the same metadata. But the other is in a new folder. Where that cannot be told, it
 lacks the *mark*, an empty draft that we leave in the array until it is filled or the script ends.
 The coordinates are compared too, as they may be changed in place. An append changes none of these.
 """
 
-import asyncio
 import atexit
 import contextlib
 import fcntl
@@ -21,35 +20,39 @@ from zarr.storage import StorePath
 
 from skerry.io.formats import zarrs
 from skerry.io.formats.base import span
-from skerry.io.formats.folders import UNTOUCHED
+from skerry.io.formats.folders import PATIENCE, UNTOUCHED
 from skerry.io.formats.trees import Disk, Tree, chain_to, join
+from skerry.net.threads import in_background, in_parallel
 
 _FS_IOC_GETVERSION = 0x80087601
-_TO_UNMARK = 5.0  # seconds, after which marks are left as litter
-_marks: dict[str, Any] = {}  # the store of each that this process has left, by its key
+_AT_EXIT = 5.0  # seconds, after which marks are left as litter
+_marks: dict[str, Tree] = {}  # those that this process has left, by their keys
 os.register_at_fork(after_in_child=_marks.clear)
 
 
 def mark(tree: Tree, folders: Iterable[str]) -> list[str]:
-    """It gives the keys of the marks."""
+    """It gives the keys of the marks that were needed."""
     keys = []
-    for folder in () if isinstance(tree, Disk) else folders:
-        keys.append(key := join(tree.begin_draft(folder, may_be_kept=False), UNTOUCHED))
-        _marks[key] = tree.store
+    for folder in (x for x in folders if _folder_at(tree, x) is None):
+        keys.append(key := tree.begin_draft(folder, may_be_kept=False))
+        _marks[key] = tree
     return keys
 
 
-def unmark(keys: Iterable[str]) -> None:
-    async def together() -> None:
-        deletions = (zarrs.delete_key(store, key) for key, store in stores.items())
-        await asyncio.wait_for(asyncio.gather(*deletions, return_exceptions=True), _TO_UNMARK)
+def has_marks(tree: Tree, keys: Iterable[str]) -> bool:
+    return all(tree.version(join(key, UNTOUCHED)) is not None for key in keys)
 
-    if stores := {key: _marks.pop(key) for key in list(keys) if key in _marks}:
+
+def unmark(keys: Iterable[str], seconds: float = PATIENCE) -> None:
+    def remove(key: str) -> None:
         with contextlib.suppress(Exception):
-            zarrs.sync(together())
+            _marks.pop(key).remove(key)
+
+    if keys := list(keys):
+        in_background(in_parallel, remove, keys, 32).join(seconds)
 
 
-atexit.register(unmark, _marks)
+atexit.register(lambda: unmark(_marks, _AT_EXIT))
 
 
 class Identities:
@@ -59,22 +62,12 @@ class Identities:
         self._tree, self._coordinates = tree, dict[tuple[str, str, range], object]()
 
     def of(self, array: Any, region: Sequence[range]) -> list[object]:
-        found = [self._folder_of(array)]
+        found = [_folder_at(self._tree, array.path)]
         for dim, positions in zip(zarrs.dimensions_of(array), region, strict=False):
             if (key := (posixpath.dirname(array.path), dim, positions)) not in self._coordinates:
                 self._coordinates[key] = dim and self._coordinate(*key, array.metadata.zarr_format)
             found.append(self._coordinates[key])
         return found
-
-    def _folder_of(self, array: Any) -> object:
-        """An inode's number is soon given out again, but with another generation."""
-        if not isinstance(self._tree, Disk):
-            return None
-        with self._tree.opened(array.path) as folder:
-            generation = b""
-            with contextlib.suppress(OSError):
-                generation = fcntl.ioctl(folder, _FS_IOC_GETVERSION, bytes(8))
-            return os.fstat(folder).st_ino, generation
 
     def _coordinate(self, group: str, dim: str, positions: range, version: Any) -> object:
         """A member of a tree may have it from a group above."""
@@ -86,6 +79,15 @@ class Identities:
                     if (array := zarr.open_array(place, mode="r", zarr_format=version)).ndim == 1:
                         return _digest(array[span(positions)]), _epoch(array)
         return None
+
+
+def _folder_at(tree: Tree, key: str) -> object:
+    """An inode's number is soon given out again, but with another generation. None if that is not
+    told, as on NFS and overlayfs."""
+    if isinstance(tree, Disk):
+        with tree.opened(key) as folder, contextlib.suppress(OSError):
+            return os.fstat(folder).st_ino, fcntl.ioctl(folder, _FS_IOC_GETVERSION, bytes(8))
+    return None
 
 
 def _digest(values: Any) -> bytes:

@@ -78,9 +78,13 @@ class Lease:
         Left to chance, none of a hundred would ever be alone."""
         silences: dict[str, folders.Silence] = defaultdict(folders.Silence)
         tree, claims, is_next = self._tree, posixpath.dirname(self._key), True
+        began = folders.now()
         while True:
             errands.check_is_wanted()
-            began = folders.now()
+            earlier, began = began, folders.now()
+            if _is_too_long(began - earlier):  # whoever found it silent may yet delete that file
+                self._delete(self._key)
+                self._rename()
             if is_next:
                 self._write()
             names = set(tree.keys(claims))
@@ -102,6 +106,10 @@ class Lease:
                     self._fence_off(join(claims, other), sign)
                     self._delete(join(claims, other))
             errands.wait_for_claim(0.05 + secrets.randbelow(450) / 1000)
+
+    def _rename(self) -> None:
+        self._names.append(secrets.token_hex(8))
+        _in_use.add(self._own)
 
     def _note_late_deletions(self, keys: Iterable[str]) -> None:
         for key in keys:
@@ -161,8 +169,7 @@ class Lease:
         that has not been done once we have a new one, nobody has got in, and nobody now can."""
         if self._renewed is not None and not self._is_lost:
             lapsed, began, self._is_lost = self._own, folders.now(), True
-            self._names.append(secrets.token_hex(8))
-            _in_use.add(self._own)
+            self._rename()
             self._write()
             there = set(self._tree.keys(join(self._folder, LEASES)))
             self._delete(join(self._folder, LEASES, lapsed))
@@ -172,7 +179,7 @@ class Lease:
             raise StoreError(f"our claim on {self._tree.store} could not be renewed in time")
 
     def has_lapsed(self) -> bool:
-        return (renewed := self._renewed) is None or folders.now() - renewed > PATIENCE * 0.75
+        return (renewed := self._renewed) is None or _is_too_long(folders.now() - renewed)
 
     def keep(self) -> None:
         """It raises if the lease has lapsed, and may be another's by now."""
@@ -238,6 +245,10 @@ def refuse_if_deleted_late(folder: str, keys: Iterable[str]) -> None:
     files = {x._tree.name_of(x._late[chunk]) for x in doomed for chunk in chunks & x._late.keys()}
     if files:
         raise _stopped(" and ".join(sorted(files)))
+
+
+def _is_too_long(silence: float) -> bool:
+    return silence > PATIENCE * 0.75
 
 
 def _stopped(lease: str) -> StoreError:

@@ -132,7 +132,7 @@ class MetadataLast(WrapperStore[Any]):
             with contextlib.suppress(FileNotFoundError):
                 now = self.tree.attend(self._identify)
                 pairs = (zip(*x, strict=True) for x in zip(self._identities, now, strict=True))
-                is_marked = all(self.tree.version(key) is not None for key in self._marks)
+                is_marked = identity.has_marks(self.tree, self._marks)
                 if is_marked and all(old in (None, new) for pair in pairs for old, new in pair):
                     return
             raise StoreError(
