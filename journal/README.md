@@ -286,6 +286,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Disks that copied from one another hung the store](bug-disks-deadlock.md)
 - [A forked child could hang on a lock that another thread had held](bug-fork-inherits-a-held-lock.md)
 - [A function that holds a large table hangs the driver](bug-large-table-hung-the-driver.md)
+- [A one-way cut went unreported for as long as the other worker computed](bug-probe-dropped-by-its-listener.md)
 - [Ctrl-C during `to_netcdf` on a busy machine hangs the script](bug-signal-leaves-netcdf-lock-held.md)
 - [Ctrl-C or a handler's `close()` hangs a later call](bug-signals-left-locks-held.md)
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 TICK = 1.0  # seconds between looks at anything that has a deadline
 # A longer gap between two looks means that we were paused, and the rest of it is not counted.
 _LONGEST_GAP = 2 * TICK
-_TCP_RTO_MAX_MS, _SYN_SENT = 44, 2
+_TCP_RTO_MAX_MS, _SYN_SENT, _CLOSE_WAIT = 44, 2, 8
 _LONGEST_WAIT = 120  # seconds, at which the kernel stops doubling
 _BACKING_OFF = struct.Struct("2xBxB3xI")  # of `tcp_info`: retransmissions, doublings, microseconds
 
@@ -156,7 +156,7 @@ class Probe:
     """A connection that carries nothing, to learn whether a machine can still be reached."""
 
     def __init__(self, address: tuple[str, int]) -> None:
-        self._address = address
+        self._address, self._was_answered = address, True
         self._connect()
 
     def retry_in_time(self, deadline: float) -> None:
@@ -166,10 +166,14 @@ class Probe:
         error = self._error or self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         answered = error in (0, errno.ECONNREFUSED, errno.ECONNRESET)
         answered = answered and not is_unanswered(self._sock)
-        if error:
+        # A listener drops a silent caller in time. That shows only that it can reach us.
+        (state,) = self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+        if state != _CLOSE_WAIT:
+            self._was_answered = answered
+        if error or state == _CLOSE_WAIT:
             self._sock.close()
             self._connect()
-        return answered
+        return self._was_answered
 
     def _connect(self) -> None:
         self._sock = socket.socket()

@@ -1,0 +1,33 @@
+"""A probe tells whether a machine can be reached, even if that machine hangs up."""
+
+import socket
+import time
+
+from skerry.net import watchdog
+from tests.support import network
+
+
+def answers_after_a_hang_up(is_cut):
+    """A listener drops a caller who stays silent for too long, as a probe does."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        probe = watchdog.Probe(listener.getsockname())
+        accepted, _ = listener.accept()
+        assert probe.is_answered()
+        if is_cut:
+            network.drop(f"ipproto tcp dport {listener.getsockname()[1]}")
+            while probe.is_answered():
+                time.sleep(0.1)
+        accepted.close()
+        answers = []
+        for _ in range(20):
+            time.sleep(0.1)
+            answers.append(probe.is_answered())
+    assert set(answers) == {not is_cut}, answers
+
+
+def test_a_hang_up_from_beyond_a_one_way_cut_is_no_answer():
+    network.run_isolated(answers_after_a_hang_up, True)
+
+
+def test_a_hang_up_is_no_sign_of_a_cut():
+    network.run_isolated(answers_after_a_hang_up, False)
