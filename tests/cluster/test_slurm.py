@@ -15,6 +15,7 @@ from skerry.cluster.remote.slurm import commands, script
 from skerry.units import GiB
 from tests.support.faults import PROMISE, signal_all
 from tests.support.lab import ALICE, BOB, LOGIN, run_in_lab
+from tests.support.processes import wait_for_end
 from tests.support.slurm import Notebook, Slurm, until
 
 PROGRAM = """
@@ -202,7 +203,7 @@ def the_shell_of_a_pilot_is_the_last_to_be_ended():
     pipeline = passer.parent().parent().children()
     for process in sorted(pipeline, key=lambda x: x != passer.parent()):
         process.terminate()
-    psutil.wait_procs(pipeline, PROMISE)
+    wait_for_end(pipeline, PROMISE)
     time.sleep(1)  # for its remark to arrive
     failure(own)
 

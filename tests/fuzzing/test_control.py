@@ -55,7 +55,10 @@ def test_a_damaged_message_is_never_believed(trials, monkeypatch):
     def check(rng):
         sent = rng.choices(frames, k=2)
         found = list(heard(stream := damaged(b"".join(sent), rng)))
-        assert len(found) <= stream.startswith(sent[0]) + (sent[1] in stream)
+        for message in found:  # Damage may leave a whole message, or a copy of one, but no other.
+            whole = bytes(frame(message))
+            assert whole in sent and stream.startswith(whole)
+            stream = stream[len(whole) :]
 
 
 def test_a_message_of_an_unknown_class_breaks_the_link():

@@ -25,7 +25,6 @@ import time
 from unittest import mock
 
 import numpy as np
-import psutil
 import xarray as xr
 import zarr
 
@@ -33,6 +32,7 @@ import skerry as sk
 from tests.history import functions, jobs, writes
 from tests.history.client import Client
 from tests.history.world import SKERRY, family, send, until
+from tests.support.processes import wait_for_end
 
 ROWS = sk.Shard(0), sk.Shard(0)
 LONG = 360  # rows in a file whose writing lasts long enough for a fault to strike it
@@ -127,7 +127,7 @@ class Guest:
         processes = family(self.process.pid)
         self.process.kill()
         self.process.wait()
-        psutil.wait_procs(processes[1:], 30)
+        wait_for_end(processes[1:], 30)
 
 
 class Analyst(Client):

@@ -26,6 +26,14 @@ def is_alive(pid):
     return False
 
 
+def wait_for_end(processes, seconds):
+    """`psutil.wait_procs` raises for a process that is being reaped just then."""
+    give_up = time.monotonic() + seconds
+    for process in processes:
+        with contextlib.suppress(FileNotFoundError, psutil.TimeoutExpired):
+            process.wait(max(0, give_up - time.monotonic()))
+
+
 def assert_all_end(processes):
     def runs(process):
         return process.is_running() and is_alive(process.pid)

@@ -19,6 +19,7 @@ import reanalysis
 import skerry as sk
 from skerry.cluster.local import LocalLauncher
 from skerry.driver.recovery import lineage, supervisor
+from tests.support.processes import wait_for_end
 from tests.support.programs import assert_same_bits, generate, run
 
 COPIED = (sk.Replicate(), sk.Replicate())
@@ -250,7 +251,7 @@ def test_an_idle_mesh_gives_way_only_while_others_queue(monkeypatch):
         assert psutil.pid_exists(pid)
         with monkeypatch.context() as patch:
             patch.setattr(LocalLauncher, "others_are_queueing", lambda _: True)
-            psutil.wait_procs([psutil.Process(pid)], timeout=60)
+            wait_for_end([psutil.Process(pid)], 60)
         assert not psutil.pid_exists(pid)
         assert (gram @ gram).to_numpy().tobytes() == expected.tobytes()
         assert mesh.recoveries == 0

@@ -32,6 +32,7 @@ from xarray import save_mfdataset  # before xarray has met one of Skerry's array
 import skerry as sk
 from tests.support.cases import Skipped, case, known_bug, main
 from tests.support.clusters import free_ports
+from tests.support.processes import wait_for_end
 
 SKERRY = {"chunked_array_type": "skerry"}
 DIMS = ("time", "x")
@@ -132,7 +133,7 @@ def cluster():
                     with contextlib.suppress(psutil.NoSuchProcess):
                         process.resume()
                 up.terminate()
-                psutil.wait_procs(family, 20)
+                wait_for_end(family, 20)
 
 
 # A plan that is only a plan
