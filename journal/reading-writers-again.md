@@ -8,7 +8,7 @@ Read whole: the writers in `io/formats`, `api/files.py`, `api/adapters/{writing,
 |---|---|
 | A worker that was paused, and given up by a recovery, could write in the new store | [Fixed](bug-paused-worker-reaches-the-new-store.md) |
 | Delayed NetCDF writes lost old files: at exit, in a batch, beside Dask's variables, and over their sources | [Fixed](bug-netcdf-template-outlives-its-failure.md) |
-| A delayed Zarr write filled the store that had replaced its template, as a check of the promises found | [Fixed, but for some object stores](bug-delayed-write-into-a-replaced-store.md) |
+| A delayed Zarr write filled the store that had replaced its template, as a check of the promises found | [Fixed](bug-delayed-write-into-a-replaced-store.md) |
 | Under a Dask `Client`, a delayed NetCDF write hung if a future was dropped meanwhile | [Fixed](bug-delayed-write-deadlocks-a-client.md) |
 | A delayed write went on after a signal had ended `compute()`, as that check found too | [Fixed](bug-delayed-write-goes-on.md) |
 | An open temporary file read as empty, and an append to it was refused | [Fixed](bug-temporary-file-reads-as-empty.md) |

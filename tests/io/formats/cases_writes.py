@@ -80,6 +80,19 @@ def ctrl_c_stops_a_netcdf_write_between_numpy_variables():
 
 
 @known_bug
+@case("lost", seconds=60)
+def a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_template():
+    """Cause: xarray's own writer empties the file and writes in it, which keeps its inode."""
+    options = {"engine": "netcdf4", "format": "NETCDF3_64BIT"}
+    with sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False, **options)
+        dataset(sst=np.zeros((4, 5))).to_netcdf("ocean.nc", **options)
+        with contextlib.suppress(sk.StoreError):
+            later.compute()
+    assert (xr.load_dataset("ocean.nc").sst == 0).all(), "the later write is lost"
+
+
+@known_bug
 @case("hang", seconds=60)
 def a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises():
     """As when one of Lustre's servers of data is down, and that of its metadata is not.

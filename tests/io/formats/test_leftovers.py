@@ -97,6 +97,24 @@ def test_a_new_template_that_has_been_replaced_is_not_said_to_be_filled(mesh, tm
     xr.testing.assert_identical(xr.load_dataset(path), dataset(-OLD))
 
 
+def test_a_file_is_not_taken_for_the_template_whose_number_it_has_been_given(mesh, tmp_path):
+    """xarray closes a template under a Dask `Client`, or when it has many files open."""
+    dataset(OLD).to_netcdf(other := tmp_path / "other.nc")
+    later = ours(OLD).to_netcdf(path := tmp_path / "new.nc", compute=False)
+    with xr.set_options(file_cache_maxsize=1):
+        xr.load_dataset(other)
+    number = path.stat().st_ino
+    path.unlink()
+    for k in range(100):  # the file system gives out the lowest that is free
+        (fresh := tmp_path / str(k)).touch()
+        if fresh.stat().st_ino == number:
+            break
+    dataset(-OLD).to_netcdf(fresh.rename(path))
+    with pytest.raises(sk.StoreError, match="has been replaced"):
+        later.compute()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(-OLD))
+
+
 def test_a_new_template_that_could_not_be_filled_may_be_filled_again(mesh, tmp_path, monkeypatch):
     later = ours(OLD).to_netcdf(path := tmp_path / "new.nc", compute=False)
     with monkeypatch.context() as patch, pytest.raises(TypeError):

@@ -129,8 +129,12 @@ class Template:
         return self._release.alive
 
     def note_version(self) -> None:
+        """It holds the file, or a new one could be given its inode's number."""
         if self.is_unfilled:
-            self._version = _version(self._parent, self._name)
+            before, self._version = self._version, _version(self._parent, self._name)
+            if self._version and not before:
+                held = os.open(self._name, os.O_PATH | os.O_NOFOLLOW, dir_fd=self._parent)
+                self._kept.enter_context(closing(held))
 
     def _is_untouched(self) -> bool:
         return self.is_unfilled and _version(self._parent, self._name) == self._version
