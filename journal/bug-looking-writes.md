@@ -91,7 +91,13 @@ A sixth reading [found these](reading-looking-again.md):
 It also mended work that had run at 212931b. A job may reopen, consolidate, annotate, rename or remove the store that it has only planned, and
 `os.path.exists` in the job's own functions agrees with what was pretended. A small NetCDF input that it makes again goes to a private copy, which it then reads. `np.memmap` with its default mode maps an old file read-only.
 `Dataset` and `File` keep their classes, as only their `__init__` is wrapped; a build of netCDF4 whose class cannot be changed still gets a stand-in.
-A block's own report replaces the last one, under the conditions in docs/explain.md.
+
+A seventh reading found that two of those fixes lost data:
+
+- A file of text that a block wrote in its own lines was taken for its report, and replaced the last one. But `with sk.Mesh(dry_run=dry), open("results.csv", "w")` then
+  emptied the last results, and a list of finished years gained years that were only planned. No narrower rule tells them apart, as the calls are the same. It has been taken out.
+- In `skerry explain`, opening a private copy raised an audit event with the old file's name, which was passed on to the judge as allowed. A C library could then
+  really write or remove any file that Python had pretended to write.
 
 Still open:
 
@@ -124,8 +130,7 @@ refused such a write, and loads the whole library at `import skerry`.
 `open`, those two classes and a dozen functions of `os` are wrapped while a look is open, and the audit hook stays for the life of the process. `os.open`,
 `os.truncate` and `np.memmap` may not write to an old file in a look, nor may a child process. A file that an explanation has opened
 for writing is closed as it ends, and what it has made is gone, unless that was its input.
-A report that a function writes in a block is left out too, with a line in the log: nothing tells it from the job's output.
-A job that is written out in the block's own lines, and notes its progress in a file of text after `mesh.stats()`, really replaces that note.
+A report that a block writes over the last one is left out too, with a line in the log: nothing tells it from the job's output.
 
 What a C library or a pool has put in the look's folder is removed only in pretence.
 
@@ -141,5 +146,5 @@ even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is wri
 `tests/io/formats/cases_files.py`.
 Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
-`a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
+`a_report_that_a_block_writes_replaces_the_last_one`, `a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

@@ -353,9 +353,10 @@ def a_block_that_has_planned_to_replace_a_store_finds_the_new_one():
         assert "salt" in xr.open_zarr("stage.zarr", **SKERRY), "it has found the old one"
 
 
+@known_bug
 @case("promise", seconds=60)
 def a_report_that_a_block_writes_replaces_the_last_one():
-    """It is written by the block's own lines, and not by the job."""
+    """Cause: nothing tells it from the job's output. Fix: a way for the user to say which it is."""
     Path("report.txt").write_text("old")
     with sk.Mesh(1, dry_run=True), open("report.txt", "w") as report:
         report.write("new")

@@ -631,22 +631,21 @@ def planned():
     sk.to_zarr(sk.ones(4), "planned.zarr")
 
 
-def test_a_report_of_a_dry_runs_counts_replaces_the_last_one(folder, caplog):
-    for size in 2, 4:
-        with sk.Mesh(size, dry_run=True) as mesh:
-            shutil.rmtree("out")
-            planned()
-            with open("old.txt", "w") as report:
-                print(size, mesh.stats().bytes_moved, file=report)
-            pd.DataFrame({"size": [size]}).to_csv("old.png", index=False)
-        assert (Path("old.txt").read_text(), *pd.read_csv("old.png")["size"]) == (
-            f"{size} 0\n",
-            size,
-        )
-    assert "old.txt" not in caplog.text and os.path.exists("out/deeper/a.txt")
+def test_a_block_that_only_asks_for_its_counts_does_not_empty_the_last_results(unchanged):
+    with sk.Mesh(2, dry_run=True) as mesh, open("old.txt", "w") as results:
+        print("year,total", file=results)
+        total = sk.ones(4).sum()
+        print(mesh.stats()) if mesh.dry_run else print(1998, float(total), file=results)
 
 
-def test_but_not_a_blocks_note_of_work_that_was_only_planned(unchanged, caplog):
+def test_nor_replace_its_list_of_finished_years(unchanged):
+    with sk.Mesh(2, dry_run=True) as mesh, open("old.txt", "w") as finished:
+        planned()
+        print(1998, file=finished)
+        mesh.stats()
+
+
+def test_nor_a_blocks_note_of_work_that_was_only_planned(unchanged, caplog):
     with sk.Mesh(2, dry_run=True) as mesh:
         planned()
         Path("old.txt").write_text("1998 is done")
@@ -802,6 +801,17 @@ def test_the_command_spares_old_files_from_any_c_library(folder, tmp_path_factor
     """
     said = explain_script(script, tmp_path_factory.mktemp("job"))
     assert contents() == before and "old.db was left as it is" in said
+
+
+def test_even_those_that_python_has_pretended_to_write(unchanged, tmp_path_factory):
+    script = """
+        import ctypes, shutil, pyarrow, pyarrow.parquet
+        open("old.txt", "w").close()
+        assert not ctypes.CDLL(None).unlink(b"old.txt")
+        shutil.copy("old.nc", "old.npy")
+        pyarrow.parquet.write_table(pyarrow.table({"total": [0]}), "old.npy")
+    """
+    explain_script(script, tmp_path_factory.mktemp("job"))
 
 
 def test_but_lets_the_script_use_files_of_its_own(folder, tmp_path_factory):
@@ -980,7 +990,7 @@ def test_an_old_file_is_mapped_for_reading_whatever_the_default(unchanged):
         arrays[0][0] = 1
 
 
-def test_a_report_does_not_replace_what_a_real_job_has_written_since(folder):
+def test_a_block_does_not_replace_what_a_real_job_has_written_since(folder):
     with subprocess.Popen("sh", stdin=PIPE) as real, sk.Mesh(2, dry_run=True):
         Path("old.txt").write_text("report")
         real.communicate(b"printf real > old.txt")
@@ -1023,11 +1033,11 @@ def test_a_forked_child_that_leaves_the_block_does_not_end_it(unchanged):
     subprocess.run([sys.executable, "-c", script], check=True)
 
 
-def test_a_block_that_is_never_left_still_delivers_its_report(folder):
+def test_a_block_that_is_never_left_leaves_no_marker(unchanged):
     script = """if True:
         import pathlib, skerry as sk
         sk.Mesh(2, dry_run=True).__enter__()
-        pathlib.Path("old.txt").write_text("new")
+        sk.to_zarr(sk.ones(4), "planned.zarr")
+        pathlib.Path("done").touch()
     """
     subprocess.run([sys.executable, "-c", script], check=True)
-    assert Path("old.txt").read_text() == "new"

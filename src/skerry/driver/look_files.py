@@ -4,7 +4,6 @@ Nothing that was there before the look is changed or removed. Python's audit eve
 but they can only refuse. So the usual functions are also wrapped, to pretend: `open` gives a
 private copy, and a removal is only noted. New files are really made, as other programs and C
 libraries may have to read them, and an explanation removes them as it ends, but for its input.
-The one exception is a block's `Reports`.
 """
 
 import _io
@@ -67,44 +66,6 @@ _is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own wor
 _vouchers: list[Function] = []  # libc's `open`, if another process is judging this one
 
 
-class Reports:
-    """The old files of text that a dry run's block writes over by its own lines, and not by those
-    of a function that it calls. They replace the last ones as the block ends, if they are known to
-    be true: the block has pretended nothing else, or it had asked for its counts by then."""
-
-    def __init__(self) -> None:
-        self.blocks: list[FrameType] = []  # the code that has each `with`
-        self.is_cut_short = False  # by a read or an error, so that they may be only half written
-        self._has_counts: dict[str, bool] = {}  # by path
-        self._last: dict[str, object] = {}  # the stamps of the last ones, as the block found them
-        self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
-        self._is_counted = False
-
-    def add(self, path: str, mode: str) -> bool:
-        """Returns whether the file that the caller is opening is a report."""
-        if is_report := mode in ("w", "wt") and users_frame() in self.blocks:
-            self._has_counts[path], self._last[path] = self._is_counted, _stamp(path)
-        return is_report
-
-    def watch(self, handle: Any, path: str) -> None:
-        self._handles[handle] = path
-
-    def note_counts(self) -> None:
-        self._is_counted = True
-        self._has_counts.update(dict.fromkeys(self._unfinished(), True))
-
-    def _unfinished(self) -> set[str]:
-        return {path for handle, path in list(self._handles.items()) if not _is_closed(handle)}
-
-    def verdicts(self, is_all_true: bool) -> dict[str, bool]:
-        """Whether each is to replace the last one. It never replaces what has come there since."""
-        barred = self._unfinished() | {x for x, last in self._last.items() if _stamp(x) != last}
-        return {
-            path: (has_counts or is_all_true) and not (self.is_cut_short or path in barred)
-            for path, has_counts in self._has_counts.items()
-        }
-
-
 class Files:
     """One look's record. A path here is absolute, and has no link among its folders."""
 
@@ -117,7 +78,7 @@ class Files:
         self.has_pretended = False  # to write or read an array. What came before that is true.
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
-        self.reports = Reports()
+        self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
         self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
         self._drafts: set[str] = set()  # of those, what it stamps only if that is renamed
@@ -246,8 +207,7 @@ class Files:
         roots = [x for x in list(self.made) if os.path.dirname(x) not in self.made]
         going = {x for x in roots if self.explains and not keeps_all} | self.unwanted
         going |= set() if keeps_all else self._untrue()
-        self.reports.blocks.clear()
-        reports = self.reports.verdicts(not (self.has_pretended or self._warned or self.removed))
+        self.blocks.clear()
         with _unguarded():
             self._close_handles(going)
             for path in _being_written() if going else ():
@@ -259,11 +219,6 @@ class Files:
             for path in sorted(self._parents & self.made.keys(), reverse=True):
                 with contextlib.suppress(OSError):
                     os.rmdir(path)
-            for path, is_true in reports.items():
-                if is_true and path in self._copies and not self.is_removed(path):
-                    shutil.copyfile(self._copies[path], path)
-                else:
-                    self.warn(path)
             if self._folder:
                 shutil.rmtree(self._folder, ignore_errors=True)
 
@@ -454,13 +409,10 @@ class Files:
             return self._watched(call(), path, end_change)
         if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
             raise refusal(path)
-        is_old = not self.explains and os.path.isfile(path) and not self.is_removed(path)
-        is_report = is_old and os.access(path, os.W_OK) and self.reports.add(path, mode)
         with _unguarded():
-            copy = self._copy_for(path, file, mode, is_report)
+            _vouch(copy := self._copy_for(path, file, mode))
             opener = lambda _, flags: os.open(copy, flags, 0o600)  # noqa: E731
             self._handles[handle := call(opener=opener)] = path
-        self.reports.watch(handle, path)
         return handle
 
     def open_in_c(self, original: Function, *args: Any, **kwargs: Any) -> Any:
@@ -494,7 +446,7 @@ class Files:
                 _vouch(database := self._copy_for(path, database, "a"))
         return original(database, *args, **kwargs)
 
-    def _copy_for(self, path: str, file: Any, mode: str, is_report: bool = False) -> str:
+    def _copy_for(self, path: str, file: Any, mode: str) -> str:
         exists = self._exists(path)
         if ("x" in mode and exists) or ("r" in mode and not exists):
             raise _error(errno.EEXIST if exists else errno.ENOENT, file)
@@ -503,7 +455,7 @@ class Files:
         is_kept = exists and "w" not in mode
         if is_kept and os.path.getsize(path) > _MOST_COPIED:
             raise refusal(path)
-        if not (is_report or self.is_removed(path)):
+        if not self.is_removed(path):
             self.warn(path)
         copy = self._new_copy(path)
         return shutil.copyfile(path, copy) if is_kept else copy
@@ -752,7 +704,7 @@ def find(here: "_Here", original: Function, path: Any, *args: Any, **kwargs: Any
     files = here()
     if files and files.pretends and (files.written or files.removed) and not _is_ours.get():
         asker = sys._getframe(2)
-        if asker is users_frame() and asker not in files.reports.blocks:
+        if asker is users_frame() and asker not in files.blocks:
             place = _resolved(path, follow=True) or ""
             if (is_planned := f"{place}/" in files.written) or files.has_gone(place):
                 return is_planned
@@ -789,7 +741,8 @@ def listen(here: _Here) -> None:
             files = None if _is_ours.get() else here()
             if files:
                 files.audit(event, arguments)
-            if _vouchers and event in _LOSSES and (files or _is_ours.get()):
+            # Our own `open` of a private copy raises an event that names the file which it spares.
+            if _vouchers and event in _LOSSES and (files or (_is_ours.get() and event != "open")):
                 for name, folder in _EVENTS[event]:
                     _vouch(arguments[name], None if folder is None else arguments[folder], event)
 
@@ -874,12 +827,6 @@ def _forget_numbers(group: Any) -> None:
             type(part)._grpid.__set__(part, -1)
         for inner in group.groups.values():
             _forget_numbers(inner)
-
-
-def _is_closed(handle: Any) -> bool:
-    with contextlib.suppress(Exception):
-        return handle.closed is True
-    return False
 
 
 def _is_importing() -> bool:

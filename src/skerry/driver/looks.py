@@ -167,7 +167,7 @@ def enter(mesh: "Mesh") -> None:
         except BaseException:  # such as Ctrl-C
             _finish(look)
             raise
-        look.files.reports.blocks += filter(None, [look_files.users_frame()])
+        look.files.blocks += filter(None, [look_files.users_frame()])
     elif not look and (outer := here()):
         outer.made.clear()  # A real job may now put its output there.
         outer.files.forget_own()
@@ -180,20 +180,7 @@ def leave(mesh: "Mesh") -> None:
     if mesh.dry_run:  # a block may end in another context than it began in
         candidates = (*innermost, *reversed(_open))
         if look := next((x for x in candidates if x in _open and x and x.mesh is mesh), None):
-            look.files.reports.is_cut_short |= sys.exception() is not None
             _finish(look)
-
-
-def note_read() -> None:
-    """A dry run has been asked for values, so its block goes on otherwise than a real one would."""
-    if look := here():
-        look.files.reports.is_cut_short = True
-
-
-def note_counts() -> None:
-    """A dry run has been asked for its counts."""
-    if look := here():
-        look.files.reports.note_counts()
 
 
 @contextlib.contextmanager
@@ -573,7 +560,7 @@ def _after_fork() -> None:
 
 
 def _finish_blocks() -> None:
-    """One that was entered and never left would say nothing of its reports."""
+    """One that was entered and never left would leave its templates and markers behind."""
     for look in reversed([look for look in _open if look.kind == "block"]):
         _finish(look)
 

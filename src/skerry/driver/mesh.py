@@ -303,7 +303,6 @@ class Mesh:
             program.begin(sites.site_of(sys._getframe()))
             program.compute_all()
             if self.dry_run:
-                looks.note_counts()
                 ledger, nbytes = program.ledger, program.graph.nbytes
                 traffic = ledger.decoded, ledger.spilled
                 return Stats(ledger.moved, ledger.peak, nbytes, *traffic, ledger.bounds > 0)

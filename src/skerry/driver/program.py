@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 import cloudpickle
 
 from skerry.cluster.session import Payload
-from skerry.driver import hooks, interrupts, looks, residency, sites
+from skerry.driver import hooks, interrupts, residency, sites
 from skerry.driver.graph import Graph, Node, Value, ancestors, extract, next_serial, quietest_cut
 from skerry.driver.ledger import Ledger
 from skerry.driver.passes import batch as passes
@@ -316,7 +316,6 @@ class Program:
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
         if self.session is None:
-            looks.note_read()
             raise PlanError("a dry run has no values to read; leave out dry_run=True to compute")
 
         def attempt() -> tuple[Replies, list[Value]]:
