@@ -300,7 +300,11 @@ def test_a_child_process_spares_them_too(mesh, unchanged):
     assert "would really change" in ends[0].stderr
 
 
-def test_a_program_that_starts_after_a_look_is_not_marked(mesh, folder):
+@pytest.mark.parametrize("is_watched", [True, False])
+def test_a_program_that_starts_after_a_look_is_not_marked(mesh, folder, monkeypatch, is_watched):
+    """Where programs cannot be watched, the caller's own thread starts them, and has the mark."""
+    if not is_watched:
+        monkeypatch.setattr("skerry.driver.look_programs._IS_POSSIBLE", False)
     explained(lambda: os.system("true"))
     subprocess.run([sys.executable, "-c", "import skerry; open('old.txt', 'w')"], check=True)
 
@@ -805,9 +809,11 @@ def test_the_command_spares_old_files_from_any_c_library(folder, tmp_path_factor
 
 def test_even_those_that_python_has_pretended_to_write(unchanged, tmp_path_factory):
     script = """
-        import ctypes, shutil, pyarrow, pyarrow.parquet
+        import ctypes, shutil, tempfile, pyarrow, pyarrow.parquet
         open("old.txt", "w").close()
         assert not ctypes.CDLL(None).unlink(b"old.txt")
+        tempfile.TemporaryFile(dir="out/deeper").close()
+        ctypes.CDLL(None).rename(b"out/deeper", b"elsewhere")
         shutil.copy("old.nc", "old.npy")
         pyarrow.parquet.write_table(pyarrow.table({"total": [0]}), "old.npy")
     """
@@ -1041,3 +1047,74 @@ def test_a_block_that_is_never_left_leaves_no_marker(unchanged):
         pathlib.Path("done").touch()
     """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def begun_again_and_added_to():
+    Path("old.txt").write_text("year\n")
+    os.remove("old.npy")
+    for name in "old.txt", "old.npy":
+        with open(name, "a") as table:
+            table.write("1998\n")
+    assert Path("old.txt").read_text() == "year\n1998\n"
+
+
+def by_a_shell():
+    script = "echo year > old.txt; rm old.npy; echo 1998 | tee -a old.txt old.npy"
+    subprocess.run(script, shell=True, check=True)
+
+
+def rewritten_in_place():
+    with open("old.txt", "a+") as state:
+        state.truncate(0)
+        state.write("new")
+    subprocess.run([sys.executable, "-c", "open('old.npy', 'a+').truncate(0)"], check=True)
+
+
+def emptied():
+    with open("old.txt", "a") as file, pytest.raises(sk.PlanError, match="would really change"):
+        file.truncate(0)
+
+
+@pytest.mark.parametrize("job", [begun_again_and_added_to, by_a_shell, rewritten_in_place, emptied])
+def test_a_block_that_may_add_to_a_file_does_no_more_to_it(unchanged, job):
+    in_a_block(job)
+
+
+def test_a_real_mesh_in_a_block_finds_no_folder_for_a_store_that_was_only_planned(unchanged):
+    with sk.Mesh(2, dry_run=True):
+        ours().to_zarr("new/stage.zarr")
+        os.system("true")
+        with sk.Mesh(1):
+            assert not os.path.exists("new")
+
+
+def test_a_daemon_thread_writes_no_zeros_over_an_old_file_after_a_look(mesh, unchanged):
+    has_ended, threads = threading.Event(), []
+
+    def write(values):
+        has_ended.wait(60)
+        with contextlib.suppress(sk.PlanError):
+            np.save("old.npy", values)
+
+    def job():
+        threads.append(threading.Thread(target=write, args=[sk.ones(4).to_numpy()], daemon=True))
+        threads[0].start()
+
+    explained(job)
+    has_ended.set()
+    threads[0].join()
+
+
+def test_an_explanation_is_not_printed_to_the_file_that_its_job_prints_to(mesh, unchanged, capsys):
+    with contextlib.redirect_stdout(sys.stdout):
+        sk.explain(lambda: setattr(sys, "stdout", open("old.txt", "w")))  # noqa: SIM115
+        sys.stdout.close()
+    assert "operations" in capsys.readouterr().out
+
+
+def test_a_block_keeps_a_folder_that_it_asked_for_though_a_planned_store_had_made_it(folder):
+    with sk.Mesh(2, dry_run=True):
+        ours().to_zarr("new/stage.zarr")
+        os.system("true")
+        os.makedirs("new", exist_ok=True)
+    assert os.listdir("new") == []

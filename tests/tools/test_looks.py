@@ -381,6 +381,21 @@ def test_but_not_change_what_a_real_job_has_put_there_since(tmp_path):
     np.testing.assert_array_equal(xr.open_zarr(tmp_path / "within", chunks=None).sst, DATA)
 
 
+def test_nor_what_it_had_itself_made_before_a_real_job_wrote_there(tmp_path):
+    """Each of these has only one guard, whereas a store in a folder has three."""
+    store, note = {}, tmp_path / "note.txt"
+    with sk.Mesh(2, dry_run=True):
+        dataset(0 * DATA).to_zarr(store)
+        note.write_text("imagined")
+        with sk.Mesh(1):
+            dataset(DATA).to_zarr(store, mode="a")
+            note.write_text("real")
+        dataset(-DATA).to_zarr(store, mode="a")
+        note.write_text("imagined")
+    np.testing.assert_array_equal(xr.open_zarr(store, chunks=None).sst, DATA)
+    assert note.read_text() == "real"
+
+
 @pytest.mark.filterwarnings("ignore:Duplicate name")
 @pytest.mark.parametrize("look", [in_a_block, explained])
 def test_a_template_spares_a_zip_file(mesh, tmp_path, look):

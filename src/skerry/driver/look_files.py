@@ -188,7 +188,11 @@ class Files:
             _log.warning("skerry: %s was left as it is, since this %s%s", place, self.why, more)
 
     def forget_own(self) -> None:
-        """A real job may now put its output there."""
+        """A real job may now put its output there, and must not take an empty folder for that."""
+        for path in sorted((self.unwanted | self._parents) & self.made.keys(), reverse=True):
+            if self.pretends:  # or else the look has ended, and this is another's folder
+                with _unguarded(), contextlib.suppress(OSError):
+                    os.rmdir(path)
         self.made.clear()
         self.written.clear()
         self._emptied.clear()
@@ -316,12 +320,17 @@ class Files:
     def _copy_for_program(self, path: str, flags: int) -> str | None:
         """None if it may open the file itself."""
         writes = flags & (os.O_ACCMODE | os.O_TRUNC)
-        adds = flags & os.O_APPEND and not (flags & os.O_TRUNC or self.explains)
+        adds = flags & os.O_APPEND and writes == os.O_WRONLY and self._may_add_to(path)
         if (os.path.lexists(path) and (adds or not writes)) or self._may_write(path):
             return None
         self._check_pretends(path)
         mode = "w" if flags & os.O_TRUNC else "a" if flags & os.O_CREAT else "r"
         return self._copy_for(path, path, "x" if flags & os.O_EXCL else mode)
+
+    def _may_add_to(self, path: str) -> bool:
+        """A block makes up no values, and this may be its table of sizes. But what follows a
+        pretended write or removal does not belong after the old lines."""
+        return not (self.explains or path in self._copies or self.is_removed(path))
 
     def _check_pretends(self, path: str) -> None:
         if not self.pretends:
@@ -401,9 +410,12 @@ class Files:
                 raise _error(errno.ENOENT, file)
             self._note_read(path)
             return call()
-        if not is_read and "a" in mode and not self.explains and os.path.isfile(path):
-            with _unguarded():  # A block makes up no values, and this may be its table of sizes.
-                return call()
+        if "a" in mode and "+" not in mode and self._may_add_to(path) and os.path.isfile(path):
+            with _unguarded():
+                handle = call()
+            if self.is_spared(path):
+                handle.truncate = functools.partial(_refuse, path)
+            return handle
         if not is_read and self._may_write(path):
             end_change = self.begin_change(path)
             return self._watched(call(), path, end_change)
@@ -523,6 +535,8 @@ class Files:
         return None
 
     def mkdir(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
+        if self._parents:  # The job wants these for itself too.
+            self._parents.difference_update(_upwards(_resolved(path, kwargs.get("dir_fd")) or ""))
         if not (place := self._spared(path, kwargs.get("dir_fd"))) or self._exists(place):
             return original(path, *args, **kwargs)
         return self._remade.add(place)
@@ -627,6 +641,10 @@ def refusal(path: str) -> PlanError:
         f"this would really change {path} during a dry run or sk.explain. Do it outside them, or "
         f"open the file only for reading"
     )
+
+
+def _refuse(path: str, *_: object) -> None:
+    raise refusal(path)
 
 
 class Wrapper:
@@ -758,7 +776,9 @@ def _vouch(path: Any, folder: int | None = None, event: str = "open") -> None:
     """Tell the process that judges this one that the look's own record allows a change. The message
     is a harmless call that the kernel shows it. A pipe would not do, as a job may close it."""
     name = _vouchers and _resolved(path, folder, follow=event in ("open", "os.truncate"))
-    if name and (descriptor := _vouchers[0](os.fsencode(name), _VOUCHING | os.O_CLOEXEC)) >= 0:
+    if not name or (event == "open" and os.path.isdir(name)):  # as `tempfile` names its folder
+        return
+    if (descriptor := _vouchers[0](os.fsencode(name), _VOUCHING | os.O_CLOEXEC)) >= 0:
         os.close(descriptor)
 
 

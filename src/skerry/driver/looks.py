@@ -127,7 +127,8 @@ def _from_parent() -> Look | None:
 # This context's looks, innermost last. A real mesh's block within a dry run's is None.
 _entered: ContextVar[tuple[Look | None, ...]] = ContextVar("looks", default=())
 # Whether this code is still the look's work once that has ended: a pool's task, a forked process,
-# or a thread that is not a daemon. It may then change no old file.
+# or a thread that is not a daemon. It may then change no old file, and nor may a daemon if the look
+# has made up zeros.
 _is_errand: ContextVar[bool] = ContextVar("is_errand", default=False)
 _of_process = _from_parent()
 _open: list[Look] = []
@@ -146,7 +147,8 @@ def here() -> Look | None:
 
 
 def _files_here() -> look_files.Files | None:
-    if not ((look := here()) and (look.is_inherited or look.is_open or _is_errand.get())):
+    look = here()
+    if not (look and (look.is_inherited or look.is_open or _is_errand.get() or look.made_up)):
         return None
     if look.is_open or look.owns_files:  # or else an outer look shares them, and may be open
         look.files.pretends = look.is_open

@@ -64,7 +64,7 @@ def explain(
     >>> plan.bytes_moved
     0
     """
-    real = program_for(arrays, {})
+    real, screen = program_for(arrays, {}), sys.stdout  # The job may point that at a file.
     with looks.explaining("function") as look:
         run = _Run(look, past_reads)
         try:
@@ -72,7 +72,7 @@ def explain(
         finally:
             run.end()
     if show:
-        print(explanation)
+        print(explanation, file=screen)
     return explanation
 
 
