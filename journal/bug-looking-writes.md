@@ -97,7 +97,15 @@ A seventh reading found that two of those fixes lost data:
 - A file of text that a block wrote in its own lines was taken for its report, and replaced the last one. But `with sk.Mesh(dry_run=dry), open("results.csv", "w")` then
   emptied the last results, and a list of finished years gained years that were only planned. No narrower rule tells them apart, as the calls are the same. It has been taken out.
 - In `skerry explain`, opening a private copy raised an audit event with the old file's name, which was passed on to the judge as allowed. A C library could then
-  really write or remove any file that Python had pretended to write.
+  really write or remove any file that Python had pretended to write, or rename a folder in which `tempfile` had made one.
+
+It found these too:
+
+- A look closed its NetCDF files as it ended, even those that were closed already. netCDF4 then closed whichever file had that number, and a real job's
+  dataset went on to give the values of the next file to be opened.
+- A block's leave to append let it empty a file, by `"a+"` or `truncate`, and add rows to an old table whose header it had only pretended to write again.
+- A real mesh within a block found the empty folder of a planned store, which then stayed. And a block removed a parent of that, though the job had asked for it.
+- A daemon thread wrote made-up zeros over an old file after the look. `sk.explain` printed its table into an old file at which the job had pointed `sys.stdout`.
 
 Still open:
 
@@ -111,8 +119,12 @@ Still open:
   order, a shell that is given a command after the look, and ask for opposite outcomes. The one that loses no data was chosen. Pools of
   `concurrent.futures`, `multiprocessing` and joblib are not affected, since the look goes with each task.
 - Programs are unwatched before Linux 5.9, and outside `skerry explain` if `os.exec*`, Ray, a C library or a spawned child that has not imported Skerry starts them.
-  Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. Changes of modes and times are real.
-- New files of a block, of a child process, of a C library, of an import and of `tempfile` stay.
+  Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. It lets through
+  those of a process that has made itself undumpable, though Python's own writers still pretend there. If it is killed, the script's writes fail. Changes of modes and times are real.
+- **Notes of work that was only planned.** New files of a block, of a child process, of a C library, of an import and of `tempfile` stay, and a block really appends. A job that
+  resumes from such notes skips work. A block's table of sizes is made by the same calls in the same order. Telling them apart by whose lines make the calls was tried for reports, and lost data.
+- **A look that is killed** leaves all its new files, and a planned store's empty folder if it had started a program. Another job can see those while it runs, too.
+- **A daemon thread** that a look has started may be a server for real jobs, and so can change old files afterwards, unless the look made up zeros.
 - **A file that was open for writing before the look** is really written to, with zeros under `past_reads`. A write to a mapping makes no call that could be held, and
   swapping descriptors for copies would swallow the writes of real threads and logs, as descriptors belong to the whole process.
 - A real run that has cached the name of a folder that its explanation made finds it gone. Keeping it would break the promise that an explanation leaves nothing.
@@ -132,6 +144,8 @@ refused such a write, and loads the whole library at `import skerry`.
 for writing is closed as it ends, and what it has made is gone, unless that was its input.
 A report that a block writes over the last one is left out too, with a line in the log: nothing tells it from the job's output.
 
+In a block, a file that is opened with `"a+"` is a private copy, and `truncate` on an old one that is opened with `"a"` is refused.
+
 What a C library or a pool has put in the look's folder is removed only in pretence.
 
 A helper that a look starts, and that a real job goes on using, gets `EROFS` for old files. A look cannot fetch its input by `scp` or `aws`.
@@ -146,5 +160,7 @@ even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is wri
 `tests/io/formats/cases_files.py`.
 Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
-`a_report_that_a_block_writes_replaces_the_last_one`, `a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
+`a_block_adds_no_planned_year_to_the_list_of_finished_ones`, `a_look_that_is_killed_leaves_nothing_that_seems_to_be_output`,
+`a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
+`a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

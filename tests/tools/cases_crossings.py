@@ -333,6 +333,53 @@ def a_file_that_was_open_before_a_look_gets_no_zeros():
 
 
 @known_bug
+@case("lost", seconds=60)
+def a_block_adds_no_planned_year_to_the_list_of_finished_ones():
+    """Cause: a block may add to a file, for its table of sizes. Fix: a way to say which it is."""
+    Path("done.txt").write_text("1997\n")
+    with sk.Mesh(1, dry_run=True):
+        sk.to_zarr(sk.ones(4), "1998.zarr")
+        with open("done.txt", "a") as done:
+            print(1998, file=done)
+    assert Path("done.txt").read_text() == "1997\n", "the real job will skip that year"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_look_that_is_killed_leaves_nothing_that_seems_to_be_output():
+    """Cause: new files are real until a look ends, as is a planned store's folder once a program
+    has been started. Fix: none, since other programs must be able to see them."""
+    script = """if True:
+        import os, skerry as sk, xarray as xr
+        with sk.Mesh(1, dry_run=True):
+            xr.Dataset({"sst": ("x", sk.ones(4))}).to_zarr("out.zarr")
+            os.system("true")
+            os.kill(os.getpid(), 9)
+    """
+    python("-c", script)
+    assert not os.path.exists("out.zarr"), "the real job will take it for its output"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing():
+    """Cause: it is taken for a server, which may do real work. Fix: none can serve both."""
+    Path("old.txt").write_text("old")
+    has_ended = threading.Event()
+
+    def remove():
+        with contextlib.suppress(*REFUSALS):
+            has_ended.wait(60)
+            os.remove("old.txt")
+
+    with sk.Mesh(1, dry_run=True):
+        (thread := threading.Thread(target=remove, daemon=True)).start()
+    has_ended.set()
+    thread.join()
+    assert os.path.exists("old.txt"), "the last output has gone"
+
+
+@known_bug
 @case("promise", seconds=60)
 def a_folder_that_an_explained_job_remembers_is_there_for_the_real_run():
     """Cause: an explanation removes what it has made. Fix: none that leaves nothing behind."""

@@ -1118,3 +1118,14 @@ def test_a_block_keeps_a_folder_that_it_asked_for_though_a_planned_store_had_mad
         os.system("true")
         os.makedirs("new", exist_ok=True)
     assert os.listdir("new") == []
+
+
+def test_a_look_does_not_close_the_file_that_has_got_a_closed_ones_number(folder):
+    for name, factor in ("a.nc", 1), ("b.nc", 2):
+        (DATASET * factor).to_netcdf(name)
+    with sk.Mesh(2, dry_run=True):
+        with netCDF4.Dataset("old.nc", "a") as closed:
+            closed.title = "new"
+        first = xr.open_dataset("a.nc")
+    with first, xr.open_dataset("b.nc"):
+        assert first.equals(DATASET)

@@ -235,7 +235,9 @@ class Files:
                     _go_on_in(path, handle)
             elif path in self._copies or not going.isdisjoint(_upwards(path)):
                 with contextlib.suppress(Exception):
-                    handle.close()
+                    # netCDF4 would close whichever file has since been given a closed one's number.
+                    if not hasattr(type(handle), "isopen") or handle.isopen():
+                        handle.close()
                     _forget_numbers(handle)
 
     def _untrue(self) -> set[str]:
