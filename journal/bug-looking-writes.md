@@ -101,6 +101,8 @@ A seventh reading found that two of those fixes lost data:
 
 It found these too:
 
+- joblib really ran all but its first few tasks, twice as many as it has workers. It hands out the rest in callbacks, which a pool's own thread makes, and that
+  belongs to no look. Callbacks now take the look with them, as does a generator that is given to a pool of `multiprocessing`.
 - A look closed its NetCDF files as it ended, even those that were closed already. netCDF4 then closed whichever file had that number, and a real job's
   dataset went on to give the values of the next file to be opened.
 - A block's leave to append let it empty a file, by `"a+"` or `truncate`, and add rows to an old table whose header it had only pretended to write again.
@@ -124,7 +126,9 @@ Still open:
 - **Notes of work that was only planned.** New files of a block, of a child process, of a C library, of an import and of `tempfile` stay, and a block really appends. A job that
   resumes from such notes skips work. A block's table of sizes is made by the same calls in the same order. Telling them apart by whose lines make the calls was tried for reports, and lost data.
 - **A look that is killed** leaves all its new files, and a planned store's empty folder if it had started a program. Another job can see those while it runs, too.
-- **A daemon thread** that a look has started may be a server for real jobs, and so can change old files afterwards, unless the look made up zeros.
+- **A daemon thread** that a look has started may be a server for real jobs, and so can change old files afterwards, unless the look made up zeros. So can
+  an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as is a pool's initialiser outside `skerry explain`.
+- **What is made from a private copy's handle**, such as a mapping, a duplicate descriptor or an h5py dataset whose `File` was dropped, goes on writing to that copy after the look.
 - **A file that was open for writing before the look** is really written to, with zeros under `past_reads`. A write to a mapping makes no call that could be held, and
   swapping descriptors for copies would swallow the writes of real threads and logs, as descriptors belong to the whole process.
 - A real run that has cached the name of a folder that its explanation made finds it gone. Keeping it would break the promise that an explanation leaves nothing.
@@ -133,7 +137,7 @@ Still open:
 ## Cost
 
 New refusals: writing or changing a real array inside a dry run's block, and writing a dry run's
-array outside one. While a look is open, `Thread.start` and the pools' `submit` are wrapped, and
+array outside one. While a look is open, `Thread.start`, the pools' `submit` and `add_done_callback` are wrapped, and
 `SKERRY_LOOKING` is set for child processes. xarray stays wrapped after a look. In a dry run's block, NumPy's
 data no longer replaces or changes a file through xarray: a table that an earlier block began is left
 as it is, with a line in the log. A process that was started during a look, even by another thread, is
@@ -162,5 +166,5 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
 `a_block_adds_no_planned_year_to_the_list_of_finished_ones`, `a_look_that_is_killed_leaves_nothing_that_seems_to_be_output`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
-`a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
+`a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write`, `a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

@@ -16,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+import h5py
 import numpy as np
 import xarray as xr
 from netCDF4 import Dataset
@@ -377,6 +378,21 @@ def a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing():
     has_ended.set()
     thread.join()
     assert os.path.exists("old.txt"), "the last output has gone"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
+    """Cause: a look closes the handles that it gave out, but not what has been made from one that
+    has gone. Fix: none for a mapping, and keeping each handle would keep a dropped file open."""
+    with h5py.File("old.h5", "w") as file:
+        file["sst"] = np.zeros(4)
+    with sk.Mesh(1, dry_run=True):
+        sst = h5py.File("old.h5", "a")["sst"]
+    with contextlib.suppress(*REFUSALS, OSError, RuntimeError):
+        sst[:] = 7
+        sst.file.close()
+        assert h5py.File("old.h5")["sst"][0] == 7, "the write returned, but is not there"
 
 
 @known_bug

@@ -5,7 +5,7 @@ import contextlib
 import ctypes
 import functools
 import logging
-import multiprocessing
+import multiprocessing.pool
 import os
 import pickle
 import select
@@ -1129,3 +1129,44 @@ def test_a_look_does_not_close_the_file_that_has_got_a_closed_ones_number(folder
         first = xr.open_dataset("a.nc")
     with first, xr.open_dataset("b.nc"):
         assert first.equals(DATASET)
+
+
+def remove_slowly(path):
+    """It is slow, so that the pool's own thread makes the callback."""
+    time.sleep(0.02)
+    os.remove(path)
+
+
+def by_joblib(backend, paths):
+    joblib.Parallel(2, backend=backend)(joblib.delayed(remove_slowly)(path) for path in paths)
+
+
+def by_a_futures_callback(paths):
+    is_added = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(is_added.wait, 60).add_done_callback(lambda _: remove_slowly(paths[0]))
+        is_added.set()
+
+
+def by_a_pools_callbacks_and_generators(paths):
+    with multiprocessing.pool.ThreadPool(1) as pool:
+        pool.apply_async(str, paths[:1], callback=remove_slowly).wait()
+        pool.apply_async(int, ["x"], {}, None, lambda _: remove_slowly(paths[1])).wait()
+        pool.map_async(str, paths[2:3], callback=lambda done: remove_slowly(*done)).wait()
+        for method, path in zip((pool.map, pool.imap), paths[3:], strict=False):
+            assert list(method(str, map(remove_slowly, [path]))) == ["None"]
+
+
+LATER_TASKS = {x: functools.partial(by_joblib, x) for x in ("loky", "threading", "multiprocessing")}
+LATER_TASKS |= {x.__name__: x for x in (by_a_futures_callback, by_a_pools_callbacks_and_generators)}
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("way", LATER_TASKS)
+def test_what_a_pools_own_thread_does_for_a_look_is_within_it(mesh, tmp_path, look, way):
+    """That thread hands out all but joblib's first few tasks."""
+    for path in (paths := [tmp_path / str(k) for k in range(16)]):
+        path.write_text("old")
+    look(lambda: LATER_TASKS[way](paths))
+    assert [path.name for path in paths if not path.exists()] == []

@@ -9,6 +9,7 @@ returns outside a look has really happened. Other packages' writers are left to 
 import atexit
 import contextlib
 import functools
+import inspect
 import io
 import mmap
 import os
@@ -17,6 +18,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextvars import ContextVar, copy_context
 from importlib import import_module
 from importlib.machinery import SourceFileLoader
@@ -273,6 +275,7 @@ def _begin(look: Look) -> None:
         _open.append(look)
         _tell_children()
         _wrap(threading.Thread, "start", _start)
+        _wrap(Future, "add_done_callback", _calling_back)
         for module, _, _ in _POOLS:
             if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
@@ -496,7 +499,26 @@ def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: An
             args = functools.partial(run, args[0]), *args[1:]
         else:  # `multiprocessing` also takes it by name
             kwargs["func"] = functools.partial(run, kwargs["func"])
+        if original.__name__ != "submit":  # A thread of the pool's calls and reads these.
+            call = inspect.signature(original).bind(pool, *args, **kwargs)
+            for name, given in call.arguments.items():
+                if name.endswith("callback") and given:
+                    call.arguments[name] = functools.partial(_run, look, [], given)
+                elif name == "iterable" and isinstance(given, Iterator):
+                    call.arguments[name] = _drawn_within(look, given)
+            args, kwargs = call.args[1:], call.kwargs
     return _starting_workers(original, pool, *args, **kwargs)
+
+
+def _calling_back(original: Callable[..., None], future: Any, fn: Callable[..., Any]) -> None:
+    """The look goes with a callback too. joblib hands out all but its first tasks in one."""
+    original(future, functools.partial(_run, look, [], fn) if (look := here()) else fn)
+
+
+def _drawn_within(look: Look, items: Iterator[Any]) -> Iterator[Any]:
+    end = object()
+    while (item := _run(look, [], next, items, end)) is not end:
+        yield item
 
 
 def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
