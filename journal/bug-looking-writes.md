@@ -103,6 +103,7 @@ It found these too:
 
 - joblib really ran all but its first few tasks, twice as many as it has workers. It hands out the rest in callbacks, which a pool's own thread makes, and that
   belongs to no look. Callbacks now take the look with them, as does a generator that is given to a pool of `multiprocessing`.
+- `executor.map(os.system, commands)` and `delayed(os.system)` really ran their commands, since the pool's process unpickled the bare function before its look began.
 - A look closed its NetCDF files as it ended, even those that were closed already. netCDF4 then closed whichever file had that number, and a real job's
   dataset went on to give the values of the next file to be opened.
 - A block's leave to append let it empty a file, by `"a+"` or `truncate`, and add rows to an old table whose header it had only pretended to write again.
@@ -127,7 +128,7 @@ Still open:
   resumes from such notes skips work. A block's table of sizes is made by the same calls in the same order. Telling them apart by whose lines make the calls was tried for reports, and lost data.
 - **A look that is killed** leaves all its new files, and a planned store's empty folder if it had started a program. Another job can see those while it runs, too.
 - **A daemon thread** that a look has started may be a server for real jobs, and so can change old files afterwards, unless the look made up zeros. So can
-  an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as is a pool's initialiser outside `skerry explain`.
+  an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as are a pool's initialiser and the job's `atexit` functions outside `skerry explain`.
 - **What is made from a private copy's handle**, such as a mapping, a duplicate descriptor or an h5py dataset whose `File` was dropped, goes on writing to that copy after the look.
 - **A file that was open for writing before the look** is really written to, with zeros under `past_reads`. A write to a mapping makes no call that could be held, and
   swapping descriptors for copies would swallow the writes of real threads and logs, as descriptors belong to the whole process.

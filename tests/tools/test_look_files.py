@@ -18,7 +18,7 @@ import tempfile
 import textwrap
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from os import remove, system
 from pathlib import Path
 from subprocess import PIPE
@@ -1170,3 +1170,14 @@ def test_what_a_pools_own_thread_does_for_a_look_is_within_it(mesh, tmp_path, lo
         path.write_text("old")
     look(lambda: LATER_TASKS[way](paths))
     assert [path.name for path in paths if not path.exists()] == []
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_os_system_is_watched_however_deep_it_lies_in_a_pools_task(unchanged):
+    with ProcessPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        with sk.Mesh(2, dry_run=True):
+            assert list(pool.map(os.system, [f"rm {os.path.abspath('old.txt')}"])) == [0]
+            command = joblib.delayed(os.system)(f"rm {os.path.abspath('old.npy')}")
+            assert joblib.Parallel(2)([command]) == [0]
+    assert os.system is system

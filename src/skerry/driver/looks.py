@@ -317,9 +317,10 @@ def _guard_files_and_programs() -> None:
         if name in getattr(owner, "__dict__", ()):
             _wrap(owner, name, functools.partial(_checking, check))
     _wrap(subprocess.Popen, "__init__", _start_program)
-    if (os, "system") not in _originals:
-        _wrap(os, "system", _watching)
-        unaudited.append(os.system)
+    if (os, "system") not in _originals and os.system is not _system:
+        _originals[os, "system"] = vars(_system)["__wrapped__"] = os.system
+        os.system = _system
+        unaudited.append(_system)
     _wrap_imported(unaudited)
     for name in ("posix_spawn", "posix_spawnp"):
         _wrap(os, name, _spawning)
@@ -422,7 +423,7 @@ def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
         def wrapped(*args: Any, **kwargs: Any) -> Any:
             return wrapper(original, *args, **kwargs)
 
-        if isinstance(owner, ModuleType):  # or `os.system` would not pickle
+        if isinstance(owner, ModuleType):  # or it would not pickle
             wrapped.__module__ = owner.__name__
         setattr(owner, name, wrapped)
 
@@ -478,6 +479,12 @@ def _watching(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         return call()
     files.make_folders()
     return look.launcher.run(call)
+
+
+@functools.wraps(os.system, assigned=["__doc__"])
+def _system(command: Any) -> Any:
+    """It has a name of its own, or a pool's process would unpickle the bare function."""
+    return _watching(vars(_system)["__wrapped__"], command)
 
 
 def _marking(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -568,7 +575,7 @@ def _run(
 
 
 def _guarded(task: Callable[..., Any]) -> Callable[..., Any]:
-    """A task was unpickled before its look began, and so may be the bare `os.system`."""
+    """A task may have been made before its look began, and so be the bare `os.system`."""
     if type(task) is functools.partial:
         return functools.partial(_guarded(task.func), *task.args, **task.keywords)
     return os.system if task is _originals.get((os, "system")) else task
