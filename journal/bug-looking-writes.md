@@ -167,5 +167,6 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
 `a_block_adds_no_planned_year_to_the_list_of_finished_ones`, `a_look_that_is_killed_leaves_nothing_that_seems_to_be_output`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
+`a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look`,
 `a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write`, `a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

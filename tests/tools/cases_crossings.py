@@ -396,6 +396,24 @@ def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
 
 
 @known_bug
+@case("lost", seconds=60)
+def a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look():
+    """Cause: the pool, or what is to be tidied up, may go on to serve a real job. Fix: none can
+    serve both. `skerry explain`, which no real job follows, stops these."""
+    script = """if True:
+        import atexit, os, skerry as sk
+        from concurrent.futures import ThreadPoolExecutor
+        with sk.Mesh(1, dry_run=True):
+            atexit.register(os.remove, "a")
+            ThreadPoolExecutor(initializer=os.remove, initargs=["b"]).submit(int).result()
+    """
+    for name in "ab":
+        Path(name).write_text("old")
+    python("-c", script)
+    assert all(map(os.path.exists, "ab")), "the last output has gone"
+
+
+@known_bug
 @case("promise", seconds=60)
 def a_folder_that_an_explained_job_remembers_is_there_for_the_real_run():
     """Cause: an explanation removes what it has made. Fix: none that leaves nothing behind."""
