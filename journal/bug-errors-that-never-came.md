@@ -25,8 +25,10 @@ A context manager counts too: a generator by the handlers around its `yield`, an
 itself is looked at, so it may have come as an argument or be on an `ExitStack`. One that cannot be found is taken to catch everything.
 
 A handler around the opening of the mesh counts like any other, unless it takes every error only to raise it again, to exit, or to call
-`sys.excepthook`. The script then takes no other branch than it would with no handler. Keeping each result's verdict until the mesh closed was
+`sys.excepthook`, and has no `return`, `continue` or `break`. The script then takes no other branch than it would with no handler. Keeping each result's verdict until the mesh closed was
 weighed: it would spare the wait, but a verdict on a file would keep its other operands in memory for the rest of the job.
+
+The search empties a frame's copy of its variables. At a breakpoint of a debugger whose tracer is an object, that unbound them all. A frame with any tracer is now left alone.
 
 Waiting early gave `unsigned **= signed` a `ValueError` for a negative exponent, where NumPy refuses the types first. The long form of the operators' test found it.
 The random programs found that a dry run opened inside a handler counted other bytes than a real mesh opened outside it. Both now wait alike.
@@ -35,6 +37,7 @@ The random programs found that a dry run opened inside a handler counted other b
 
 Under such a handler, a call takes a round trip and does its work twice, as `cholesky` of over 64 MiB always does. That includes a whole job inside an `except Exception` that carries on, which at first did not wait. Every call that can meet such an error walks the stack,
 and parses a file once for each line that is inside a `try` or `with`.
+A scalar that does not fit is refused also through a mask, a list of places or `copyto`, where NumPy would wrap it.
 
 ## Tests
 

@@ -16,16 +16,17 @@ rows that it finds at the front of the result, and fills the rest. Past the ends
 
 Our reader first reads the last step along such a dimension. If that is all one value, as fill would be, it reads step by step,
 or row by row if those are fewer. Of several unlimited dimensions, all but the last are always read step by step.
-What xarray's own layers read is still xarray's: coordinates, dates, and a variable that was
-selected from by a list or transposed before it was chunked.
+Dates, and a variable that was selected from or transposed before it was chunked, are read through xarray's own layers. We read
+through a copy of those, with the same reader at the bottom. What xarray has loaded before it calls us is its own.
 
 A `missing_value` that is a word, such as "none", raised. It now masks nothing, as in xarray.
 
 ## Cost
 
 A chunk of such a variable takes one more small read, and one that ends in fill takes at most about as many as the square root of its size.
+A variable with two unlimited dimensions takes a read for each step along the first: 20,000 casts of 20 levels took 1.5 s, where one read took 5 ms.
 
 ## Tests
 
-tests/io/formats/test_files.py: `test_a_variable_that_ends_before_its_unlimited_dimension_keeps_its_rows`,
+tests/io/formats/test_files.py: `test_a_variable_that_ends_before_its_unlimited_dimension_keeps_its_rows`, `test_so_does_one_that_xarrays_own_layers_read`,
 `test_a_missing_value_that_is_a_word_masks_nothing_as_in_xarray`.

@@ -33,10 +33,13 @@ The same 200 came by six more ways, none of which was watched at all or well eno
 - A Zarr store behind fsspec, replaced by files with the same sizes and times. A local one is now stamped as any folder is.
   A store whose path is empty was never stamped, since its keys were looked for under a slash.
 - A store of references, as Kerchunk makes. Each chunk now has the stamp of the file that it lies in.
+  One that the references hold themselves has none: in Parquet it is not listed, and was at first refused as changed.
 - A file that another engine reads. The path that `open_dataset` was given with `chunks=` is now stamped, so it must be there for the workers too.
 - A file that was opened with `diskless=True`, which workers open again by name.
 - A file that was opened undecoded and then closed. If it has changed since the script began, the scale, offset and fills that the variable
   carries must be those now stored.
+
+What is left over HTTP is in [bug-server-tells-no-version](bug-server-tells-no-version.md).
 
 ## Cost
 

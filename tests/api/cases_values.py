@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -465,6 +465,21 @@ def interp_of_float32_has_xarrays_dtype():
     with sk.Mesh((2, 2)):
         found = on_mesh(sst).interp(x=[0.5, 7.25]).compute().dtype
     assert found == sst.interp(x=[0.5, 7.25]).dtype, found
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_trend_through_values_near_the_largest_float_is_finite():
+    """Cause: a split series is fitted by its sums, which overflow."""
+    values = 1e305 * (1 + np.random.default_rng(0).random((5000, 4)))
+    series = xr.DataArray(values, {"time": np.arange(5000)}, ("time", "x"))
+    by_time = {"placements": [sk.Shard(0)]}
+    with sk.Mesh(2):
+        fit = series.chunk(chunked_array_type="skerry", from_array_kwargs=by_time).polyfit(
+            "time", 1
+        )
+        expected = series.polyfit("time", 1).polyfit_coefficients
+        np.testing.assert_allclose(fit.polyfit_coefficients.values, expected, 1e-6)
 
 
 if __name__ == "__main__":

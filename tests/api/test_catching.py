@@ -280,6 +280,20 @@ def test_a_handler_around_the_mesh_that_carries_on_sees_an_unread_error():
     pytest.fail("no error was raised")
 
 
+def test_so_does_one_that_carries_on_after_some_errors_and_raises_others():
+    def job():
+        try:
+            with sk.Mesh(1):
+                np.nanargmax(sk.zeros((9, 2)) + np.nan, 0)
+        except Exception as error:
+            if isinstance(error, ValueError):
+                return "caught"
+            raise
+
+    with ThreadPoolExecutor() as pool:  # whose stack has no handler of this test's
+        assert pool.submit(job).result() == "caught"
+
+
 def test_looking_for_handlers_keeps_no_array_alive(mesh):
     def job(manager):
         with manager:
@@ -297,6 +311,25 @@ def test_and_leaves_a_dictionary_of_variables_whole(mesh, manager=Stopwatch()): 
     with manager:
         invert(sk.ones((9, 1, 1)))
     assert variables["manager"] is manager
+
+
+def test_and_a_call_at_a_breakpoint_leaves_the_variables_of_the_stopped_function(mesh):
+    class Debugger:
+        def __call__(self, frame, event, argument):
+            if frame.f_code is job.__code__:
+                np.linalg.eigvals(sk.ones((9, 1, 1)))
+                return self
+
+    def job(manager, depth=10):
+        with manager:
+            return depth
+
+    before = sys.gettrace()
+    sys.settrace(Debugger())
+    try:
+        assert job(Stopwatch()) == 10
+    finally:
+        sys.settrace(before)
 
 
 @pytest.mark.parametrize("function", [np.linalg.inv, np.linalg.cholesky])

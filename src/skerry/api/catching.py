@@ -134,9 +134,9 @@ def _names_caught(blocks: Iterable[ast.AST], opening: int = 0) -> Names:
 def _ends_the_program(handler: ast.ExceptHandler) -> bool:
     """Whether it takes every error only to pass it on, to exit, or to report it as Python does."""
     kind = ast.unparse(handler.type) if handler.type else "Exception"
-    return kind in ("Exception", "BaseException") and any(
-        _ENDINGS.match(ast.unparse(statement)) for statement in handler.body
-    )
+    may_leave = any(isinstance(x, (ast.Return, ast.Continue, ast.Break)) for x in ast.walk(handler))
+    ends = any(_ENDINGS.match(ast.unparse(statement)) for statement in handler.body)
+    return kind in ("Exception", "BaseException") and ends and not may_leave
 
 
 def _caught_by(manager: Any, depth: int = 3) -> Names:
@@ -213,7 +213,7 @@ def _variable(name: str, frame: FrameType) -> Any:
     code, variables = frame.f_code, frame.f_locals
     value = variables.get(name)
     is_copy = type(variables) is dict and code.co_flags & inspect.CO_OPTIMIZED
-    is_shared = sys.getrefcount(variables) > _OUR_REFERENCES or inspect.isroutine(frame.f_trace)
+    is_shared = sys.getrefcount(variables) > _OUR_REFERENCES or frame.f_trace is not None
     if is_copy and not is_shared:
         for own in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
             variables.pop(own, None)

@@ -32,6 +32,7 @@ from xarray import save_mfdataset  # before xarray has met one of Skerry's array
 import skerry as sk
 from tests.support.cases import Skipped, case, known_bug, main
 from tests.support.clusters import free_ports
+from tests.support.servers import Server
 
 SKERRY = {"chunked_array_type": "skerry"}
 DIMS = ("time", "x")
@@ -926,6 +927,28 @@ def a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill():
     with sk.Mesh(1), contextlib.suppress(sk.StoreError):
         mean = float(old.chunk(**SKERRY).sst.mean())
         assert mean == 1, f"the mean of 1 and a missing value is {mean}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_file_is_not_read_in_two_versions_from_a_server_that_tells_only_its_size():
+    """Cause: nothing but its bytes tells one version from the other."""
+    dataset(sst=np.zeros((8, 50))).to_netcdf(path := os.path.abspath("sst.nc"), engine="h5netcdf")
+    with sk.Mesh(2):
+        ds = xr.open_dataset(Server().open(path), chunks={}, **SKERRY)
+        dataset(sst=np.ones((8, 50))).to_netcdf(path, engine="h5netcdf")
+        with contextlib.suppress(sk.StoreError):
+            assert float(ds.sst.mean()) == 0, "these are not the values that were opened"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_file_is_read_from_mirrors_that_disagree_on_its_etag():
+    """Cause: a change of ETag is taken for a change of the file."""
+    dataset(sst=np.ones((8, 50))).to_netcdf(path := os.path.abspath("sst.nc"), engine="h5netcdf")
+    with sk.Mesh(2):
+        opened = Server(header="ETag", is_steady=False).open(path)
+        assert float(xr.open_dataset(opened, chunks={}, **SKERRY).sst.mean()) == 1
 
 
 if __name__ == "__main__":

@@ -436,6 +436,30 @@ def test_a_variable_that_ends_before_its_unlimited_dimension_keeps_its_rows(
         assert_array_equal(ds.u.values, expected)
 
 
+@pytest.mark.parametrize("units", ["m", "days since 2000-01-01"])  # Dates stay on the driver.
+@pytest.mark.parametrize(
+    "select",
+    [
+        lambda x: x.transpose(),
+        lambda x: x.isel(y=[2, 0, 1]),
+        lambda x: x.isel(time=[0, 1, 2, 7], y=slice(None, None, -2)),
+        lambda x: x.isel(time=[5, 1], y=1),
+        lambda x: x.isel(time=xr.Variable("p", [1, 7, 2]), y=xr.Variable("p", [0, 3, 5])),
+    ],
+)
+def test_so_does_one_that_xarrays_own_layers_read(mesh, tmp_path, units, select):
+    for name, steps in ("short.nc", None), ("full.nc", 8):
+        with netCDF4.Dataset(tmp_path / name, "w") as file:
+            file.createDimension("y", 6)
+            file.createDimension("time", steps)
+            file.createVariable("time", "i4", ("time",))[:] = np.arange(8)
+            variable = file.createVariable("u", "f8", ("y", "time"), fill_value=-9)
+            variable[:, :3], variable.units = np.arange(18).reshape(6, 3), units
+    with xr.open_dataset(tmp_path / "short.nc") as ds:
+        found = select(ds.u).chunk(chunked_array_type="skerry").values
+    assert_array_equal(found, select(xr.load_dataset(tmp_path / "full.nc").u).values)
+
+
 def test_a_missing_value_that_is_a_word_masks_nothing_as_in_xarray(mesh, tmp_path):
     xr.DataArray(DATA, name="u", attrs={"missing_value": "none"}).to_netcdf(tmp_path / "u.nc")
     with xr.open_dataset(tmp_path / "u.nc", chunks={}, chunked_array_type="skerry") as ds:

@@ -11,6 +11,7 @@ import fsspec
 import netCDF4
 import numpy as np
 import obstore.fsspec
+import pandas as pd
 import psutil
 import pytest
 import xarray as xr
@@ -20,6 +21,7 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.io.formats import base
 from tests.io.store.conftest import s3  # noqa: F401
+from tests.support.servers import LazyReferences, Server
 
 SKERRY = {"chunked_array_type": "skerry"}
 
@@ -274,6 +276,61 @@ def test_a_replaced_netcdf_file_is_noticed_in_an_object_store(mesh, s3, chunks):
     put(20.0, 0.25)
     with pytest.raises(sk.StoreError, match="since it was opened"):
         float(ds.chunk(**SKERRY).sst.mean())
+
+
+def served(path, value, scale):
+    packed(value, scale).to_netcdf(f"{path}.new", engine="h5netcdf")
+    os.replace(f"{path}.new", path)
+
+
+@pytest.mark.parametrize("chunks", [{}, None])
+def test_so_is_one_whose_server_tells_nothing_but_its_size(mesh, tmp_path, chunks):
+    def opened():
+        return xr.open_dataset(Server().open(path), chunks=chunks, **SKERRY)
+
+    served(path := str(tmp_path / "sst.nc"), 10.0, 0.5)
+    assert opened().chunk(**SKERRY).sst.mean() == 10
+    ds = opened()
+    served(path, 20.0, 0.25)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        float(ds.chunk(**SKERRY).sst.mean())
+
+
+def test_so_is_one_with_the_same_scale_whose_server_tells_its_date(mesh, tmp_path):
+    served(path := str(tmp_path / "sst.nc"), 10.0, 0.5)
+    os.utime(path, (1e9, 1e9))
+    ds = xr.open_dataset(Server(header="Last-Modified").open(path), chunks={}, **SKERRY)
+    served(path, 20.0, 0.5)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        float(ds.sst.mean())
+
+
+def test_a_file_object_of_an_earlier_version_does_not_give_the_latest(mesh, tmp_path):
+    served(path := str(tmp_path / "sst.nc"), 10.0, 0.5)
+    os.utime(path, (1e9, 1e9))
+    earlier = Server(header="ETag").open(path)
+    earlier.read()  # Its cache now holds that version, as s3fs does with `version_id=`.
+    earlier.seek(0)
+    served(path, 20.0, 0.5)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        float(xr.open_dataset(earlier, chunks={}, **SKERRY).sst.mean())
+
+
+def test_references_in_parquet_may_hold_chunks_themselves_or_lack_them(mesh, tmp_path):
+    array = {"shape": [4], "chunks": [2], "dtype": "<f8", "fill_value": 0, "order": "C"}
+    array |= {"compressor": None, "filters": None, "zarr_format": 2}
+    metadata = {".zgroup": {"zarr_format": 2}, "a/.zarray": array, "b/.zarray": array}
+    (tmp_path / ".zmetadata").write_text(json.dumps({"metadata": metadata, "record_size": 2}))
+    np.ones(2).tofile(raw := str(tmp_path / "raw"))
+    for name, second in ("a", np.ones(2).tobytes()), ("b", None):
+        (tmp_path / name).mkdir()
+        columns = {"path": [raw, None], "offset": [0, 0], "size": [16, 0], "raw": [None, second]}
+        pd.DataFrame(columns).to_parquet(tmp_path / name / "refs.0.parq")
+    references = LazyReferences(str(tmp_path))
+    fs = fsspec.filesystem("reference", fo=references, remote_protocol="file", asynchronous=True)
+    store = zarr.storage.FsspecStore(fs, read_only=True, path="")
+    assert sk.open_zarr(store, "a").sum() == 4
+    assert sk.open_zarr(store, "b")[:2].sum() == 2
 
 
 @pytest.mark.filterwarnings("ignore:Consolidated")

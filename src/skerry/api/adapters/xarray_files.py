@@ -5,6 +5,7 @@ our own, so that workers need not import xarray. Any other stack is sent to them
 """
 
 import contextlib
+import copy
 import itertools
 import math
 import os
@@ -62,6 +63,7 @@ class Wrapped(File):
     that file's parts it used, and checks those. Otherwise it is watched if `path` is known."""
 
     has_index = False  # of chunks, in a local file of HDF5's
+    packing = ""  # as the driver found it, in a file that is not local
     _number = 0  # of its copy in the sandbox
 
     def __init__(self, array: Any, grain: tuple[int, ...], source: File | None, path: Any) -> None:
@@ -78,6 +80,8 @@ class Wrapped(File):
         if self._source and isinstance(source := self._source.file, ZarrFile):
             innermost(self.array)._array = source.guarded  # in this worker's own copy
         try:
+            if self.packing and self.packing != _packing_in_hand(innermost(self.array)):
+                raise StoreError(_REPLACED.format(self.name))
             return self._read_in_sandbox(key) if self.has_index else _sliced(self.array, key)
         finally:
             self.verify([np.arange(side.start, side.stop, side.step) for side in key])
@@ -137,14 +141,57 @@ class _Remote(File):
         return self._fs.info(self.name)
 
 
+def _packing_in_hand(backend: Any) -> str:
+    """A server may tell nothing of a file's version, but each worker's own handle tells this."""
+    with backend.datastore.lock:
+        stored = backend.get_array(needs_lock=False)
+        is_netcdf4 = type(backend).__name__ == "NetCDF4ArrayWrapper"
+        attributes = stored.__dict__ if is_netcdf4 else stored.attrs
+        names = *packing.ATTRIBUTES, "units", "calendar"
+        return repr([stored.dtype, *(_listed(attributes.get(name)) for name in names)])
+
+
 def _remote_behind(backend: Any) -> _Remote | None:
     opened, fsspec = _opened_by_xarray(backend), sys.modules.get("fsspec.spec")
     is_remote = fsspec and isinstance(opened, fsspec.AbstractBufferedFile)
     return _Remote(opened, backend) if is_remote else None
 
 
+class _Unscrambled(BackendArray):
+    """xarray's array of a NetCDF variable, read as we read one; see `netcdf.elements`."""
+
+    def __init__(self, backend: Any) -> None:
+        self._backend, self.shape, self.dtype = backend, backend.shape, backend.dtype
+
+    def __getitem__(self, key: Any) -> Any:
+        support = indexing.IndexingSupport.OUTER
+        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+
+    def _read(self, key: tuple[Any, ...]) -> np.ndarray:
+        sides = tuple(
+            slice(*side.indices(size)) if isinstance(side, slice) else np.atleast_1d(side)
+            for size, side in zip(self.shape, key, strict=True)
+        )
+        dropped = tuple(d for d, side in enumerate(key) if isinstance(side, (int, np.integer)))
+        with self._backend.datastore.lock:
+            block = netcdf.elements(self._backend.get_array(needs_lock=False), sides)
+        return block.squeeze(dropped)
+
+
+def _unscrambled(data: Any) -> Any:
+    """A copy of the layers. Only a variable of several dimensions can be scrambled."""
+    *layers, backend = _layers(data)
+    is_netcdf = type(backend).__name__ == "NetCDF4ArrayWrapper"
+    if not is_netcdf or len(backend.shape) < 2 or backend.datastore.is_remote:
+        return data
+    below: Any = _Unscrambled(backend)
+    for layer in map(copy.copy, reversed(layers)):
+        layer.array, below = below, layer
+    return below
+
+
 def _sliced(array: Any, key: Key) -> np.ndarray:
-    block = np.array(array[key], array.dtype)
+    block = np.array(_unscrambled(array)[key], array.dtype)
     return block.view(np.int64) if block.dtype.kind in "mM" else block
 
 
@@ -199,7 +246,7 @@ class OnDriver(BackendArray):
             if self._untried:
                 self._untried.rehearse()
                 self._untried = None
-            return np.asarray(self._file.array[key])
+            return np.asarray(_unscrambled(self._file.array)[key])
         finally:
             self._file.verify(positions)
 
@@ -270,7 +317,11 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
     )
     grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
     wrapped = Wrapped(data, grain, file or _remote_behind(backend), path_behind(backend))
-    wrapped.path = wrapped.path or _path_given_to_another_engine(backend)
+    if path := _path_given_to_another_engine(backend):
+        wrapped.path = wrapped.name = path
+    if type(backend).__name__ in _USE_HDF5 and not wrapped.path:
+        with contextlib.suppress(Exception):  # as if its file object has been closed
+            wrapped.packing = _packing_in_hand(backend)
     wrapped.has_index = bool(data.shape) and _has_index(backend)
     return wrapped, ...
 
@@ -284,7 +335,7 @@ def _layers(data: Any) -> list[Any]:
 
 def _backend_file(data: Any) -> File | None:
     kind = type(backend := innermost(data)).__name__
-    if not _opening():
+    if not _opening() or _remote_behind(backend):  # A file object may be of an earlier version.
         _check_is_current(data)
     if kind == "ZarrArrayWrapper":
         return plain.file_of(backend.get_array())

@@ -134,7 +134,7 @@ def stamp_of_path(path: str) -> int:
 
 def stamp_of_entry(entry: Mapping[str, Any]) -> int:
     """Of what a file system of fsspec's says about a file."""
-    marks = (entry.get(name) for name in ("ETag", "etag", "e_tag", "mtime"))
+    marks = (entry.get(name) for name in ("ETag", "etag", "e_tag", "mtime", "Last-Modified"))
     return stamp_of(entry["size"], str(next(filter(None, marks), None)).strip('"'))
 
 

@@ -61,7 +61,7 @@ class NetcdfFile(File):
             # Every chunk is asked for once. But with no cache at all, the library does not notice
             # that its index gives a chunk the wrong size, and reads other bytes.
             self._dataset = _open(self.path, cache=self._chunk_bytes)
-        return _elements(self._dataset[self.variable], key)
+        return elements(self._dataset[self.variable], key)
 
     def rehearse(self) -> None:
         """Raise if reading it could crash this process, by letting the sandbox go first."""
@@ -86,21 +86,26 @@ class NetcdfFile(File):
             self._dataset = None
 
 
-def _length(side: slice) -> int:
-    return len(range(side.start, side.stop, side.step or 1))
+def _positions(side: Any) -> Any:
+    return range(side.start, side.stop, side.step or 1) if isinstance(side, slice) else side
+
+
+def _length(side: Any) -> int:
+    return len(_positions(side))
 
 
 def _read(number: int, path: str, variable: str, cache: int, key: Key) -> np.ndarray:
     if number not in _handles:
         _handles[number] = _open(path, cache)
-    return _elements(_handles[number][variable], key)
+    return elements(_handles[number][variable], key)
 
 
-def _elements(stored: Any, key: Key) -> np.ndarray:
+def elements(stored: Any, key: tuple[Any, ...]) -> np.ndarray:
+    """Each side of the key is a slice with both its ends, or an array of positions."""
     if (axis := _axis_to_cut(stored, key)) is None:
         return np.asarray(stored[key or ...])
     steps = (_step_of(key, axis, k) for k in range(_length(key[axis])))
-    return np.concatenate([_elements(stored, step) for step in steps], axis)
+    return np.concatenate([elements(stored, step) for step in steps], axis)
 
 
 def _axis_to_cut(stored: Any, key: Key) -> int | None:
@@ -125,7 +130,7 @@ def _axis_to_cut(stored: Any, key: Key) -> int | None:
 
 
 def _step_of(key: Key, axis: int, number: int) -> Key:
-    position = key[axis].start + number * (key[axis].step or 1)
+    position = _positions(key[axis])[number]
     return (*key[:axis], slice(position, position + 1, 1), *key[axis + 1 :])
 
 

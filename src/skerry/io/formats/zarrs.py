@@ -141,16 +141,18 @@ class Stamps:
             yield from ((key[skip:], stamp_of_path(store.path)) for key in keys)
 
     def _of_entry(self, path: str, entry: Mapping[str, Any]) -> int:
-        if not (url := self._target_of(path)):
+        """A chunk that the references hold themselves has no stamp, and may not even be listed."""
+        if "reference" not in np.ravel(self.store.fs.protocol):
             return stamp_of_entry(entry)
-        return self._of_target(url)
+        return self._of_target(self._target_of(path))
 
     def _target_of(self, path: str) -> str:
         """The file that holds a chunk, if the store is only references, as Kerchunk makes."""
         if "reference" not in np.ravel((fs := self.store.fs).protocol):
             return ""
         reference = fs.references.get(fs._strip_protocol(path))
-        return (reference[0] or fs.target) if isinstance(reference, (list, tuple)) else ""
+        url = (reference[0] or fs.target) if isinstance(reference, (list, tuple)) else ""
+        return url if isinstance(url, str) else ""  # An absent chunk's may be NaN, in Parquet.
 
     def _of_target(self, url: str) -> int:
         from fsspec.core import split_protocol

@@ -1,0 +1,37 @@
+"""Stand-ins for what fsspec makes of remote files, which workers can import."""
+
+import os
+import uuid
+from pathlib import Path
+
+from fsspec import AbstractFileSystem
+from fsspec.implementations.reference import LazyReferenceMapper
+
+
+class Server(AbstractFileSystem):
+    """It serves local files, and tells of each only its size and perhaps one `header`."""
+
+    cachable = False
+
+    def __init__(self, header=None, is_steady=True):
+        super().__init__()
+        self.header, self.is_steady = header, is_steady
+
+    def info(self, path, **_):
+        status = os.stat(path)
+        mark = str(status.st_mtime_ns if self.is_steady else uuid.uuid4())
+        entry = {"name": path, "type": "file", "size": status.st_size}
+        return entry | ({self.header: mark} if self.header else {})
+
+    def cat_file(self, path, start=None, end=None, **_):
+        return Path(path).read_bytes()[start:end]
+
+
+class LazyReferences(LazyReferenceMapper):
+    """Kerchunk's references in Parquet. Given their folder, fsspec would need fastparquet."""
+
+    def __init__(self, root):
+        super().__init__(root, engine="pyarrow")
+
+    def __reduce__(self):
+        return type(self), (self.root,)
