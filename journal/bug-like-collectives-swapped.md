@@ -21,6 +21,7 @@ in one function, put the result in the same place or nowhere, and only one of th
 infinities. A real swap passes for that only if it too meets all three.
 
 Two such calls on one line, as in `total, count = add(x), add(n)`, at first passed in either order. Each now goes by its own words.
+The two arms of `add(x) if is_red else add(y)` do not, as only one of them runs; ranks that took turns at those were at first refused.
 
 Calls that come from the very same lines, and differ only in their data, cannot be told apart by any check.
 

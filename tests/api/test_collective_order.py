@@ -38,10 +38,40 @@ def within_a_line(comm):
     return total / count
 
 
-@pytest.mark.parametrize("function", [in_two_branches, rotated_behind_a_helper, within_a_line])
+def within_a_line_that_also_chooses(comm):
+    add, ones, tens = comm.all_reduce, np.ones(1), np.full(1, 10.0)
+    if comm.rank == 2:
+        count, total = add(ones if comm.rank else tens), add(tens if comm.rank else ones)
+    else:
+        total, count = add(tens if comm.rank else ones), add(ones if comm.rank else tens)
+    return total / count
+
+
+@pytest.mark.parametrize(
+    "function",
+    [in_two_branches, rotated_behind_a_helper, within_a_line, within_a_line_that_also_chooses],
+)
 def test_like_collectives_in_another_order_are_refused(function):
     with sk.Mesh(3), pytest.raises(sk.MeshError, match="the order of their collectives"):
         sk.local_map(function, placements=(sk.Shard(0),)).to_numpy()
+
+
+def test_a_conditional_expression_only_chooses_the_operand():
+    def red_and_black(comm):
+        def add(is_red):
+            return comm.all_reduce([1]) if is_red else comm.all_reduce([2])
+
+        total = 0
+        for step in range(4):
+            is_red = (step + comm.rank) % 2
+            total += comm.all_reduce([1]) if is_red else comm.all_reduce([2])
+            total += add(is_red)
+        return total
+
+    with sk.Mesh(2):
+        assert (
+            sk.local_map(red_and_black, placements=(sk.Shard(0),)).to_numpy().tolist() == [24] * 2
+        )
 
 
 def test_the_root_may_pass_from_rank_to_rank():

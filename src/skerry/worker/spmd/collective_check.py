@@ -211,10 +211,26 @@ def _words_if_among_others(code: CodeType, offset: int) -> list[object]:
     def words(first: int, last: int) -> list[object]:
         return _words_of([step for left, right, step in steps if first <= left and right <= last])
 
-    calls = ((left, right) for left, right, step in steps if step.opname.startswith("CALL"))
-    beside = (words(left, right) for left, right in calls if right <= start or end <= left)
+    calls = [(left, right, x.offset) for left, right, x in steps if x.opname.startswith("CALL")]
+    copies = [at for *span, at in calls if span == [start, end]]  # The compiler may repeat a call.
+    beside = (
+        words(left, right)
+        for left, right, at in calls
+        if right <= start or end <= left
+        if any(_may_both_run(code, *sorted((at, copy))) for copy in copies)
+    )
     own = words(start, end)
     return own if any(other[:1] == own[:1] for other in beside) else []
+
+
+def _may_both_run(code: CodeType, first: int, last: int) -> bool:
+    """The two calls of `add(x) if is_root else add(zeros)` are one, with a choice of operands."""
+    return not any(
+        step.opname.startswith("RETURN")
+        or (step.opname in ("JUMP_FORWARD", "JUMP_BACKWARD") and not first < step.argval <= last)
+        for step in dis.get_instructions(code)
+        if first < step.offset < last
+    )
 
 
 def _digest(x: object) -> int:
