@@ -45,6 +45,7 @@ What is left over HTTP is in [bug-server-tells-no-version](bug-server-tells-no-v
 
 A remote NetCDF file takes one more request for each read, and a store of references one for each remote file as each array is opened.
 A script that writes a file, opens it undecoded, closes it, changes its scale by hand and only then chunks it is refused.
+So is one that gives a `missing_value` by hand to a variable of such a file that has no `_FillValue`.
 
 A later `chunk()` reads each Zarr variable's metadata once more, and each NetCDF variable's (4 ms), and raises `StoreError` for a
 replaced file. It also does so if the file has changed since the script began, was opened with `mask_and_scale=False`, and has

@@ -32,3 +32,29 @@ docs/limits.md and docs/accuracy.md list no wrong value. `np.errstate(all="raise
 
 `test_so_do_a_guard_of_the_whole_job_and_managers_that_catch_nothing` asserted the bug: that a handler which carries on around the mesh makes no call wait.
 Its successor asserts the same of a handler that raises again, and of two more managers that catch nothing. A new test has the handler that carries on.
+
+## A reading of those fixes
+
+A fourth reader tried them with real s3fs, an HTTP server, and references that Kerchunk had made, in JSON and in Parquet. No data was lost.
+
+| What | Kind | New? | Where it is told |
+|---|---|---|---|
+| A file replaced over HTTP, or an earlier version in S3, gave 40 for 10 or 20 | wrong | No | [bug-server-tells-no-version](bug-server-tells-no-version.md), partly fixed |
+| A server whose ETag is not steady is refused | promise | Yes | The same, open |
+| A short variable was still scrambled if it held dates or was transposed first | wrong | No | [bug-short-variable-is-scrambled](bug-short-variable-is-scrambled.md) |
+| References in Parquet were refused if they held a chunk themselves, or lacked one | promise | Yes | [bug-stale-description](bug-stale-description.md) |
+| So was a fresh, closed file whose variable had been given a `missing_value` | promise | Yes | The same |
+| A call at a debugger's breakpoint unbound the stopped function's variables | crash | Yes | [bug-errors-that-never-came](bug-errors-that-never-came.md) |
+| A handler that returns for some errors and raises the rest missed an unread one | wrong | No | The same |
+| The arms of a conditional expression were taken for swapped collectives | promise | Yes | [bug-like-collectives-swapped](bug-like-collectives-swapped.md) |
+| The trend through 1e305 | wrong | No | [bug-trend-overflows](bug-trend-overflows.md), open |
+
+These held:
+
+- Twelve calls under `except Exception` gave the bits that they give without it, under a limit of 48 MiB, and a dry run counted the same bytes read.
+- 2,400 random reads of short variables, and about 300 ways to write, open and chunk a fresh file, but for the one above.
+- 300 ways to store a scalar. Beside the refusals that the journal records, a `timedelta64` is stored as its count, and a scalar of ours wraps at an index that is an array of no dimensions.
+- 82 of xarray's operations on eight kinds of variable, on two meshes.
+
+`np.errstate(all="raise")` breaks no promise: docs/accuracy.md said at 212931b that it has no effect on the workers, and issue 41 asks only that a function's own `np.seterr` costs no mesh.
+The changed test of the guard is as strict as before, but for the one assertion that was the bug.

@@ -256,6 +256,13 @@ def test_an_encoding_for_a_later_write_is_not_taken_for_a_replacement(mesh, tmp_
     assert ds.chunk(**SKERRY).sst.mean() == 10
 
 
+def test_nor_is_an_attribute_that_is_given_to_a_decoded_variable(mesh, tmp_path):
+    packed(10.0, 0.5).drop_encoding().to_netcdf(tmp_path / "ocean.nc")
+    with xr.open_dataset(tmp_path / "ocean.nc") as ds:
+        ds.sst.attrs["missing_value"] = -999.0
+    assert ds.chunk(**SKERRY).sst.mean() == 10
+
+
 @pytest.mark.parametrize("chunks", [{}, None])
 def test_a_replaced_netcdf_file_is_noticed_in_an_object_store(mesh, s3, chunks):  # noqa: F811
     def put(value, scale):

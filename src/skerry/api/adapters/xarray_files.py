@@ -421,7 +421,8 @@ def _is_packed_otherwise(data: Any, path: str) -> bool:
         return True
     # A script may correct an attribute before it decodes, so an open descriptor is trusted more.
     was_closed = backend.datastore._manager in _once_closed
-    carried = _keywords_of(above) | variable.attrs if was_closed else {}
+    undecoded = {} if "_FillValue" in variable.encoding else variable.attrs
+    carried = _keywords_of(above) | undecoded if was_closed else {}
     names = carried.keys() & (_SCALES | _FILLS)
     return any(_listed(carried[name]) != _listed(attributes.get(name)) for name in names)
 
