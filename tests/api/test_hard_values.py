@@ -283,6 +283,7 @@ def test_a_scalar_that_does_not_fit_leaves_the_array_as_it_was(mesh):
     "statement",
     [
         "counts.flat[0] = large",
+        "counts[np.array(1)] = large",
         "in_memory[:] = large",
         "in_memory[1:, ...] = large",
         "counts.max(initial=large)",

@@ -242,6 +242,8 @@ def set_by_arrays(x: Array, items: Any, new: Any) -> None:
         key.write(x, operations.apply(masks.masked_assignment, operands, *params)[0])
     else:
         indices, shape = key.integers(wait=True)
+        if not any(index.shape for index in indices):  # NumPy takes them for integers.
+            refuse_overflow(new, x.dtype)
         values = fitted(new, x, shape)
         for turn, some in _in_turns(indices, values, key.place):
             part = _put(part, key, turn, some)
