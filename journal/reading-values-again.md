@@ -54,7 +54,7 @@ These held:
 - Twelve calls under `except Exception` gave the bits that they give without it, under a limit of 48 MiB, and a dry run counted the same bytes read.
 - 2,400 random reads of short variables, and about 300 ways to write, open and chunk a fresh file, but for the one above.
 - 300 ways to store a scalar. The journal records those that are refused. One of ours wrapped at an index that was an array of no dimensions, and now raises. A `timedelta64` is stored as its count, where NumPy refuses it.
-- 82 of xarray's operations on eight kinds of variable, on two meshes.
+- 82 of xarray's operations on eight kinds of variable, on two meshes, and 81 of NumPy's on eleven. Only a histogram with an infinite weight differed, in bins that NumPy's running sum makes NaN.
 
 `np.errstate(all="raise")` breaks no promise: docs/accuracy.md said at 212931b that it has no effect on the workers, and issue 41 asks only that a function's own `np.seterr` costs no mesh.
 The changed test of the guard is as strict as before, but for the one assertion that was the bug.
