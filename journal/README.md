@@ -207,6 +207,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
+- [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
+- [A trend through values near the largest float is NaN](bug-trend-overflows.md). **Open.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
 - [A script gives other bits inside a Slurm job than on the login node](bug-bits-in-a-slurm-job.md)
