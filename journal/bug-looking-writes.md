@@ -91,7 +91,24 @@ A sixth reading [found these](reading-looking-again.md):
 It also mended work that had run at 212931b. A job may reopen, consolidate, annotate, rename or remove the store that it has only planned, and
 `os.path.exists` in the job's own functions agrees with what was pretended. A small NetCDF input that it makes again goes to a private copy, which it then reads. `np.memmap` with its default mode maps an old file read-only.
 `Dataset` and `File` keep their classes, as only their `__init__` is wrapped; a build of netCDF4 whose class cannot be changed still gets a stand-in.
-A block's own report replaces the last one, under the conditions in docs/explain.md.
+
+A seventh reading found that two of those fixes lost data:
+
+- A file of text that a block wrote in its own lines was taken for its report, and replaced the last one. But `with sk.Mesh(dry_run=dry), open("results.csv", "w")` then
+  emptied the last results, and a list of finished years gained years that were only planned. No narrower rule tells them apart, as the calls are the same. It has been taken out.
+- In `skerry explain`, opening a private copy raised an audit event with the old file's name, which was passed on to the judge as allowed. A C library could then
+  really write or remove any file that Python had pretended to write, or rename a folder in which `tempfile` had made one.
+
+It found these too:
+
+- joblib really ran all but its first few tasks, twice as many as it has workers. It hands out the rest in callbacks, which a pool's own thread makes, and that
+  belongs to no look. Callbacks now take the look with them, as does a generator that is given to a pool of `multiprocessing`.
+- `executor.map(os.system, commands)` and `delayed(os.system)` really ran their commands, since the pool's process unpickled the bare function before its look began.
+- A look closed its NetCDF files as it ended, even those that were closed already. netCDF4 then closed whichever file had that number, and a real job's
+  dataset went on to give the values of the next file to be opened.
+- A block's leave to append let it empty a file, by `"a+"` or `truncate`, and add rows to an old table whose header it had only pretended to write again.
+- A real mesh within a block found the empty folder of a planned store, which then stayed. And a block removed a parent of that, though the job had asked for it.
+- A daemon thread wrote made-up zeros over an old file after the look. `sk.explain` printed its table into an old file at which the job had pointed `sys.stdout`.
 
 Still open:
 
@@ -105,8 +122,14 @@ Still open:
   order, a shell that is given a command after the look, and ask for opposite outcomes. The one that loses no data was chosen. Pools of
   `concurrent.futures`, `multiprocessing` and joblib are not affected, since the look goes with each task.
 - Programs are unwatched before Linux 5.9, and outside `skerry explain` if `os.exec*`, Ray, a C library or a spawned child that has not imported Skerry starts them.
-  Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. Changes of modes and times are real.
-- New files of a block, of a child process, of a C library, of an import and of `tempfile` stay.
+  Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. It lets through
+  those of a process that has made itself undumpable, though Python's own writers still pretend there. If it is killed, the script's writes fail. Changes of modes and times are real.
+- **Notes of work that was only planned.** New files of a block, of a child process, of a C library, of an import and of `tempfile` stay, and a block really appends. A job that
+  resumes from such notes skips work. A block's table of sizes is made by the same calls in the same order. Telling them apart by whose lines make the calls was tried for reports, and lost data.
+- **A look that is killed** leaves all its new files, and a planned store's empty folder if it had started a program. Another job can see those while it runs, too.
+- **A daemon thread** that a look has started may be a server for real jobs, and so can change old files afterwards, unless the look made up zeros. So can
+  an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as are a pool's initialiser and the job's `atexit` functions outside `skerry explain`.
+- **What is made from a private copy's handle**, such as a mapping, a duplicate descriptor or an h5py dataset whose `File` was dropped, goes on writing to that copy after the look.
 - **A file that was open for writing before the look** is really written to, with zeros under `past_reads`. A write to a mapping makes no call that could be held, and
   swapping descriptors for copies would swallow the writes of real threads and logs, as descriptors belong to the whole process.
 - A real run that has cached the name of a folder that its explanation made finds it gone. Keeping it would break the promise that an explanation leaves nothing.
@@ -115,7 +138,7 @@ Still open:
 ## Cost
 
 New refusals: writing or changing a real array inside a dry run's block, and writing a dry run's
-array outside one. While a look is open, `Thread.start` and the pools' `submit` are wrapped, and
+array outside one. While a look is open, `Thread.start`, the pools' `submit` and `add_done_callback` are wrapped, and
 `SKERRY_LOOKING` is set for child processes. xarray stays wrapped after a look. In a dry run's block, NumPy's
 data no longer replaces or changes a file through xarray: a table that an earlier block began is left
 as it is, with a line in the log. A process that was started during a look, even by another thread, is
@@ -124,8 +147,9 @@ refused such a write, and loads the whole library at `import skerry`.
 `open`, those two classes and a dozen functions of `os` are wrapped while a look is open, and the audit hook stays for the life of the process. `os.open`,
 `os.truncate` and `np.memmap` may not write to an old file in a look, nor may a child process. A file that an explanation has opened
 for writing is closed as it ends, and what it has made is gone, unless that was its input.
-A report that a function writes in a block is left out too, with a line in the log: nothing tells it from the job's output.
-A job that is written out in the block's own lines, and notes its progress in a file of text after `mesh.stats()`, really replaces that note.
+A report that a block writes over the last one is left out too, with a line in the log: nothing tells it from the job's output.
+
+In a block, a file that is opened with `"a+"` is a private copy, and `truncate` on an old one that is opened with `"a"` is refused.
 
 What a C library or a pool has put in the look's folder is removed only in pretence.
 
@@ -141,5 +165,8 @@ even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is wri
 `tests/io/formats/cases_files.py`.
 Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
-`a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
+`a_block_adds_no_planned_year_to_the_list_of_finished_ones`, `a_look_that_is_killed_leaves_nothing_that_seems_to_be_output`,
+`a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
+`a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look`,
+`a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write`, `a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

@@ -33,15 +33,19 @@ The same 200 came by six more ways, none of which was watched at all or well eno
 - A Zarr store behind fsspec, replaced by files with the same sizes and times. A local one is now stamped as any folder is.
   A store whose path is empty was never stamped, since its keys were looked for under a slash.
 - A store of references, as Kerchunk makes. Each chunk now has the stamp of the file that it lies in.
+  One that the references hold themselves has none: in Parquet it is not listed, and was at first refused as changed.
 - A file that another engine reads. The path that `open_dataset` was given with `chunks=` is now stamped, so it must be there for the workers too.
 - A file that was opened with `diskless=True`, which workers open again by name.
 - A file that was opened undecoded and then closed. If it has changed since the script began, the scale, offset and fills that the variable
   carries must be those now stored.
 
+What is left over HTTP is in [bug-server-tells-no-version](bug-server-tells-no-version.md).
+
 ## Cost
 
 A remote NetCDF file takes one more request for each read, and a store of references one for each remote file as each array is opened.
 A script that writes a file, opens it undecoded, closes it, changes its scale by hand and only then chunks it is refused.
+So is one that gives a `missing_value` by hand to a variable of such a file that has no `_FillValue`.
 
 A later `chunk()` reads each Zarr variable's metadata once more, and each NetCDF variable's (4 ms), and raises `StoreError` for a
 replaced file. It also does so if the file has changed since the script began, was opened with `mask_and_scale=False`, and has
