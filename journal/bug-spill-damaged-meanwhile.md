@@ -1,6 +1,6 @@
 # Spill that is damaged while it is written or read gives wrong numbers
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 ## How it showed
 
@@ -28,18 +28,29 @@ Operands are checked again after a step, also those beneath a streamed value. Wh
 The shield replaced five special cases: for scans, gufuncs, exchanges, selections, and changes in place.
 
 What no check can see is damage in the instant between a guard's or a move's write and its checksum, or while one large chunk is being decoded into its place.
-Those pages have just been written, and have not been to the disk. There is no shield for a file that has no descriptor (once half of the allowed files are open),
-nor where the system hides `/proc/self/pagemap` or refuses to overcommit. Such a file is sealed as its step ends.
+Those pages have just been written, and have not been to the disk.
+
+Once half of the allowed files are open, spill files keep no descriptor, and a shield needs one. A new file now borrows one until its step ends.
+
+Still open: some files have no shield, and are only sealed as their step ends. For scans, products and indexing, that is less than the special cases gave.
+
+- A donated operand that has kept no descriptor. A file with no name cannot be opened again. Copying it instead would take room on the disk that no plan has counted, so that `x[i] = v` could lose `x` on a full one.
+- Any file, where `/proc/self/pagemap` is hidden. Checksums could tell which runs were written, but each write-back would then read the whole file.
+- Any file, where the machine never overcommits or `ulimit -d` leaves no room for it. Shields were tried there, and [made sound work fail](bug-shield-failed-sound-work.md).
+
+The special cases were not brought back for these. They would be a second way through each kernel that hardly any test takes, and one of them [lost blocks of a product](bug-product-on-disk-lost-blocks.md) on a sound disk.
 
 ## Cost
 
 Each step checks its spilled operands twice, and a shielded file is read once more. These times were taken once each, on a very busy machine, with 64 MiB a worker under a limit of 16.
 An early form of the shield gave the same bits as before in 106 workloads, and most took up to a third longer. In the final form a `roll` took 0.7 s against 0.3,
 an assignment to scattered places 42 s against 26, and totals of four million scattered groups 58 s against 36. Workers grew no more than before.
-Scattered writes to an array far larger than these may lose more, since 64 KiB is checked and written for each page that changes; that was not measured.
+Up to 64 KiB is checked and written for each page that changes. Under a limit of 256 MiB, a million scattered writes to 2 GiB took 20 s of processor time against 13,
+a `bincount` of that size 28 s against 16, and a function of each time series in 1 GB of maps 49 s against 36.
 A step that finds damage only through a collective, such as a sort, may end the workers, who are then recovered.
 
 ## Tests
 
 `tests/io/formats/test_damaged_spill.py`, which damages each kind of step at six moments. The cases named `spill_that_is_damaged_...` in `tests/io/cases_disks.py`.
-The tests of damage and of false alarms in `tests/io/formats/test_spill.py`.
+The tests of damage and of false alarms in `tests/io/formats/test_spill.py`. Expected to fail, in `tests/io/cases_disks.py`:
+`spill_that_is_damaged_is_noticed_without_a_page_table` and `spill_that_is_damaged_in_place_is_noticed_with_few_descriptors`.

@@ -154,6 +154,14 @@ def map_over(start: int, nbytes: int, descriptor: int, is_private: bool = False)
         raise OSError(code := ctypes.get_errno(), os.strerror(code))
 
 
+@functools.cache
+def overcommits() -> bool:
+    """If not, memory that one process has only mapped is denied to all the others."""
+    with contextlib.suppress(OSError):
+        return Path("/proc/sys/vm/overcommit_memory").read_text().strip() != "2"
+    return True
+
+
 def map_singly(start: int, nbytes: int, singly: bool) -> None:
     """Whether a fault in this mapping of a file is to map one page, or 16 and more as usual.
 

@@ -27,7 +27,11 @@ import zarr
 import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.io.formats import errands
-from tests.support.cases import Skipped, case, main
+from skerry.plan.steps import Task
+from skerry.worker import shields
+from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the_descriptors
+from tests.support import workloads
+from tests.support.cases import Skipped, case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -662,6 +666,29 @@ def ctrl_c_ends_a_netcdf_write_to_a_frozen_file_system():
             assert float(sk.ones(3).sum()) == 3
             assert (seconds := time.monotonic() - pressed[0]) < 15, f"it took {seconds:.0f} s"
         assert xr.load_dataset("drive/a.nc").equals(holding(1))
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_is_noticed_without_a_page_table():
+    """As in some sandboxes. A machine that never overcommits has no shield either."""
+
+    def hide(*_):
+        shields._page_table = lambda _: -1
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        workloads.stop_the_pager(mesh)
+        mesh._program.tell(Task(hide))
+        assert_noticed(mesh, workloads.noise(2**21).persist(), Path.cwd(), "gather")
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_in_place_is_noticed_with_few_descriptors():
+    """The second of two scans writes over the result of the first, which has kept no descriptor."""
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        take_half_of_the_descriptors(mesh)
+        assert_noticed(mesh, workloads.noise(2**21).persist(), Path.cwd(), "scan")
 
 
 if __name__ == "__main__":

@@ -203,7 +203,10 @@ def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray
     samples = samples if inside.all() else [x[inside] for x in samples]
     bins: Any = 0
     for line, values in zip(edges, samples):
-        bins = bins * (len(line) - 1) + Position("right")(line, values).clip(1, len(line) - 1) - 1
+        places = np.empty(len(values), np.intp)
+        for part in spill.searching(line, values):
+            places[part] = Position("right")(line, values[part])
+        bins = bins * (len(line) - 1) + places.clip(1, len(line) - 1) - 1
     weights = samples[-1].astype(out.dtype) if len(samples) > len(edges) else np.ones((), out.dtype)
     combine_at(np.add, out.reshape(-1), bins, weights)
 

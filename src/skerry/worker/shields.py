@@ -15,7 +15,7 @@ from collections.abc import Iterator
 import google_crc32c
 import numpy as np
 
-from skerry.linux import MAP_NORESERVE
+from skerry.linux import MAP_NORESERVE, overcommits
 from skerry.units import KiB
 
 RUN = 64 * KiB  # as much as the system usually maps at a fault. Each run has a checksum
@@ -30,13 +30,15 @@ class File(mmap.mmap):
     finished: np.ndarray | None = None  # how many bytes of each run the running step is done with
     is_shielded = False
 
-    def can_be_shielded(self) -> bool:
-        """Not if the system will not say which pages are private, or will not overcommit."""
+    def can_be_shielded(self, spare: int) -> bool:
+        """Not if the system will not say which pages are private. And all of a private mapping
+        counts against a cap on memory, which must still leave the step `spare` bytes."""
         is_too_long = 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < len(self)  # for `pwrite`
-        if self.descriptor < 0 or is_too_long:
+        if self.descriptor < 0 or is_too_long or not overcommits():
             return False
         try:
             trial = mmap.mmap(self.descriptor, len(self), mmap.MAP_PRIVATE | MAP_NORESERVE)
+            mmap.mmap(-1, spare, mmap.MAP_PRIVATE | MAP_NORESERVE).close()
             (first := np.frombuffer(trial, np.uint8))[0] = 1
             return bool(_private_pages(first.ctypes.data, 1)[0])
         except OSError:
@@ -80,12 +82,17 @@ class File(mmap.mmap):
 
 def _private_pages(address: int, count: int) -> np.ndarray:
     """Which pages are in memory or in swap, and are not those of a file."""
-    with open("/proc/self/pagemap", "rb", buffering=0) as table:
-        entries = os.pread(table.fileno(), 8 * count, address // mmap.PAGESIZE * 8)
+    entries = os.pread(_page_table(os.getpid()), 8 * count, address // mmap.PAGESIZE * 8)
     if len(entries) != 8 * count:
         raise OSError(errno.EIO, os.strerror(errno.EIO))
     states = np.frombuffer(entries, np.uint64) >> 61  # its bits: present, swapped, of a file
     return (states == 0b100) | (states == 0b010)
+
+
+@functools.cache
+def _page_table(_process: int) -> int:
+    """It stays open, as what a step had written would be lost if no descriptor were free."""
+    return os.open("/proc/self/pagemap", os.O_RDONLY)
 
 
 def checksums_of_zeros(nbytes: int) -> np.ndarray:

@@ -50,10 +50,17 @@ _Pages = TypeVar("_Pages", bound=mmap.mmap)
 class _File(File):
     faults = math.inf  # that had gone to the disk by the time that it was written
     is_settled = False
+    is_borrowing = False  # its descriptor, which it may have only while it is shielded
+
+    def return_descriptor(self) -> None:
+        if self.is_borrowing:
+            os.close(self.descriptor)
+            self.descriptor, self.is_borrowing = -1, False
 
     def __del__(self) -> None:
         if self.is_shielded:  # It was a step's scratch, and some of it may have been read.
             spill._note(self.damaged_runs)
+        self.return_descriptor()
 
 
 class _Void(mmap.mmap):
@@ -150,15 +157,18 @@ class Spill:
             clock = time.pthread_getcpuclockid(threading.get_ident())
             threading.Thread(target=self._page_out, args=(clock,), daemon=True).start()
         pages: mmap.mmap
+        shields = self._shields_new and self._writer == threading.get_ident()
         try:
             with tempfile.TemporaryFile(dir=self.folder) as file:
                 # Otherwise a full disk would be found by a write to memory, which is fatal.
                 os.posix_fallocate(file.fileno(), 0, nbytes)
                 _prepare(file.fileno(), nbytes)
                 pages = _mapped(file.fileno(), nbytes)
+                if shields and pages.descriptor < 0:
+                    pages.descriptor, pages.is_borrowing = os.dup(file.fileno()), True
             if self._is_strided:
                 self._map_singly(pages, True)
-            if self._shields_new and self._writer == threading.get_ident():
+            if shields:
                 self._shield(pages)
         except OSError as error:
             self.error = _spill_error(
@@ -226,6 +236,7 @@ class Spill:
                     self._note(file.write_back)
                     self._note(file.damaged_runs)
                 self._map(file, is_shielded=False)
+                file.return_descriptor()
                 file.finished = np.full(len(file.checksums), RUN, np.int32)
 
     @contextlib.contextmanager
@@ -245,8 +256,10 @@ class Spill:
             file.is_settled = True
 
     def _shield(self, file: _File) -> None:
-        if not file.is_shielded and file.can_be_shielded():
+        if not file.is_shielded and file.can_be_shielded(self.limit + _MARGIN):
             self._map(file, is_shielded=True)
+        if not file.is_shielded:
+            file.return_descriptor()
 
     def _map(self, file: _File, is_shielded: bool) -> None:
         with self._dropping:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 import skerry as sk
 from skerry.api.grouping import reduce_groups
 from skerry.plan.steps import Task
+from skerry.worker import spill
 from skerry.worker.spill import Spill
 from tests.support.workloads import noise, stop_the_pager
 
@@ -38,6 +40,9 @@ WORK = {
     "assignment": assigned,
     "mask": lambda x, _: x[x > 0.1],
     "gather": lambda x, _: x[sk.arange(N) * 7919 % N],
+    "product": lambda *_: sk.ones((2**11, 256)).persist() @ sk.ones((256, 2**10)).persist(),
+    "one scan": lambda x, _: sk.cumsum(x),
+    "reordering": lambda x, _: x.reshape(-1, 512)[np.arange(N // 512) * 7 % (N // 512)],
     "unique": lambda x, _: sk.unique(x),
     "generated": lambda *_: noise(N),
     "zarr": lambda _, folder: sk.open_zarr(folder / "x.zarr"),
@@ -85,8 +90,34 @@ def crowded(tmp_path_factory):
 
 @pytest.mark.parametrize("name", WORK)
 def test_damage_at_any_moment_never_becomes_a_value(crowded, name):
-    mesh, x, folder = crowded
+    assert_noticed(*crowded, name)
 
+
+@pytest.mark.parametrize("name", ["one scan", "reordering", "product"])
+def test_nor_once_half_of_the_descriptors_are_taken(tmp_path, name):
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path / "spill") as mesh:
+        take_half_of_the_descriptors(mesh)
+        assert_noticed(mesh, noise(N, seed=1).persist(), tmp_path, name)
+        paths = Path(f"/proc/{mesh.workers[0].pid}/fd").iterdir()
+        held = [x.stat().st_ino for x in paths if os.readlink(x).startswith(str(tmp_path))]
+        assert len(held) == len(set(held)), "the worker has kept a descriptor of its own"
+
+
+def take_half_of_the_descriptors(mesh):
+    """One is left open on each new spill file, through which it can be damaged."""
+
+    def take(*_):
+        most = 2 * (max(map(int, os.listdir("/proc/self/fd"))) + 100)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+        while os.open(os.devnull, os.O_RDONLY) < most // 2:
+            pass
+        spill._prepare = lambda descriptor, _: os.dup(descriptor)
+
+    stop_the_pager(mesh)
+    mesh._program.tell(Task(take))
+
+
+def assert_noticed(mesh, x, folder, name):
     def attempt(moment):
         mesh.wait()
         damage_at(mesh, str(folder / "spill"), moment)

@@ -521,3 +521,42 @@ def test_the_limit_holds_on_an_older_kernel_with_a_late_pager(work):
         before = status(mesh, "VmRSS")
         assert float(work(x).persist().max()) == -1
         assert status(mesh, "VmHWM") - before <= (8 + 64) * MiB
+
+
+@pytest.mark.measured
+def test_a_histogram_keeps_to_the_limit_though_its_edges_are_on_disk():
+    with sk.Mesh(1, memory_limit="16 MiB") as mesh:
+        x = sk.random.default_rng(0).random(2**16).persist()
+        assert sk.histogram(x, 2**21, (0, 1))[0].sum() == x.size
+        before = status(mesh, "VmRSS")
+        assert sk.histogram(x, 2**24, (0, 1))[0].persist().sum() == x.size
+        assert status(mesh, "VmHWM") - before <= (16 + 64) * MiB
+
+
+def test_spill_does_not_use_up_a_cap_on_data(tmp_path):
+    """As `ulimit -d` sets. It has room for the function or for its result, but not for both."""
+
+    def plus_one(x):
+        def through_a_buffer(rows):
+            return rows + np.ones(2 * MiB)[0]
+
+        return sk.apply_gufunc(through_a_buffer, "(n)->(n)", x, output_dtypes=float).persist()
+
+    with sk.Mesh(1, memory_limit="16 MiB", spill=tmp_path) as mesh:
+        x = sk.ones((2**11, 2**13)).persist()
+        assert plus_one(x).max() == 2
+        cap = status(mesh, "VmData") + x.nbytes + 8 * MiB
+        resource.prlimit(mesh.workers[0].pid, resource.RLIMIT_DATA, (cap, cap))
+        assert plus_one(x).max() == 2
+
+
+def test_what_a_step_has_written_is_kept_though_no_descriptor_is_free(tmp_path):
+    (disk := Spill()).open(str(tmp_path))
+    line = np.ndarray(2**17, float, disk.allocate(MiB))
+    allowed = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.ExitStack() as stack, disk.shielding([line]):
+        line[:] = 1
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, allowed)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, allowed[1]))
+    assert disk.error is None
+    assert line.all()
