@@ -23,5 +23,6 @@ One descriptor for each worker that spills. Where there is now no shield, damage
 
 ## Tests
 
-`tests/io/formats/test_spill.py`: `test_spill_does_not_use_up_a_cap_on_data`, `test_what_a_step_has_written_is_kept_though_no_descriptor_is_free` and
-`test_a_histogram_keeps_to_the_limit_though_its_edges_are_on_disk`. No machine that never overcommits was tried, since that setting is not a test's to change.
+`tests/io/formats/test_spill.py`: `test_spill_does_not_use_up_a_cap_on_data` and `test_a_histogram_keeps_to_the_limit_though_its_edges_are_on_disk`.
+`tests/io/cases_disks.py`: `spill_keeps_what_a_step_has_written_though_no_descriptor_is_free`.
+No machine that never overcommits was tried, since that setting is not a test's to change.

@@ -8,6 +8,7 @@ import fcntl
 import gc
 import itertools
 import os
+import resource
 import signal
 import struct
 import subprocess
@@ -29,6 +30,7 @@ from skerry.api.functions.reducing import reduce_by_group
 from skerry.io.formats import errands
 from skerry.plan.steps import Task
 from skerry.worker import shields
+from skerry.worker.spill import Spill
 from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the_descriptors
 from tests.support import workloads
 from tests.support.cases import Skipped, case, known_bug, main
@@ -666,6 +668,20 @@ def ctrl_c_ends_a_netcdf_write_to_a_frozen_file_system():
             assert float(sk.ones(3).sum()) == 3
             assert (seconds := time.monotonic() - pressed[0]) < 15, f"it took {seconds:.0f} s"
         assert xr.load_dataset("drive/a.nc").equals(holding(1))
+
+
+@case("lost", seconds=60)
+def spill_keeps_what_a_step_has_written_though_no_descriptor_is_free():
+    """A user's function may have taken the last."""
+    (disk := Spill()).open("spill")
+    line = np.ndarray(2**17, float, disk.allocate(2**20))
+    allowed = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with disk.shielding([line]):
+        line[:] = 1
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, allowed[1]))
+    resource.setrlimit(resource.RLIMIT_NOFILE, allowed)
+    assert disk.error is None, disk.error
+    assert line.all()
 
 
 @known_bug

@@ -4,6 +4,7 @@ import contextlib
 import os
 import resource
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -97,20 +98,19 @@ def test_damage_at_any_moment_never_becomes_a_value(crowded, name):
 def test_nor_once_half_of_the_descriptors_are_taken(tmp_path, name):
     with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path / "spill") as mesh:
         take_half_of_the_descriptors(mesh)
-        assert_noticed(mesh, noise(N, seed=1).persist(), tmp_path, name)
-        paths = Path(f"/proc/{mesh.workers[0].pid}/fd").iterdir()
-        held = [x.stat().st_ino for x in paths if os.readlink(x).startswith(str(tmp_path))]
+        assert_noticed(mesh, x := noise(N, seed=1).persist(), tmp_path, name)
+        _result, held = WORK[name](x, tmp_path).persist(), []
+        for path in Path(f"/proc/{mesh.workers[0].pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                held += [path.stat().st_ino] * os.readlink(path).startswith(str(tmp_path))
         assert len(held) == len(set(held)), "the worker has kept a descriptor of its own"
 
 
 def take_half_of_the_descriptors(mesh):
-    """One is left open on each new spill file, through which it can be damaged."""
+    """Or so it seems to the worker. One stays open on each new spill file, to damage it by."""
 
     def take(*_):
-        most = 2 * (max(map(int, os.listdir("/proc/self/fd"))) + 100)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-        while os.open(os.devnull, os.O_RDONLY) < most // 2:
-            pass
+        spill.resource = SimpleNamespace(**vars(resource) | {"getrlimit": lambda _: (0, 0)})
         spill._prepare = lambda descriptor, _: os.dup(descriptor)
 
     stop_the_pager(mesh)

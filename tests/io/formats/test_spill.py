@@ -548,15 +548,3 @@ def test_spill_does_not_use_up_a_cap_on_data(tmp_path):
         cap = status(mesh, "VmData") + x.nbytes + 8 * MiB
         resource.prlimit(mesh.workers[0].pid, resource.RLIMIT_DATA, (cap, cap))
         assert plus_one(x).max() == 2
-
-
-def test_what_a_step_has_written_is_kept_though_no_descriptor_is_free(tmp_path):
-    (disk := Spill()).open(str(tmp_path))
-    line = np.ndarray(2**17, float, disk.allocate(MiB))
-    allowed = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.ExitStack() as stack, disk.shielding([line]):
-        line[:] = 1
-        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, allowed)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (0, allowed[1]))
-    assert disk.error is None
-    assert line.all()
