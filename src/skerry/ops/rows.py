@@ -21,7 +21,7 @@ from skerry.plan import Policy
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read, writable
-from skerry.worker.spill import spill
+from skerry.worker.spill import pages_of, spill
 
 _PAGES_IN_ROW = 4  # the pages at a row's ends are shared, and cannot be freed with it
 _SLABS = 4
@@ -41,12 +41,22 @@ class ByIndex:
         indices, start = np.broadcast_arrays(*shards), 0
         for box in tiles(indices[0].shape, limit):
             rows = [_from_front(read(x, box), dim.size) for x, dim in zip(indices, there)]
+            for k, dim in enumerate(there):
+                rows[k] = _in_bounds(rows[k], dim.size) if pages_of(shards[k]) else rows[k]
             yield Batch(slice(start, start := start + len(rows[0])), *locate(there, rows))
 
 
 def _from_front(index: np.ndarray, size: int) -> np.ndarray:
     index = index.astype(np.intp, copy=False).reshape(-1)
     return np.where(index < 0, index + size, index) if index.min() < 0 else index
+
+
+def _in_bounds(index: np.ndarray, size: int) -> np.ndarray:
+    """The disk may have damaged it. The step must still go on, as other ranks are waiting."""
+    clipped = index.clip(0, max(0, size - 1))
+    if (clipped != index).any():
+        spill.error = spill.error or spill.damaged("an index is out of bounds")
+    return clipped
 
 
 @dataclass(frozen=True)
@@ -227,6 +237,7 @@ class Pull:
             and self.fresh
             and isinstance(route.pairing, ByIndex)
             and len(operands) == 1
+            and not pages_of(index)  # If it were damaged, wrapping it could take for ever.
             and route.here.dims == tuple(range(d := route.there.dims[0], d + index.ndim))
             and source.flags.c_contiguous
             and (index.size <= TILE or (index.dtype == np.intp and index.flags.c_contiguous))

@@ -11,6 +11,7 @@ import pytest
 
 import skerry as sk
 from skerry.api.grouping import reduce_groups
+from skerry.ops import rows
 from skerry.plan.steps import Task
 from skerry.worker import spill
 from skerry.worker.spill import Spill
@@ -136,3 +137,30 @@ def assert_noticed(mesh, x, folder, name):
             else:
                 assert np.array_equal(got, want), f"damage {k} of {MOMENTS} went unnoticed"
     assert noticed
+
+
+@pytest.mark.parametrize(
+    ("workers", "work"), [(1, "put"), (2, "put"), (2, "take"), (2, "in order")]
+)
+def test_a_damaged_index_spoils_only_its_result(tmp_path, workers, work):
+    """Its first element becomes huge, just after the step has checked it."""
+
+    def arm(*_):
+        for task in rows.Pull, rows.Push:
+
+            def damaging(self, worker, shards, call=task.__call__):
+                os.pwrite(spill.pages_of(shards[-1]).descriptor, b"\x40", 7)
+                return call(self, worker, shards)
+
+            task.__call__ = damaging
+
+    with sk.Mesh(workers, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(arm))
+        x, index = noise(size := workers * 2**20).persist(), np.arange(size) * 7919 % size
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            if work == "put":
+                x[index] = 1
+            else:
+                x = x[index if work == "take" else np.sort(index // 2 * 2)]
+            x.to_numpy()
+        assert sk.ones(9).sum() == 9
