@@ -21,7 +21,7 @@ import psutil
 import pytest
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 SKERRY, DRIVER = (sys.executable, "-m", "skerry"), "10.7.0.100"
 
@@ -212,6 +212,31 @@ def blank_head_does_not_say_that_nothing_is_saved():
     """A head that comes back first, with a new disk, does not say that a name was never saved."""
     with three_of_which_the_head_is_blank(machines=3) as cluster:
         cluster.start(0)
+        cluster.wait()
+        with sk.Mesh(2, cluster=cluster.heads), contextlib.suppress(sk.StoreError):
+            try:
+                sk.load("progress")
+            except FileNotFoundError as error:
+                raise AssertionError(f"it was sure that {error}") from None
+
+
+@known_bug
+@case("wrong", seconds=400)
+def machines_that_remember_nothing_do_not_say_that_nothing_is_saved():
+    """P4: "Once `save` has returned, every later load [...] never says that nothing is saved".
+
+    The only head is installed afresh, and starts with a new machine while the old one is off.
+    """
+    with Cluster(3, heads=1) as cluster:
+        cluster.start(0, 1)
+        cluster.wait()
+        with sk.Mesh(2, cluster=cluster.heads):
+            sk.save(sk.arange(1000), "progress")
+        cluster.stop(0, 1)
+        shutil.rmtree("n0")
+        for reminder in Path().glob("voters-*"):
+            reminder.unlink()
+        cluster.start(0, 2)
         cluster.wait()
         with sk.Mesh(2, cluster=cluster.heads), contextlib.suppress(sk.StoreError):
             try:
