@@ -376,7 +376,7 @@ class Analyst(Client):
             is_time = self.progress(file, stage) if stage == "stored" else self.is_at_the_gate
             with self.when(is_time, lambda: self.strike(kind)):
                 self.fill(delayed, write, harm=kind or "no fault")
-            if suffix == "zarr" and mode in ("r+", "region") and kind == "alarm":
+            if suffix == "zarr" and mode in ("r+", "region") and kind in ("ctrl_c", "alarm"):
                 self.write_plainly(self.new_write(file, "region"))  # These values must stay.
                 self.attempt("wait", lambda: {"sum": float(sk.ones(9).sum())})
             self.look(file)

@@ -58,9 +58,10 @@ class History:
     def are_many_out(self, call):
         return any(x.get("is_many") or x["kind"] == "split" for x in self.faults_near(call))
 
-    def is_in_a_second_store(self, call):
-        """Whether it may have asked blank machines, which had founded a store of their own."""
-        return any(x["kind"] == "apart" for x in self.faults_near(call, before=0))
+    def second_store_began(self, call):
+        """When blank machines founded a store of their own, if this call may have asked them."""
+        apart = (x["t"] for x in self.faults_near(call, before=0) if x["kind"] == "apart")
+        return max(apart, default=None)
 
     def awake(self, who, start, end):
         """The seconds between two times, less those for which this driver was suspended."""
@@ -168,8 +169,11 @@ def never_older(history):
             promise, number = "P5" if "without" in load else "P4", load["number"]
             if number is not None and (other := replaced(number, zones[number][0], load["t"])):
                 yield promise, load, f"it gave {number}, which {other} had replaced"
-            if number is None and not history.is_in_a_second_store(load):
+            if number is None:
                 saved = {k: zone for k, zone in zones.items() if k in versions}
+                began = history.second_store_began(load)
+                if began is not None:  # That store knows only of its own saves.
+                    saved = {k: zone for k, zone in saved.items() if min(versions[k])[0] > began}
                 spans = (x for x in absences if x[0] < load["end"])
                 if all(replaced(None, end, load["t"], saved) for _, end in spans):
                     yield promise, load, "it said that nothing is saved, and something was"
@@ -287,7 +291,7 @@ def errors_have_causes(history):
         if kinds & set(call.get("may_raise", ())):
             continue
         is_unsaved = "FileNotFoundError" in kinds and call["op"] in ("load_state", "load_own")
-        if is_unsaved and history.is_in_a_second_store(call):
+        if is_unsaved and history.second_store_began(call) is not None:
             continue
         rang = [x for x in history.faults_near(call, before=1) if x["kind"] == "alarm"]
         if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):

@@ -144,6 +144,14 @@ def a_name_that_is_still_missing_after_a_join(f):
     f.call("load", name="n", number=None)
 
 
+@plants("P4")
+def a_second_store_that_forgets_a_save_of_its_own(f):
+    f.add("fault", kind="apart", number=(number := -f.now))
+    f.call("save", name="n", number=12, digest="12")
+    f.call("load", name="n", number=None)
+    f.add("healed", number=number)
+
+
 @plants("P5")
 def a_name_lost_with_a_machine(f):
     f.change("load", lambda x: is_cold(x) and "without" in x, number=None)
