@@ -149,11 +149,15 @@ class History:
         return workers, lost
 
     def error_times(self) -> Iterator[tuple[Call, float]]:
-        """For each refusal, the seconds since the fault, or since the call began if later."""
+        """For each refusal, the seconds since the fault, or since the call began if later.
+
+        That nothing is saved is an answer, for which a recovery that works may take its time.
+        """
         for call in self.calls:
             recovering = call.noticed or call.begin["job"] == "recover"
             recovering |= call.replaced and call.begin["automatic"]
-            if call.end.get("raised") in _REFUSALS and not recovering:
+            raised = call.end.get("raised")
+            if raised in _REFUSALS and not (recovering and raised == "NotSavedError"):
                 begin, end = call.span
                 yield call, end - max([begin, *(fault["time"] for fault in self.during(call))])
 

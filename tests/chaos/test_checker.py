@@ -204,6 +204,15 @@ def test_a_source_that_changed_excuses_no_recovery():
     assert broken(parts) == {"recovers"}
 
 
+def test_a_recovery_that_fails_must_say_so_in_time():
+    for seconds, promises in (29, set()), (31, {"never_hangs"}):
+        parts = sound() | {"two disks": blow(8, "lose_two_disks", 200, doomed=["b"])}
+        parts["two disks"][0]["beyond"] = True
+        parts["in vain"] = call("step", 199, 200 + seconds, driver="b", raised="MeshError")
+        parts["in vain"].append(told("noticed", 201))
+        assert broken(parts) == promises
+
+
 def test_a_write_from_a_damaged_source_may_not_return():
     assert broken(sound() | {"write": write("new", 70, ["right"], "flipped")}) == {"written"}
 
