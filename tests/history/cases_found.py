@@ -23,6 +23,7 @@ import skerry as sk
 from tests.history import functions, world, writes
 from tests.io.formats.cases_files import s3_server
 from tests.support.cases import case, known_bug, main
+from tests.support.workloads import stop_the_pager
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
@@ -385,6 +386,45 @@ def delayed_write_does_not_go_on_beside_another_threads_dask_work():
         mesh.wait()
         world.until(lambda: (zarr.open_array("ocean.zarr/sst")[...] != 2).any(), 20)
     assert (zarr.open_array("ocean.zarr/sst")[...] == 2).all(), "the write that raised came later"
+
+
+@known_bug
+@case("crash", seconds=120)
+def index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh():
+    """P60: spill "raises `StoreError` for that one array if it is damaged".
+
+    A bit changes in every 64 KiB of a spilled index, once the workers have begun to fetch by it.
+    """
+    from skerry.plan.steps import Task
+    from skerry.worker.spill import Spill
+
+    def arm(*_):
+        def damaging(self, *arguments, **options):
+            if sys._getframe(1).f_code.co_name == "rounds":
+                Spill.trim = trim
+                links = [x for x in Path("/proc/self/fd").iterdir() if x.exists()]
+                for file in (int(x.name) for x in links if x.readlink().is_relative_to(folder)):
+                    for place in range(5, os.fstat(file).st_size, 2**16):
+                        os.pwrite(file, bytes([os.pread(file, 1, place)[0] ^ 16]), place)
+            trim(self, *arguments, **options)
+
+        trim, Spill.trim = Spill.trim, damaging
+        return []
+
+    size, folder = 2**21, Path("spill").absolute()
+    with sk.Mesh(2, memory_limit="4 MiB", spill=folder, shard_above=0) as mesh:
+        stop_the_pager(mesh)
+        x = sk.cumsum(sk.ones(size)).persist()
+        index = np.arange(size) * 7919 % size
+        mesh._program.ask(Task(arm, replies=True))
+        try:
+            x[index].to_numpy()
+            raise AssertionError("the case was not set up")
+        except sk.StoreError as error:
+            assert "is damaged" in str(error)
+        except sk.MeshError as error:
+            raise AssertionError(f"the whole mesh failed: {error}") from None
+        assert float(sk.ones(9).sum()) == 9
 
 
 if __name__ == "__main__":

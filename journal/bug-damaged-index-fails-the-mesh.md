@@ -1,0 +1,25 @@
+# An index that is damaged in spill while it is being used fails the whole mesh
+
+Kind: crash. State: open.
+
+## How it showed
+
+Single bits of spill files were flipped at random moments of `x[order]`, where `order` was a NumPy array, under a limit of 4 MiB. Five times a worker
+ended with `IndexError`, and the mesh with `MeshError`. [P60](../docs/promises.md) asks for `StoreError`, and for that one array alone. No value was wrong. 8863be6 does the same.
+
+## Cause
+
+The driver checks such an index against its bounds, and the workers check its checksums before the step. Then `locate`, in `ops/rows.py`, trusts it.
+An error there is taken for a fault of the library's, so the check after the step, which would have found the damage, is never reached.
+
+## Fix
+
+None yet. The other ranks wait for this one in a collective, so it cannot simply give up. It could clip the index to its bounds, and leave the damage to the check after the step.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/history/cases_found.py`: `index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh`, which is expected to fail.
