@@ -1,6 +1,6 @@
 # An index that is damaged in spill while it is being used fails the whole mesh
 
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 ## How it showed
 
@@ -14,12 +14,14 @@ An error there is taken for a fault of the library's, so the check after the ste
 
 ## Fix
 
-None yet. The other ranks wait for this one in a collective, so it cannot simply give up. It could clip the index to its bounds, and leave the damage to the check after the step.
+The other ranks wait for this one in a collective, so it cannot simply give up. An index that is on disk is clipped to its bounds, and if that changes it, the result carries `StoreError`.
+Nor is such an index given to NumPy's `take` to wrap, which subtracts the length until it fits, and so hung on a huge one.
 
 ## Cost
 
-None.
+One more pass over each batch of an index that is on disk. That was not timed.
 
 ## Tests
 
-`tests/history/cases_found.py`: `index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh`, which is expected to fail.
+`tests/history/cases_found.py`: `index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh`.
+`tests/io/formats/test_damaged_spill.py`: `test_a_damaged_index_spoils_only_its_result`.

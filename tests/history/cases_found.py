@@ -388,7 +388,6 @@ def delayed_write_does_not_go_on_beside_another_threads_dask_work():
     assert (zarr.open_array("ocean.zarr/sst")[...] == 2).all(), "the write that raised came later"
 
 
-@known_bug
 @case("crash", seconds=120)
 def index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh():
     """P60: spill "raises `StoreError` for that one array if it is damaged".
