@@ -15,7 +15,7 @@ An error there is taken for a fault of the library's, so the check after the ste
 ## Fix
 
 The other ranks wait for this one in a collective, so it cannot simply give up. An index that is on disk is clipped to its bounds, and if that changes it, the result carries `StoreError`.
-Nor is such an index given to NumPy's `take` to wrap, which subtracts the length until it fits, and so hung on a huge one.
+So are the places that a mask on disk gives, since damage may add to its true elements. Nor is such an index given to NumPy's `take` to wrap, which subtracts the length until it fits, and so hung on a huge one.
 
 ## Cost
 
@@ -24,4 +24,4 @@ One more pass over each batch of an index that is on disk. That was not timed.
 ## Tests
 
 `tests/history/cases_found.py`: `index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh`.
-`tests/io/formats/test_damaged_spill.py`: `test_a_damaged_index_spoils_only_its_result`.
+`tests/io/formats/test_damaged_spill.py`: `test_a_damaged_index_spoils_only_its_result` and `test_so_does_a_mask_that_gains_true_elements`.

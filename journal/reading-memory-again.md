@@ -21,3 +21,24 @@ Read: `worker/spill.py`, the executor, exchanges and their rounds, the stages th
 `test_damage_ahead_of_a_scan_in_place_is_noticed` used `Spill.in_order`, which has gone. It now damages the file itself beneath a shield.
 `test_time_series_from_spilled_maps_keep_to_the_limit` no longer skips its bound on an older kernel. The earlier changes to these tests have
 their verdicts in [the](reading-limit-design.md) [two](reading-moves-design.md) readings before this one, and were not judged again.
+
+## A second reading, of the shield
+
+Read: `worker/shields.py`, every step that `trims` and every stage, for a write between a write-back and the drop of its pages. None was found. Transfers end before the
+next `trim`, threads fill only unshielded files, and a stage has one thread while anything is on disk. On a sound disk, no value was wrong.
+
+What held:
+
+- A copy of the source that wrote back all the time, with the mapping read-only meanwhile so that any stray write would crash. It ran 81 random programs, 168 turns of cancels and kills,
+  and 34 workloads over sockets and MPI with three threads, which gave the bits of a mesh with no spill. The workloads also held without `userfaultfd`, and with few descriptors.
+- A write-back that failed or was cut short raised `StoreError` in each of the 13 kinds of work where it came.
+- 434 random sums of an array and its transpose matched NumPy. The new order of the rounds was planned 74 times.
+- 540 writes and reads from files under a sweep of limits, without spill, gave no wrong value and left nothing held.
+- About 60 kinds of work on up to 512 MiB of spill kept to the limit by the kernel's count, but for one.
+
+What broke: [sound work under `ulimit -d` or with no descriptor free, and the limit for a histogram](bug-shield-failed-sound-work.md), all fixed.
+[Some files have no shield](bug-spill-damaged-meanwhile.md), which is partly fixed. [A damaged mask or ascending index](bug-damaged-index-fails-the-mesh.md) failed or hung the mesh; fixed.
+
+Not tried: swap, a worker that is not root's, a machine that never overcommits, and MPI over a network card that pins memory.
+
+`test_damage_ahead_of_a_scan_in_place_is_noticed` is as strict as before. It fails if a write-back does not check what it replaces.

@@ -19,13 +19,25 @@ from skerry.layout.defaults import spread_over
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.tiles import Box, extent, tiles
 from skerry.ops.routing import Batch, numbers
-from skerry.ops.rows import Pull, Push, Rows, Side, can_free, locate, one_split, route_for, unravel
+from skerry.ops.rows import (
+    Pull,
+    Push,
+    Rows,
+    Side,
+    can_free,
+    clipped,
+    locate,
+    one_split,
+    route_for,
+    unravel,
+)
 from skerry.ops.scans import scan
 from skerry.ops.views import slicing
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read
+from skerry.worker.spill import pages_of
 
 _INT64 = np.dtype(np.int64)
 _PIECES = 16  # of a shard, for each worker that shares its rows
@@ -153,6 +165,7 @@ class ByCount:
                 places += (
                     shifts.take(here // (counts.size // len(ends))) if len(ends) > 1 else shifts
                 )
+                places = clipped(places, there[0].size) if pages_of(counts) else places
                 yield Batch(here, *locate(there, [places]), spent=spent)
                 spent = []
             spent.append(rows)

@@ -42,7 +42,7 @@ class ByIndex:
         for box in tiles(indices[0].shape, limit):
             rows = [_from_front(read(x, box), dim.size) for x, dim in zip(indices, there)]
             for k, dim in enumerate(there):
-                rows[k] = _in_bounds(rows[k], dim.size) if pages_of(shards[k]) else rows[k]
+                rows[k] = clipped(rows[k], dim.size) if pages_of(shards[k]) else rows[k]
             yield Batch(slice(start, start := start + len(rows[0])), *locate(there, rows))
 
 
@@ -51,12 +51,12 @@ def _from_front(index: np.ndarray, size: int) -> np.ndarray:
     return np.where(index < 0, index + size, index) if index.min() < 0 else index
 
 
-def _in_bounds(index: np.ndarray, size: int) -> np.ndarray:
-    """The disk may have damaged it. The step must still go on, as other ranks are waiting."""
-    clipped = index.clip(0, max(0, size - 1))
-    if (clipped != index).any():
+def clipped(index: np.ndarray, size: int) -> np.ndarray:
+    """For one that a disk may have damaged. The step must go on, as other ranks are waiting."""
+    within = index.clip(0, max(0, size - 1))
+    if (within != index).any():
         spill.error = spill.error or spill.damaged("an index is out of bounds")
-    return clipped
+    return within
 
 
 @dataclass(frozen=True)

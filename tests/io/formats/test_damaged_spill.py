@@ -11,7 +11,7 @@ import pytest
 
 import skerry as sk
 from skerry.api.grouping import reduce_groups
-from skerry.ops import rows
+from skerry.ops import masks, rows
 from skerry.plan.steps import Task
 from skerry.worker import spill
 from skerry.worker.spill import Spill
@@ -163,4 +163,20 @@ def test_a_damaged_index_spoils_only_its_result(tmp_path, workers, work):
             else:
                 x = x[index if work == "take" else np.sort(index // 2 * 2)]
             x.to_numpy()
+        assert sk.ones(9).sum() == 9
+
+
+def test_so_does_a_mask_that_gains_true_elements(tmp_path):
+    def arm(*_):
+        def damaging(self, worker, shards, call=masks.Select.__call__):
+            os.pwrite(spill.pages_of(shards[1]).descriptor, b"\1" * 9, 0)
+            return call(self, worker, shards)
+
+        masks.Select.__call__ = damaging
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(arm))
+        x, mask = sk.ones(2**23, dtype="i1"), (sk.arange(2**23) % 8 == 0).persist()
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            x[mask].to_numpy()
         assert sk.ones(9).sum() == 9
