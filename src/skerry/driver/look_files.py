@@ -4,7 +4,6 @@ Nothing that was there before the look is changed or removed. Python's audit eve
 but they can only refuse. So the usual functions are also wrapped, to pretend: `open` gives a
 private copy, and a removal is only noted. New files are really made, as other programs and C
 libraries may have to read them, and an explanation removes them as it ends, but for its input.
-The one exception is a block's `Reports`.
 """
 
 import _io
@@ -67,44 +66,6 @@ _is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own wor
 _vouchers: list[Function] = []  # libc's `open`, if another process is judging this one
 
 
-class Reports:
-    """The old files of text that a dry run's block writes over by its own lines, and not by those
-    of a function that it calls. They replace the last ones as the block ends, if they are known to
-    be true: the block has pretended nothing else, or it had asked for its counts by then."""
-
-    def __init__(self) -> None:
-        self.blocks: list[FrameType] = []  # the code that has each `with`
-        self.is_cut_short = False  # by a read or an error, so that they may be only half written
-        self._has_counts: dict[str, bool] = {}  # by path
-        self._last: dict[str, object] = {}  # the stamps of the last ones, as the block found them
-        self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
-        self._is_counted = False
-
-    def add(self, path: str, mode: str) -> bool:
-        """Returns whether the file that the caller is opening is a report."""
-        if is_report := mode in ("w", "wt") and users_frame() in self.blocks:
-            self._has_counts[path], self._last[path] = self._is_counted, _stamp(path)
-        return is_report
-
-    def watch(self, handle: Any, path: str) -> None:
-        self._handles[handle] = path
-
-    def note_counts(self) -> None:
-        self._is_counted = True
-        self._has_counts.update(dict.fromkeys(self._unfinished(), True))
-
-    def _unfinished(self) -> set[str]:
-        return {path for handle, path in list(self._handles.items()) if not _is_closed(handle)}
-
-    def verdicts(self, is_all_true: bool) -> dict[str, bool]:
-        """Whether each is to replace the last one. It never replaces what has come there since."""
-        barred = self._unfinished() | {x for x, last in self._last.items() if _stamp(x) != last}
-        return {
-            path: (has_counts or is_all_true) and not (self.is_cut_short or path in barred)
-            for path, has_counts in self._has_counts.items()
-        }
-
-
 class Files:
     """One look's record. A path here is absolute, and has no link among its folders."""
 
@@ -117,7 +78,7 @@ class Files:
         self.has_pretended = False  # to write or read an array. What came before that is true.
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
-        self.reports = Reports()
+        self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
         self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
         self._drafts: set[str] = set()  # of those, what it stamps only if that is renamed
@@ -227,7 +188,11 @@ class Files:
             _log.warning("skerry: %s was left as it is, since this %s%s", place, self.why, more)
 
     def forget_own(self) -> None:
-        """A real job may now put its output there."""
+        """A real job may now put its output there, and must not take an empty folder for that."""
+        for path in sorted((self.unwanted | self._parents) & self.made.keys(), reverse=True):
+            if self.pretends:  # or else the look has ended, and this is another's folder
+                with _unguarded(), contextlib.suppress(OSError):
+                    os.rmdir(path)
         self.made.clear()
         self.written.clear()
         self._emptied.clear()
@@ -246,8 +211,7 @@ class Files:
         roots = [x for x in list(self.made) if os.path.dirname(x) not in self.made]
         going = {x for x in roots if self.explains and not keeps_all} | self.unwanted
         going |= set() if keeps_all else self._untrue()
-        self.reports.blocks.clear()
-        reports = self.reports.verdicts(not (self.has_pretended or self._warned or self.removed))
+        self.blocks.clear()
         with _unguarded():
             self._close_handles(going)
             for path in _being_written() if going else ():
@@ -259,11 +223,6 @@ class Files:
             for path in sorted(self._parents & self.made.keys(), reverse=True):
                 with contextlib.suppress(OSError):
                     os.rmdir(path)
-            for path, is_true in reports.items():
-                if is_true and path in self._copies and not self.is_removed(path):
-                    shutil.copyfile(self._copies[path], path)
-                else:
-                    self.warn(path)
             if self._folder:
                 shutil.rmtree(self._folder, ignore_errors=True)
 
@@ -276,7 +235,9 @@ class Files:
                     _go_on_in(path, handle)
             elif path in self._copies or not going.isdisjoint(_upwards(path)):
                 with contextlib.suppress(Exception):
-                    handle.close()
+                    # netCDF4 would close whichever file has since been given a closed one's number.
+                    if not hasattr(type(handle), "isopen") or handle.isopen():
+                        handle.close()
                     _forget_numbers(handle)
 
     def _untrue(self) -> set[str]:
@@ -361,12 +322,17 @@ class Files:
     def _copy_for_program(self, path: str, flags: int) -> str | None:
         """None if it may open the file itself."""
         writes = flags & (os.O_ACCMODE | os.O_TRUNC)
-        adds = flags & os.O_APPEND and not (flags & os.O_TRUNC or self.explains)
+        adds = flags & os.O_APPEND and writes == os.O_WRONLY and self._may_add_to(path)
         if (os.path.lexists(path) and (adds or not writes)) or self._may_write(path):
             return None
         self._check_pretends(path)
         mode = "w" if flags & os.O_TRUNC else "a" if flags & os.O_CREAT else "r"
         return self._copy_for(path, path, "x" if flags & os.O_EXCL else mode)
+
+    def _may_add_to(self, path: str) -> bool:
+        """A block makes up no values, and this may be its table of sizes. But what follows a
+        pretended write or removal does not belong after the old lines."""
+        return not (self.explains or path in self._copies or self.is_removed(path))
 
     def _check_pretends(self, path: str) -> None:
         if not self.pretends:
@@ -446,21 +412,21 @@ class Files:
                 raise _error(errno.ENOENT, file)
             self._note_read(path)
             return call()
-        if not is_read and "a" in mode and not self.explains and os.path.isfile(path):
-            with _unguarded():  # A block makes up no values, and this may be its table of sizes.
-                return call()
+        if "a" in mode and "+" not in mode and self._may_add_to(path) and os.path.isfile(path):
+            with _unguarded():
+                handle = call()
+            if self.is_spared(path):
+                handle.truncate = functools.partial(_refuse, path)
+            return handle
         if not is_read and self._may_write(path):
             end_change = self.begin_change(path)
             return self._watched(call(), path, end_change)
         if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
             raise refusal(path)
-        is_old = not self.explains and os.path.isfile(path) and not self.is_removed(path)
-        is_report = is_old and os.access(path, os.W_OK) and self.reports.add(path, mode)
         with _unguarded():
-            copy = self._copy_for(path, file, mode, is_report)
+            _vouch(copy := self._copy_for(path, file, mode))
             opener = lambda _, flags: os.open(copy, flags, 0o600)  # noqa: E731
             self._handles[handle := call(opener=opener)] = path
-        self.reports.watch(handle, path)
         return handle
 
     def open_in_c(self, original: Function, *args: Any, **kwargs: Any) -> Any:
@@ -494,7 +460,7 @@ class Files:
                 _vouch(database := self._copy_for(path, database, "a"))
         return original(database, *args, **kwargs)
 
-    def _copy_for(self, path: str, file: Any, mode: str, is_report: bool = False) -> str:
+    def _copy_for(self, path: str, file: Any, mode: str) -> str:
         exists = self._exists(path)
         if ("x" in mode and exists) or ("r" in mode and not exists):
             raise _error(errno.EEXIST if exists else errno.ENOENT, file)
@@ -503,7 +469,7 @@ class Files:
         is_kept = exists and "w" not in mode
         if is_kept and os.path.getsize(path) > _MOST_COPIED:
             raise refusal(path)
-        if not (is_report or self.is_removed(path)):
+        if not self.is_removed(path):
             self.warn(path)
         copy = self._new_copy(path)
         return shutil.copyfile(path, copy) if is_kept else copy
@@ -571,6 +537,8 @@ class Files:
         return None
 
     def mkdir(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
+        if self._parents:  # The job wants these for itself too.
+            self._parents.difference_update(_upwards(_resolved(path, kwargs.get("dir_fd")) or ""))
         if not (place := self._spared(path, kwargs.get("dir_fd"))) or self._exists(place):
             return original(path, *args, **kwargs)
         return self._remade.add(place)
@@ -677,6 +645,10 @@ def refusal(path: str) -> PlanError:
     )
 
 
+def _refuse(path: str, *_: object) -> None:
+    raise refusal(path)
+
+
 class Wrapper:
     """It stands for a class or a built-in function, neither of which can become a method."""
 
@@ -752,7 +724,7 @@ def find(here: "_Here", original: Function, path: Any, *args: Any, **kwargs: Any
     files = here()
     if files and files.pretends and (files.written or files.removed) and not _is_ours.get():
         asker = sys._getframe(2)
-        if asker is users_frame() and asker not in files.reports.blocks:
+        if asker is users_frame() and asker not in files.blocks:
             place = _resolved(path, follow=True) or ""
             if (is_planned := f"{place}/" in files.written) or files.has_gone(place):
                 return is_planned
@@ -789,7 +761,8 @@ def listen(here: _Here) -> None:
             files = None if _is_ours.get() else here()
             if files:
                 files.audit(event, arguments)
-            if _vouchers and event in _LOSSES and (files or _is_ours.get()):
+            # Our own `open` of a private copy raises an event that names the file which it spares.
+            if _vouchers and event in _LOSSES and (files or (_is_ours.get() and event != "open")):
                 for name, folder in _EVENTS[event]:
                     _vouch(arguments[name], None if folder is None else arguments[folder], event)
 
@@ -805,7 +778,9 @@ def _vouch(path: Any, folder: int | None = None, event: str = "open") -> None:
     """Tell the process that judges this one that the look's own record allows a change. The message
     is a harmless call that the kernel shows it. A pipe would not do, as a job may close it."""
     name = _vouchers and _resolved(path, folder, follow=event in ("open", "os.truncate"))
-    if name and (descriptor := _vouchers[0](os.fsencode(name), _VOUCHING | os.O_CLOEXEC)) >= 0:
+    if not name or (event == "open" and os.path.isdir(name)):  # as `tempfile` names its folder
+        return
+    if (descriptor := _vouchers[0](os.fsencode(name), _VOUCHING | os.O_CLOEXEC)) >= 0:
         os.close(descriptor)
 
 
@@ -874,12 +849,6 @@ def _forget_numbers(group: Any) -> None:
             type(part)._grpid.__set__(part, -1)
         for inner in group.groups.values():
             _forget_numbers(inner)
-
-
-def _is_closed(handle: Any) -> bool:
-    with contextlib.suppress(Exception):
-        return handle.closed is True
-    return False
 
 
 def _is_importing() -> bool:

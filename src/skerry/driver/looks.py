@@ -9,6 +9,7 @@ returns outside a look has really happened. Other packages' writers are left to 
 import atexit
 import contextlib
 import functools
+import inspect
 import io
 import mmap
 import os
@@ -17,6 +18,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextvars import ContextVar, copy_context
 from importlib import import_module
 from importlib.machinery import SourceFileLoader
@@ -127,7 +129,8 @@ def _from_parent() -> Look | None:
 # This context's looks, innermost last. A real mesh's block within a dry run's is None.
 _entered: ContextVar[tuple[Look | None, ...]] = ContextVar("looks", default=())
 # Whether this code is still the look's work once that has ended: a pool's task, a forked process,
-# or a thread that is not a daemon. It may then change no old file.
+# or a thread that is not a daemon. It may then change no old file, and nor may a daemon if the look
+# has made up zeros.
 _is_errand: ContextVar[bool] = ContextVar("is_errand", default=False)
 _of_process = _from_parent()
 _open: list[Look] = []
@@ -146,7 +149,8 @@ def here() -> Look | None:
 
 
 def _files_here() -> look_files.Files | None:
-    if not ((look := here()) and (look.is_inherited or look.is_open or _is_errand.get())):
+    look = here()
+    if not (look and (look.is_inherited or look.is_open or _is_errand.get() or look.made_up)):
         return None
     if look.is_open or look.owns_files:  # or else an outer look shares them, and may be open
         look.files.pretends = look.is_open
@@ -167,7 +171,7 @@ def enter(mesh: "Mesh") -> None:
         except BaseException:  # such as Ctrl-C
             _finish(look)
             raise
-        look.files.reports.blocks += filter(None, [look_files.users_frame()])
+        look.files.blocks += filter(None, [look_files.users_frame()])
     elif not look and (outer := here()):
         outer.made.clear()  # A real job may now put its output there.
         outer.files.forget_own()
@@ -180,20 +184,7 @@ def leave(mesh: "Mesh") -> None:
     if mesh.dry_run:  # a block may end in another context than it began in
         candidates = (*innermost, *reversed(_open))
         if look := next((x for x in candidates if x in _open and x and x.mesh is mesh), None):
-            look.files.reports.is_cut_short |= sys.exception() is not None
             _finish(look)
-
-
-def note_read() -> None:
-    """A dry run has been asked for values, so its block goes on otherwise than a real one would."""
-    if look := here():
-        look.files.reports.is_cut_short = True
-
-
-def note_counts() -> None:
-    """A dry run has been asked for its counts."""
-    if look := here():
-        look.files.reports.note_counts()
 
 
 @contextlib.contextmanager
@@ -284,6 +275,7 @@ def _begin(look: Look) -> None:
         _open.append(look)
         _tell_children()
         _wrap(threading.Thread, "start", _start)
+        _wrap(Future, "add_done_callback", _calling_back)
         for module, _, _ in _POOLS:
             if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
@@ -325,9 +317,10 @@ def _guard_files_and_programs() -> None:
         if name in getattr(owner, "__dict__", ()):
             _wrap(owner, name, functools.partial(_checking, check))
     _wrap(subprocess.Popen, "__init__", _start_program)
-    if (os, "system") not in _originals:
-        _wrap(os, "system", _watching)
-        unaudited.append(os.system)
+    if (os, "system") not in _originals and os.system is not _system:
+        _originals[os, "system"] = vars(_system)["__wrapped__"] = os.system
+        os.system = _system
+        unaudited.append(_system)
     _wrap_imported(unaudited)
     for name in ("posix_spawn", "posix_spawnp"):
         _wrap(os, name, _spawning)
@@ -430,7 +423,7 @@ def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
         def wrapped(*args: Any, **kwargs: Any) -> Any:
             return wrapper(original, *args, **kwargs)
 
-        if isinstance(owner, ModuleType):  # or `os.system` would not pickle
+        if isinstance(owner, ModuleType):  # or it would not pickle
             wrapped.__module__ = owner.__name__
         setattr(owner, name, wrapped)
 
@@ -488,6 +481,12 @@ def _watching(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     return look.launcher.run(call)
 
 
+@functools.wraps(os.system, assigned=["__doc__"])
+def _system(command: Any) -> Any:
+    """It has a name of its own, or a pool's process would unpickle the bare function."""
+    return _watching(vars(_system)["__wrapped__"], command)
+
+
 def _marking(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     if not ((look := here()) and (look.is_open or look.is_inherited)):
         return start(*args, **kwargs)
@@ -507,7 +506,26 @@ def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: An
             args = functools.partial(run, args[0]), *args[1:]
         else:  # `multiprocessing` also takes it by name
             kwargs["func"] = functools.partial(run, kwargs["func"])
+        if original.__name__ != "submit":  # A thread of the pool's calls and reads these.
+            call = inspect.signature(original).bind(pool, *args, **kwargs)
+            for name, given in call.arguments.items():
+                if name.endswith("callback") and given:
+                    call.arguments[name] = functools.partial(_run, look, [], given)
+                elif name == "iterable" and isinstance(given, Iterator):
+                    call.arguments[name] = _drawn_within(look, given)
+            args, kwargs = call.args[1:], call.kwargs
     return _starting_workers(original, pool, *args, **kwargs)
+
+
+def _calling_back(original: Callable[..., None], future: Any, fn: Callable[..., Any]) -> None:
+    """The look goes with a callback too. joblib hands out all but its first tasks in one."""
+    original(future, functools.partial(_run, look, [], fn) if (look := here()) else fn)
+
+
+def _drawn_within(look: Look, items: Iterator[Any]) -> Iterator[Any]:
+    end = object()
+    while (item := _run(look, [], next, items, end)) is not end:
+        yield item
 
 
 def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -557,7 +575,7 @@ def _run(
 
 
 def _guarded(task: Callable[..., Any]) -> Callable[..., Any]:
-    """A task was unpickled before its look began, and so may be the bare `os.system`."""
+    """A task may have been made before its look began, and so be the bare `os.system`."""
     if type(task) is functools.partial:
         return functools.partial(_guarded(task.func), *task.args, **task.keywords)
     return os.system if task is _originals.get((os, "system")) else task
@@ -573,7 +591,7 @@ def _after_fork() -> None:
 
 
 def _finish_blocks() -> None:
-    """One that was entered and never left would say nothing of its reports."""
+    """One that was entered and never left would leave its templates and markers behind."""
     for look in reversed([look for look in _open if look.kind == "block"]):
         _finish(look)
 
