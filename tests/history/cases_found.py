@@ -427,5 +427,47 @@ def index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh():
         assert float(sk.ones(9).sum()) == 9
 
 
+@known_bug
+@case("wrong", seconds=120)
+def totals_that_are_damaged_in_spill_as_they_are_taken_give_no_wrong_anomaly():
+    """P60 and P1: damaged spill raises `StoreError`, and never becomes a value.
+
+    The totals of the columns are taken in five strips. One bit of the first strip's changes on the
+    first worker's disk, at a pause in a later strip.
+    """
+    from skerry.plan.steps import Task
+    from skerry.worker.spill import Spill
+
+    def arm(moment, worker, _):
+        def damaging(self, *arguments, **options):
+            links = [x for x in Path("/proc/self/fd").iterdir() if x.exists()]
+            links = [x for x in links if x.readlink().is_relative_to(folder)]
+            files = [int(x.name) for x in links if x.stat().st_size == 8 * columns]
+            Spill.pauses += bool(files)
+            for file in files if Spill.pauses == moment and not worker.rank else ():
+                os.pwrite(file, bytes([os.pread(file, 1, 1577)[0] ^ 4]), 1577)
+            Spill.sound_trim(self, *arguments, **options)
+
+        Spill.sound_trim = getattr(Spill, "sound_trim", Spill.trim)
+        Spill.trim, Spill.pauses = damaging, 0
+        return []
+
+    def anomaly(xp):
+        x = xp.arange(rows * columns).reshape(rows, columns) * 7919 % 1_000_003
+        x = xp.cumsum(x, axis=0) % 1_000_003
+        y = x * 5 - xp.sum(x, axis=0)
+        return y.to_numpy() if xp is sk else y
+
+    rows, columns, folder = 2400, 1031, Path("spill").absolute()
+    with sk.Mesh(2, memory_limit="4 MiB", spill=folder, shard_above=0) as mesh:
+        stop_the_pager(mesh)
+        want, wrong = anomaly(np), []
+        for moment in 16, 24, 32:
+            mesh._program.ask(Task(functools.partial(arm, moment), replies=True))
+            with contextlib.suppress(sk.StoreError):
+                wrong += [moment] * (not np.array_equal(anomaly(sk), want))
+    assert not wrong, f"damage went unnoticed at the pauses {wrong}"
+
+
 if __name__ == "__main__":
     main()

@@ -1,0 +1,28 @@
+# Totals that are damaged in spill while they are being taken are wrong, with no error
+
+Kind: wrong. State: open.
+
+## How it showed
+
+Single bits of spill files were flipped at random moments of `x * 5 - x.sum(0)`, where `x` came of a scan, under a limit of 4 MiB. Once a whole column was wrong.
+At chosen moments it is wrong every time. That breaks [P1 and P60](../docs/promises.md).
+
+## Cause
+
+The totals fill 8 KiB, and are taken in five strips. A `Guard` checks a run of 64 KiB before its first cell, and takes its checksum after its last. It adds up the bits in between
+only if cells are narrow, and these are contiguous. But each cell of a reduction reads a whole strip of the operand, so the first lies unguarded for as long as the other four take.
+
+In the same trial a local `sort` once had a row that was sorted from a damaged element. That did not happen again at 18 chosen moments, and may be
+[the instant between a guard's write and its checksum](bug-spill-damaged-meanwhile.md). One flip just after a donated operand's check, as the all-reduce began, also went unnoticed.
+
+## Fix
+
+None yet. A guard could add up the bits whenever a run holds more than one cell.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/history/cases_found.py`: `totals_that_are_damaged_in_spill_as_they_are_taken_give_no_wrong_anomaly`, which is expected to fail.
