@@ -426,7 +426,6 @@ def index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh():
         assert float(sk.ones(9).sum()) == 9
 
 
-@known_bug
 @case("wrong", seconds=120)
 def totals_that_are_damaged_in_spill_as_they_are_taken_give_no_wrong_anomaly():
     """P60 and P1: damaged spill raises `StoreError`, and never becomes a value.

@@ -30,7 +30,8 @@ from skerry.api.functions.reducing import reduce_by_group
 from skerry.io.formats import errands
 from skerry.plan.steps import Task
 from skerry.worker import shields
-from skerry.worker.spill import Spill
+from skerry.worker.spill import Spill, pages_of
+from skerry.worker.stages.guarding import Guard
 from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the_descriptors
 from tests.support import workloads
 from tests.support.cases import Skipped, case, known_bug, main
@@ -705,6 +706,27 @@ def spill_that_is_damaged_in_place_is_noticed_with_few_descriptors():
     with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
         take_half_of_the_descriptors(mesh)
         assert_noticed(mesh, workloads.noise(2**21).persist(), Path.cwd(), "scan")
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_between_two_tiles_is_noticed():
+    """The last number that a tile has written changes, while the next has yet to end its run."""
+
+    def arm(*_):
+        def damaging(self, cell, after=Guard.after):
+            after(self, cell)
+            if not is_done:
+                is_done.append(True)
+                os.pwrite(pages_of(cell).descriptor, bytes(8), cell.nbytes - 8)
+
+        is_done, Guard.after = [], damaging
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        x = sk.ones((2000, 1031)).persist()
+        mesh._program.tell(Task(arm))
+        with contextlib.suppress(sk.StoreError):
+            assert (x + 1).persist().to_numpy().min() == 2, "the damage became a value"
 
 
 if __name__ == "__main__":

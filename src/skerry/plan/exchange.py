@@ -176,7 +176,7 @@ class AllReduce(Step):
     monoid: str
     results: tuple[Spec, ...]
     to_all: bool = True  # else only the first copy is right, which is all that a read takes
-    name, shareable = "all-reduce", True
+    name, shareable, trims = "all-reduce", True, True
 
     def __post_init__(self) -> None:
         (total,) = self.results
@@ -200,7 +200,7 @@ class TreeGather(Step):
     axes: tuple[int, ...]
     source: Layout
     results: tuple[Spec, ...]
-    name, shareable = "all-gather", True
+    name, shareable, trims = "all-gather", True, True
 
     def __post_init__(self) -> None:
         (whole,) = self.results

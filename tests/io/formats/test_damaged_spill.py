@@ -15,6 +15,7 @@ from skerry.ops import masks, rows
 from skerry.plan.steps import Task
 from skerry.worker import spill
 from skerry.worker.spill import Spill
+from skerry.worker.tree import Tree
 from tests.support.workloads import noise, stop_the_pager
 
 N = 2**21
@@ -180,3 +181,20 @@ def test_so_does_a_mask_that_gains_true_elements(tmp_path):
         with pytest.raises(sk.StoreError, match="is damaged"):
             x[mask].to_numpy()
         assert sk.ones(9).sum() == 9
+
+
+def test_totals_that_are_damaged_as_their_all_reduce_begins_raise(tmp_path):
+    def arm(*_):
+        def damaging(self, shards, arguments, run=Tree.run):
+            if file := spill.pages_of(shards[0]):
+                os.pwrite(file.descriptor, b"\x40", 7)
+            return run(self, shards, arguments)
+
+        Tree.run = damaging
+
+    with sk.Mesh(2, memory_limit="4 MiB", spill=tmp_path, shard_above=0) as mesh:
+        mesh._program.tell(Task(arm))
+        x = sk.arange(2400 * 1031).reshape(2400, 1031) * 7919 % 1_000_003
+        x = sk.cumsum(x, axis=0) % 1_000_003
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            (x * 5 - x.sum(0)).to_numpy()

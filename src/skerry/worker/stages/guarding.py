@@ -3,6 +3,7 @@
 import numpy as np
 
 from skerry.layout.tiles import inside, tiles
+from skerry.worker.shields import RUN
 from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Spans
 
@@ -11,14 +12,15 @@ class Guard:
     """For a result of which each element is written once, in the `cells` or just after them.
 
     A run is checked before its first cell, and gets its checksum after its last. If cells are
-    narrow, those are far apart. Then the bits that they replace and write are added up as well.
+    narrow, or are a few slow totals each, those are far apart. Then the bits that they replace and
+    write are added up as well.
     """
 
     def __init__(self, out: np.ndarray, cells: Spans, is_over: bool) -> None:
         self.out, self._cells, self._is_over = out, cells, is_over
         self._checked, self._left = set[int](), out.size
         widest = out[tuple(slice(span.longest) for span in cells)]
-        self._is_narrow = not widest.flags.c_contiguous
+        self._is_narrow = not widest.flags.c_contiguous or (widest.nbytes < RUN and not is_over)
         self._unread = self._written = 0
         for box in tiles(out.shape) if self._is_narrow and is_over else ():
             self._unread += spill.sum_of_bits(part := inside(out, box))
