@@ -1,6 +1,6 @@
 # Totals that are damaged in spill while they are being taken are wrong, with no error
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -17,17 +17,14 @@ In the same trial a local `sort` once had a row that was sorted from a damaged e
 
 ## Fix
 
-A guard adds up the bits of a new result whenever its cells are smaller than a run. An all-reduce, or a small all-gather, shields its donated operand.
-
-Still open: a run that two larger cells share, or any run of a result that is written in place, is unguarded from its first cell to its last. That is usually one tile's time, and
-those pages are in the system's cache. Adding up the bits of every result would close the gap, but would read each once or twice more, and was not tried.
+A guard always adds up the bits, since nearly any two cells share a run. An all-reduce, or a small all-gather, shields its donated operand.
 
 ## Cost
 
-Such a result is read once more. That was not timed.
+A stage reads its spilled result once more, or twice if it is in place. For 500 MiB in the system's cache, `x + 1` took 1.3 s of processor time against 0.8, and `x += 1` 1.7 against 0.9.
 
 ## Tests
 
 `tests/history/cases_found.py`: `totals_that_are_damaged_in_spill_as_they_are_taken_give_no_wrong_anomaly`.
 `tests/io/formats/test_damaged_spill.py`: `test_totals_that_are_damaged_as_their_all_reduce_begins_raise`.
-Expected to fail, in `tests/io/cases_disks.py`: `spill_that_is_damaged_between_two_tiles_is_noticed`.
+`tests/io/cases_disks.py`: `spill_that_is_damaged_between_two_tiles_is_noticed`.

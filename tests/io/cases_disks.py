@@ -708,7 +708,6 @@ def spill_that_is_damaged_in_place_is_noticed_with_few_descriptors():
         assert_noticed(mesh, workloads.noise(2**21).persist(), Path.cwd(), "scan")
 
 
-@known_bug
 @case("wrong", seconds=120)
 def spill_that_is_damaged_between_two_tiles_is_noticed():
     """The last number that a tile has written changes, while the next has yet to end its run."""

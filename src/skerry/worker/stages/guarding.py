@@ -3,7 +3,6 @@
 import numpy as np
 
 from skerry.layout.tiles import inside, tiles
-from skerry.worker.shields import RUN
 from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Spans
 
@@ -11,18 +10,15 @@ from skerry.worker.stages.boxes import Spans
 class Guard:
     """For a result of which each element is written once, in the `cells` or just after them.
 
-    A run is checked before its first cell, and gets its checksum after its last. If cells are
-    narrow, or are a few slow totals each, those are far apart. Then the bits that they replace and
-    write are added up as well.
+    A run is checked before its first cell, and gets its checksum after its last. Damage may
+    come between those, so the bits that the cells replace and write are added up as well.
     """
 
     def __init__(self, out: np.ndarray, cells: Spans, is_over: bool) -> None:
         self.out, self._cells, self._is_over = out, cells, is_over
         self._checked, self._left = set[int](), out.size
-        widest = out[tuple(slice(span.longest) for span in cells)]
-        self._is_narrow = not widest.flags.c_contiguous or (widest.nbytes < RUN and not is_over)
         self._unread = self._written = 0
-        for box in tiles(out.shape) if self._is_narrow and is_over else ():
+        for box in tiles(out.shape) if is_over else ():
             self._unread += spill.sum_of_bits(part := inside(out, box))
             spill.check_before_writing(part, set())
 
@@ -38,15 +34,15 @@ class Guard:
     def before(self, cell: np.ndarray) -> None:
         if self._is_over:
             spill.check_before_writing(cell, self._checked)
-            self._unread -= spill.sum_of_bits(cell) if self._is_narrow else 0
+            self._unread -= spill.sum_of_bits(cell)
 
     def after(self, cell: np.ndarray) -> None:
         spill.finish(cell)
         self._left -= cell.size
-        self._written += spill.sum_of_bits(cell) if self._is_narrow else 0
+        self._written += spill.sum_of_bits(cell)
 
     def end(self) -> None:
-        if self._is_narrow and not self._left:
+        if not self._left:
             found = spill.sum_of_bits(self.out)
             if self._unread or found != self._written:
                 raise spill.damaged("its elements are not those that were written")
