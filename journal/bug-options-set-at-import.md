@@ -32,7 +32,10 @@ That leaves those functions, `local_map` and registered kernels, and a setting t
 cannot be read, and only the driver's process has it, so the driver would have to compute every block. Refusing all unknown compiled code would stop work that is right.
 
 An object that a package makes when first needed is changed on a worker as soon as it has been made. The maker's lines are traced, so that holds even if it goes straight on to use the object.
-It may be kept by a module, a class, another object or a closure. A number that a package's code only ever resets to another constant is a setting, and no longer taken for a flag.
+It may be kept by a module, a class, another object or a closure. A maker is a function that tests or returns it, and the change waits for the end of its `if`, or for a `return`.
+At first any function that assigned to it counted, and the change came on the next line. Defaults that were loaded after that line then undid the script's setting, and an object that the
+user's function had set up for itself was given the driver's old values. Both had been right before.
+A number that a package's code only ever resets to another constant is a setting, and no longer taken for a flag.
 
 These rules go by the shape of code, and will miss some. So a function is also tried on made-up data if it reaches a package that is not well known, and any of that package's numbers, strings
 or objects stay behind. A setting in a singleton that a metaclass keeps in a dict is refused in that way, though it ran at 212931b if a module made it. A copy of the object would skip its constructor.

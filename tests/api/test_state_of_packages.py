@@ -209,6 +209,8 @@ def test_what_the_script_changes_in_a_package_takes_effect(mesh, module, way):  
         "   c._o = super().__new__(c)\n   c._o.n = int(1)\n  return c._o",
         "class D:\n def __init__(s): s._o = None\n @property\n def o(s):\n  s._o = s._o or C()\n"
         "  return s._o\n_d = D()\ndef get(): return _d.o",
+        "_o = None\ndef get():\n global _o\n if _o: return _o\n _o = C()\n"
+        " vars(_o).update(n=1)\n return _o",
     ],
 )
 def test_an_object_that_no_worker_has_made_yet_is_changed_once_it_is(mesh, module, text):  # noqa: F811
@@ -225,6 +227,10 @@ def test_an_object_that_no_worker_has_made_yet_is_changed_once_it_is(mesh, modul
         "def scale(a):\n global _o\n if _o is None:\n  _o = C()\n  _o.n = int()\n return a * _o.n",
         "def scale(a):\n global _o\n if _o: return a * _o.n\n _o = C()\n return a * _o.n",
         "def _make():\n global _o\n _o = _o or C()\ndef scale(a): return _make() or a * _o.n",
+        "def _make():\n global _o\n if _o is None:\n  _o = C()\n  vars(_o).update(n=1)\n"
+        "def scale(a): return _make() or a * _o.n",
+        "def _make():\n global _o\n _o = C()\n"
+        "def scale(a):\n if _o is None: _make()\n return a * _o.n",
     ],
 )
 def test_so_is_one_that_a_package_makes_for_its_own_use(mesh, module, text):  # noqa: F811
@@ -234,6 +240,22 @@ def test_so_is_one_that_a_package_makes_for_its_own_use(mesh, module, text):  # 
     for n in (2, 1, 3):
         package._o.n = n
         assert mapped(lambda a: package.scale(a)) == n
+
+
+def test_one_that_the_function_sets_up_for_itself_is_left_as_it_is(mesh, module):  # noqa: F811
+    text = """
+        import threading
+        class C:
+            def __init__(s, n): s.n, s.lock = n, threading.Lock()
+        _o = None
+        def prepare(n):
+            global _o
+            _o = C(n)
+        def scale(a): return a * _o.n
+    """
+    package = installed(module, text)
+    package.prepare(7)
+    assert mapped(lambda a: package.prepare(3) or package.scale(a)) == 3
 
 
 # It stands for a library in C, which knows only in this process that it has been started.

@@ -35,6 +35,7 @@ class _Writes(NamedTuple):
     returned: frozenset[str]  # and those that it hands to its caller
     given: frozenset[str]  # those that it assigns an argument to
     emptied: frozenset[str]  # and those that it clears, or sets to None
+    tested: frozenset[str]  # and those that it tests before it writes to them
     is_setter: bool
     is_guarded: bool  # It is no setter, and tests one of `names` first.
     is_keyed: bool  # It assigns an argument to one, and something else to another.
@@ -123,8 +124,9 @@ def changes_globals(function: FunctionType) -> bool:
 
 
 def makers_of(holder: Any, name: str) -> list[FunctionType]:
-    """The functions of a module, a class or an object that fill one of its attributes, or that
-    hand it out and call a function that fills it. A function makes what is in its own closure."""
+    """The functions of a module, a class or an object that test one of its attributes or hand it
+    out, and fill it or call a function that does. One that only fills it, as `setup(grid)` does,
+    makes another object than the driver's. A function makes what is in its own closure."""
     if type(holder) is FunctionType:
         return [holder] if name in holder.__code__.co_freevars else []
     if isinstance(holder, ModuleType):
@@ -139,8 +141,8 @@ def makers_of(holder: Any, name: str) -> list[FunctionType]:
     return [
         x
         for x, writes in users.items()
-        if name in writes.names - writes.emptied
-        or (name in writes.returned and not fillers.isdisjoint(x.__code__.co_names))
+        if name in writes.returned | writes.tested
+        if name in writes.names - writes.emptied or not fillers.isdisjoint(x.__code__.co_names)
     ]
 
 
@@ -246,4 +248,4 @@ def _writes_of(code: CodeType) -> _Writes:
     is_setter = _is_setter(code.co_name, returns, bool(given), is_keyed)
     is_guarded = not is_setter and not tested.isdisjoint(names)
     sets = frozenset(names), frozenset(returned), frozenset(given), frozenset(emptied)
-    return _Writes(*sets, is_setter, is_guarded, is_keyed)
+    return _Writes(*sets, frozenset(tested), is_setter, is_guarded, is_keyed)

@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import dis
 import functools
+import itertools
 import sys
 import threading
 from collections import OrderedDict
@@ -180,14 +181,20 @@ class Awaited(Change):
             _divert(maker, call, diverted)
 
 
-def _after_making(code: CodeType, name: str) -> set[int | None]:
-    """The lines that return, and those after the `if` statement in which it assigns to `name`."""
+@functools.lru_cache(maxsize=256)
+def _after_making(code: CodeType, name: str) -> set[int]:
+    """The lines that return something, and those after the `if` statement in which it assigns to
+    `name`. Any other may still be setting the object up."""
     steps = [x for x in dis.get_instructions(code) if x.positions]
+    line = {x.offset: x.positions.lineno or 0 for x in steps}  # type: ignore[union-attr]
+    returns = (y for x, y in itertools.pairwise(steps) if x.argrepr != "None")
+    lines = {line[x.offset] for x in returns if x.opname == "RETURN_VALUE"}
     stores = [x.offset for x in steps if x.opname.startswith("STORE") and x.argval == name]
-    made = max(stores, default=steps[-1].offset)
-    ends = [x.argval for x in steps if "_IF_" in x.opname and x.offset < made < x.argval]
-    end = ends[-1] if ends else made
-    return {x.positions.lineno for x in steps if x.offset >= end or x.opname == "RETURN_VALUE"}  # type: ignore[union-attr]
+    made = max(stores, default=0)
+    if test := next((x for x in steps if "_IF_" in x.opname and x.offset < made <= x.argval), None):
+        last = max(k for offset, k in line.items() if test.offset <= offset < test.argval)
+        lines |= {k for k in line.values() if k > last}
+    return lines
 
 
 def _divert(function: FunctionType, call: Callable[..., Any], undo: contextlib.ExitStack) -> None:
