@@ -22,8 +22,10 @@ It also notes the files that the function opens through Python, and refuses a la
 counts reads during a call, a few such calls are rehearsed in a fork, which shows the files that are read in C, as by NetCDF.
 
 It notes whether a file was there, if the user's own code looked for it or tried to open it, and refuses a later read if that has changed. `os.stat` has no audit event, so it is wrapped during the call.
+That at first refused a function that kept a log, a cache, a lock or a folder of its own, once another worker had made it. A worker cannot tell that from the script's doing, so a look does not count if the
+code that looks also names a way to make files, such as `np.save` or `mkdir`. If another of the user's functions makes the file, the read is still refused.
 
-What is left: a change in anything else, such as a server or a folder's listing, or in a file that only other blocks read in C, that touches neither that
+What is left: a change in anything else, such as a server, a folder's listing or the presence of a file that such code looks for, or in a file that only other blocks read in C, that touches neither that
 block nor a block or a line with a digest; a worker that has been replaced,
 and a ufunc made from Python code. Any line of a result may depend on such a thing, and only computing it shows that. So a worker must keep something for every line that was
 read, which breaks the bound on memory, or compute all that was read before at each later read, which for one element of a 3 TB result is the whole job. Watching listings would refuse

@@ -24,7 +24,8 @@ thrown away would stop scripts that save a file or warm a cache. Comparing the l
 and counts.
 
 So a function that may call compiled code which we do not know is also tried on made-up data, by the driver and by each worker, and is refused if the results
-differ by more than 1e-4 of the largest, plus 1e-6 (`ops/shipping/samples.py`). The data come at eight scales, from -2,000 to 20,000, and each is compared if it works. A difference is let pass if a file that the function read has changed since. Each try is in a fork that can write no file, run no program and reach no server, and
+differ by more than 1e-4 of the largest, plus 1e-6 (`ops/shipping/samples.py`). The data come at eight scales, from -2,000 to 20,000, and each is compared if it works. A difference is let pass if a file that the function read has changed since. So is one that goes away in any of 20 more tries, within 5 s: a bootstrap's yes or no
+could repeat itself on the driver by chance, and one was refused in 10 runs of 12. Each try is in a fork that can write no file, run no program and reach no server, and
 has 5 s and 1 GiB. Nothing is compared if the function fails there, does not repeat itself in one fork and in another, or magnifies a change in the last bits.
 Nor is it in a dry run, or while another of the script's threads may be computing, since a fork hangs if one is inside OpenBLAS.
 
@@ -52,7 +53,9 @@ See [the design](state-not-lines.md). Applying a function that calls Arrow took 
 A slow function can hold its application up for 10 s. Such a function is refused if it is meant to differ on a worker, as by the machine's name.
 That cannot be told from a lost setting, and the message points to `local_map`. The further scales take up to 0.5 s of the processor and one more call in each try.
 With them, applying a function that holds a DataFrame took 0.3 s where it took 0.15, and its first read 0.13 s where it took 0.06. One of a package that is newly tried gains 0.3 to 0.5 s.
-Functions of NumPy, SciPy, gsw and the other known packages are not tried.
+That is paid at each application, so 200 in a loop take some 100 s more. On a busy machine, a fitted model of scikit-learn's went from 0.14 to 0.6 s, a fit by statsmodels from 0.13 to 0.7 s,
+and a compiled Numba function that uses a module's constant, or a dict of a class with its own `__setattr__`, from 0.03 to 0.5 s. A refusal comes up to 5 s later for the further tries.
+Functions of NumPy, SciPy, gsw and xarray alone are not tried.
 
 ## Tests
 

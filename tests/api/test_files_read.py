@@ -118,3 +118,36 @@ def test_a_function_may_make_what_it_looks_for(tmp_path, monkeypatch):
             assert y[row].to_numpy()[0] == row + 1
             for path in tmp_path.glob("*.txt"):
                 path.unlink()
+
+
+def logged(line):
+    is_new = not os.path.exists("made")
+    if line[0] == 1500:
+        with open("made", "a") as file:
+            print("a header" * is_new, file=file)
+    return line + 1
+
+
+def cached(line):
+    try:
+        return line + np.load("made.npy")
+    except FileNotFoundError:
+        if line[0] == 1500:
+            np.save("made.npy", 1)
+        return line + 1
+
+
+def with_a_folder(line):
+    if not Path("made").is_dir() and line[0] == 1500:
+        Path("made").mkdir(exist_ok=True)
+    return line + 1
+
+
+@pytest.mark.parametrize("function", [logged, cached, with_a_folder])
+def test_it_may_make_that_on_another_worker(tmp_path, monkeypatch, function):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2):
+        y = applied(function)
+        for row in (500, 1500, 500):
+            assert y[row].to_numpy()[0] == row + 1
+    assert list(tmp_path.glob("made*"))

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.ops.shipping import samples
 from tests.api.test_shipping import mapped
 
 
@@ -88,6 +89,21 @@ def test_a_file_that_changes_before_the_first_read_is_no_setting(tmp_path):
         print(float(y.max()))
     """
     assert printed_by(lines).split() == ["-3.0"]
+
+
+def test_a_difference_that_goes_away_in_another_try_is_no_setting(monkeypatch):
+    """So it is with a bootstrap's verdict. The tries are given here, as real ones go by chance."""
+    yes, no = (np.float64(x).tobytes().hex() for x in (1, 0))
+    sample = samples.Sample((), (), ((1.0, yes), (30.0, yes)))
+
+    def differs(*tries):
+        left = iter(tries)
+        monkeypatch.setattr(samples, "_tried", lambda *_: next(left, tries[-1]))
+        return samples.differs(abs, sample)
+
+    assert not differs({1.0: no, 30.0: yes}, {1.0: no, 30.0: no}, {1.0: yes, 30.0: no})
+    assert differs({1.0: no, 30.0: no}, {1.0: yes, 30.0: no})
+    assert differs({1.0: no, 30.0: yes}, {})
 
 
 def test_the_driver_does_not_fork_while_another_thread_multiplies_matrices():

@@ -3,19 +3,20 @@
 Repeating a block shows only the changes that matter to that block. Python's audit events show the
 files that are opened through Python. If the kernel says that the function keeps reading, some
 blocks are also rehearsed, which shows those that are read in C. Whether a file is there at all
-counts too, if the user's own code has looked for it.
+counts too, if code of the user's that makes no files has looked for it.
 """
 
 import contextlib
 import functools
 import hashlib
 import os
+import re
 import stat
 import sys
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, NamedTuple, NoReturn
 
 from skerry.ops.shipping import rehearsals
@@ -30,6 +31,10 @@ _REHEARSED_CALLS, _FOLLOWING = (2, 8, 64, 512), 4  # and so many after one that 
 _NOT_DATA = ".py", ".pyc", ".nbi", ".nbc"  # Code is compared as it is sent. Numba caches it.
 _MACHINES_OWN = "/proc/", "/sys/", "/dev/", "/etc/"
 _PASSING_ON = {"os", "genericpath", "posixpath", "pathlib", "glob", "gzip", "numpy"}
+_MAKING_FILES = re.compile(
+    r"save(z|z_compressed|txt|fig|mat)?|write(_text|_bytes)?|dump|to_(netcdf|zarr|csv|pickle|parquet)"
+    r"|tofile|touch|mkdir|makedirs|copyfile|urlretrieve"
+)
 
 
 class _Stamp(NamedTuple):
@@ -131,7 +136,8 @@ def _noticed_stat(path: Any, **options: Any) -> os.stat_result:
 
 
 def _note_search(path: Any, frame: FrameType | None) -> None:
-    """Installed packages look for locks and caches, which come and go."""
+    """Installed packages look for locks and caches, which come and go. So does the user's code
+    that makes files, and it may have done so on another worker."""
     if (sought := _sought.get(threading.get_ident())) is None or len(sought) >= _MOST_FILES:
         return
     while frame and package_of(home := frame.f_globals.get("__name__")) in _PASSING_ON:
@@ -139,8 +145,15 @@ def _note_search(path: Any, frame: FrameType | None) -> None:
     with contextlib.suppress(TypeError, OSError):  # It may be a descriptor.
         path = os.path.abspath(os.fsdecode(path))
         is_users_doing = frame and (home == "__main__" or is_users(home))
-        if is_users_doing and _is_data(path) and path not in sought:
-            sought[path] = _is_there(path)
+        if frame and is_users_doing and _is_data(path) and path not in sought:
+            sought |= {} if _may_make_files(frame.f_code) else {path: _is_there(path)}
+
+
+@functools.lru_cache(maxsize=256)
+def _may_make_files(code: CodeType) -> bool:
+    has_mode = any(type(x) is str and x in ("w", "wb", "a", "ab") for x in code.co_consts)
+    opens_to_write = has_mode and not {"open", "Dataset", "File"}.isdisjoint(code.co_names)
+    return opens_to_write or any(map(_MAKING_FILES.fullmatch, code.co_names))
 
 
 def _count_of_reads() -> int:

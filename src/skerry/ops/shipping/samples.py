@@ -32,7 +32,7 @@ _LARGEST = 2**22  # elements of an operand
 _MOST_MEMORY = GiB
 _MOST_COMPARED = 500  # numbers, which fit in one note
 _ONLY_WAITING = {"skerry", "ipykernel", "IPython", "zmq", "ray"}  # in their own threads
-_MOST_FILES = 256
+_MOST_FILES, _MOST_TRIES = 256, 20
 _M_PERTURB, _FILLERS = -6, (0x41, 0xBE)  # for `mallopt`, and two bytes for unused memory
 _RESULT = "result:"
 _PATIENCE, _LONGEST, _FOR_FURTHER_SCALES = 1, 5, 0.5  # seconds
@@ -92,12 +92,22 @@ def may_be_computing() -> bool:
 
 
 def differs(function: Callable[..., Any], sample: Sample) -> bool:
-    """On a worker. If a file has changed meanwhile, a difference says nothing of any library."""
+    """On a worker. If a file has changed meanwhile, a difference says nothing of any library.
+    Nor does one that goes away in another try. A function that draws random numbers and answers yes
+    or no may have repeated itself on the driver by chance."""
     drivers = dict(sample.numbers)
-    pairs = ((drivers[scale], x) for scale, x in _tried(function, sample, drivers).items())
-    arrays = ([np.frombuffer(bytes.fromhex(x)) for x in pair] for pair in pairs)
-    are_close = all(_are_close(first, second, _TOLERANCE) for first, second in arrays)
-    return not are_close and all(_stamp_of(path) == stamp for path, stamp in sample.files)
+
+    def agreement() -> dict[float, bool]:
+        pairs = {k: (drivers[k], x) for k, x in _tried(function, sample, drivers).items()}
+        arrays = {k: [np.frombuffer(bytes.fromhex(x)) for x in pair] for k, pair in pairs.items()}
+        return {k: _are_close(first, second, _TOLERANCE) for k, (first, second) in arrays.items()}
+
+    differing = {scale for scale, agrees in agreement().items() if not agrees}
+    end = time.monotonic() + _LONGEST
+    for _ in range(_MOST_TRIES):
+        if differing and time.monotonic() < end:
+            differing -= {scale for scale, agrees in agreement().items() if agrees}
+    return bool(differing) and all(_stamp_of(path) == stamp for path, stamp in sample.files)
 
 
 def _stamp_of(path: str) -> tuple[int, int] | None:
