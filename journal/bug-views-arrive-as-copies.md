@@ -16,6 +16,11 @@ A pickle keeps none of these.
 Arrays that the user's functions, classes, modules and objects hold, also in collections of up to 100, are sent as views of one buffer if they share an element (`ops/shipping/views.py`).
 Those inside an installed package's objects are not, as pandas shares memory only until a write. NumPy's NaN and `math`'s go by name, and the rest is put back as it is loaded.
 
+Three more were seen then and fixed later. A dict that was given to `exec` arrives as the globals of the functions made in it, where each had a copy. A strided part of a transposed array keeps its order
+in memory, which `ravel("K")` shows. An exception that a function holds is made without its constructor, which formatted the message twice; one that a function raises always was.
+A function that a module had made by `exec` has no `__module__`, for which a script's function that held it was refused, though it ran at 212931b. It goes by value now.
+Asking whether a broadcast grid could be written to gave a warning, so under `-W error` the first fix refused a function that held one.
+
 Loading also runs a class's own `__new__`, `__setitem__` and the like a second time, so a subclass of `float` that converts units was converted twice. Skipping those would break classes
 that count on them, so such a function is [tried on made-up data](bug-options-set-at-import.md), with the gaps of that.
 
@@ -25,4 +30,4 @@ Such a function is pickled twice. A worker takes the pages that the views touch,
 
 ## Tests
 
-`tests/api/test_patches_and_aliases.py`. `tests/api/test_samples.py`: `test_an_object_that_loading_would_change_is_noticed`.
+`tests/api/test_patches_and_aliases.py`. `tests/api/test_shipping.py`: `test_a_function_that_a_module_has_made_by_exec_is_sent`. `tests/api/test_samples.py`: `test_an_object_that_loading_would_change_is_noticed`.

@@ -518,5 +518,18 @@ def option_of_a_singleton_that_a_metaclass_keeps_holds():
     assert answer_of_workers(lambda: single.Options().n) == 2
 
 
+@known_bug
+@case("wrong")
+def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
+    """Cause: only a string that is one word is interned, and any other arrives as a copy."""
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "AUTO = '<auto>'\ndef gain(how): return 1 + (how is AUTO)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    assert answer_of_workers(lambda how=modes.AUTO: modes.gain(how)) in (2, None)
+
+
 if __name__ == "__main__":
     main()

@@ -118,6 +118,41 @@ def f(a):
     return a + frame["x"].to_numpy()
 """,
     "NaN": "def f(a, fill=np.nan): return a * (1 + (fill is np.nan))",
+    "a word": """
+import sys
+MODE, MADE = "linear", "".join(["line", "ar"])
+def f(a): return a * (1 + (MODE is sys.intern("linear")) + 2 * (MADE is MODE))
+""",
+    "the namespace of exec": """
+names = {"first": 0, "K": 2, "__name__": "formulas"}
+exec("def g(x): return K * x\\ndef put(k):\\n    global L\\n    L = k", names)
+g = names["g"]
+def f(a):
+    names["K"] = 5
+    names["put"](3)
+    return g(a) * names["L"] + list(names).index("K")
+""",
+    "order in memory": """
+def grid(): return np.arange(120.0).reshape(4, 5, 6)
+parts = grid()[0].T[::2], grid()[1:].transpose(2, 0, 1), grid().T[:, ::-2, None, 0]
+def f(a): return a + sum(x.ravel(order)[:4] for x in parts for order in "KAC")
+""",
+    "a broadcast grid": """
+x, y = np.meshgrid(np.arange(4.0), np.arange(3.0), copy=False)
+row = x[0]
+def f(a): return a + x[1] + row
+def change(): __import__("warnings").filterwarnings("error", ".*broadcast_array")
+""",
+    "messages of errors": """
+class TooDeep(ValueError):
+    def __init__(self, depth):
+        super().__init__(f"{depth} m is too deep")
+        self.depth = depth
+class NoGrid(FileNotFoundError):
+    def __init__(self, name): super().__init__(2, "no grid", f"{name}.nc")
+errors = TooDeep(3), NoGrid("a")
+def f(a): return a * len(f"{errors[0]} {errors[1]}") + errors[0].depth + errors[1].errno
+""",
     "items as attributes": """
 class Options(dict):
     def __init__(self): self.__dict__ = self

@@ -644,6 +644,19 @@ with sk.Mesh(1), xarray.set_options(arithmetic_join="outer"):
 """
 
 
+@pytest.mark.parametrize("factor", ["2", "2 * bool(source)"], ids=["sent", "imported"])
+def test_a_function_that_a_module_has_made_by_exec_is_sent(mesh, module, factor):
+    text = f"""
+        exec("def twice(a): return 2 * a", names := {{}})
+        twice, source = names["twice"], open(__file__)
+        def factor(): return {factor}
+    """
+    physics = module(text)
+    twice = physics.twice
+    assert mapped(lambda a: twice(a) * physics.factor()) == 4
+    physics.source.close()
+
+
 def test_options_are_set_as_a_worker_first_imports_their_package():
     """In a script of its own, since other tests' filters of warnings can have xarray imported."""
     done = subprocess.run([sys.executable, "-c", FIRST_IMPORT], capture_output=True, text=True)

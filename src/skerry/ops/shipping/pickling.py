@@ -122,6 +122,17 @@ class _Call:
         return self._reduced
 
 
+class _Namespace:
+    """A dict that was given to `exec`. It arrives as the globals of the functions that were made in
+    it, which are `shared` among them, so that each sees what is written to the other."""
+
+    def __init__(self, names: dict[str, Any], shared: dict[str, Any]) -> None:
+        self._names, self._shared = names, shared
+
+    def __reduce__(self) -> Any:
+        return _same, (self._shared,), list(self._names.items()), None, None, _refill
+
+
 # Code tests for these by `is`, as in `if fill is np.nan`.
 _NANS = {id(x.nan): _Call(pkgutil.resolve_name, f"{x.__name__}:nan") for x in (math, np)}
 
@@ -171,6 +182,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._registries: set[str] = set()  # the modules that hold any that are sent
         self._residents: dict[int, _Resident] = {}
         self._tables: dict[int, dict[Any, Any]] = {}  # whose keys may be the `id`s of objects
+        self._namespaces: dict[int, _Namespace] = {}
         self._sets: dict[int, tuple[Any, _Call]] = {}
         self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
@@ -294,6 +306,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return resident.found
         if type(obj) is float:
             return _NANS.get(id(obj))
+        if type(obj) is str:  # A worker interns it too, so that it `is` the same word in any code.
+            return obj if obj.isidentifier() and sys.intern(obj) is obj else None
+        if type(obj) is dict and "__builtins__" in obj and not _is_of_a_module(obj):
+            shared = self.globals_ref.setdefault(id(obj), {})
+            return self._namespaces.setdefault(id(obj), _Namespace(obj, shared))
         if type(obj) is dict and type(first := next(iter(obj), None)) is int and first >= 2**32:
             self._tables[id(obj)] = obj
         if (type(obj) is not set and type(obj) is not frozenset) or len(obj) < 2:
@@ -340,6 +357,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """NumPy's pickles leave out a subclass's attributes."""
         if span := self._spans.get(id(x)):
             return views.reduced(x, span)
+        if type(x) is np.ndarray and (reduced := views.in_its_order(x)):
+            return reduced
         if self._sends(type(x).__module__):
             self._hooks += ((x, k, y) for k, y in getattr(x, "__dict__", {}).items())
         elif getattr(x, "_hardmask", False) is True:
@@ -368,6 +387,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         home = getattr(obj, "__module__", None)
         if not isinstance(home, str) or type(obj) in self.dispatch_table:
             return NotImplemented
+        if issubclass(type(obj), BaseException) and (reduced := _reduced_error(obj)):
+            return reduced
         if not self._sends(home):
             self._note_parents(home)
             self._natives |= {package_of(home)} if is_native(obj) else set()
@@ -440,9 +461,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._loose_module(function.__globals__)
         # A wrapper has the name of what it wraps, which a worker would find in its place.
         is_sent = self._sends(module) or self._sends(function.__globals__.get("__name__"))
+        is_sent |= module is None and self._by_value  # `exec` has made it.
         reduce = self._dynamic_function_reduce if is_sent else super().reducer_override
         if (reduced := reduce(function)) is NotImplemented:
-            self._by_name.add(module)
+            self._by_name.add(module or "builtins")
             self._functions.append(function)
         if package_of(function.__globals__.get("__name__")) in SHARED:
             return reduced
@@ -649,9 +671,38 @@ def _is_loose(attributes: dict[str, Any]) -> bool:
     return is_module and attributes.get("__name__") not in sys.modules
 
 
+def _is_of_a_module(names: dict[str, Any]) -> bool:
+    name = names.get("__name__")
+    return type(name) is str and (attributes_of(name) is names or _is_loose(names))
+
+
+def _refill(names: dict[str, Any], items: list[tuple[str, Any]]) -> None:
+    names.clear()
+    names.update(items)
+
+
 def _new_module(basics: dict[str, Any]) -> ModuleType:
     vars(module := ModuleType(basics["__name__"])).update(basics)
     return module
+
+
+def _reduced_error(error: BaseException) -> Any:
+    """A pickle calls the class with the arguments that its constructor has passed on, which would
+    format the message twice. None if it has another way, or does not do without its constructor."""
+    kind: Any = type(error)
+    base: Any = next(x for x in kind.__mro__ if x.__module__ == "builtins")
+    is_plain = (kind.__reduce_ex__, kind.__reduce__) == (base.__reduce_ex__, base.__reduce__)
+    if is_plain and type(kind.__init__) is FunctionType and not hasattr(kind, "__slots__"):
+        with contextlib.suppress(Exception):
+            _, arguments, *state = kind.__reduce__(error)
+            if _error(kind, base, arguments).args == error.args:
+                return _error, (kind, base, arguments), *state
+    return None
+
+
+def _error(kind: type, base: Any, arguments: Any) -> Any:
+    base.__init__(error := base.__new__(kind, *arguments), *arguments)
+    return error
 
 
 def _has_shared_attributes(x: Any, state: Any) -> bool:

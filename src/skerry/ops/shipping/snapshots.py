@@ -57,7 +57,7 @@ class Closing(NamedTuple):
 
 class _Unpickler(pickle.Unpickler):
     def persistent_load(self, made: Any) -> Any:
-        return made
+        return sys.intern(made) if type(made) is str else made
 
 
 class Snapshot:

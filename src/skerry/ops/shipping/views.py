@@ -15,6 +15,7 @@ from numpy.lib.array_utils import byte_bounds
 _MOST_SEARCHED, _DEEPEST = 100, 3  # items of a collection, and collections within one another
 _MOST_WORK = 10_000  # for NumPy, to tell whether two arrays have an element in common
 _ALIGNMENT = 64
+_WRITEABLE = 0x400  # among an array's flags
 
 
 class Span(NamedTuple):
@@ -57,7 +58,7 @@ def spans_of(arrays: Collection[np.ndarray]) -> dict[int, Span]:
 
 
 def _may_change_each_other(first: np.ndarray, second: np.ndarray) -> bool:
-    if not (first.flags.writeable or second.flags.writeable):
+    if not (_is_writable(first) or _is_writable(second)):
         return False
     try:
         return bool(np.shares_memory(first, second, max_work=_MOST_WORK))  # type: ignore[arg-type]
@@ -66,7 +67,25 @@ def _may_change_each_other(first: np.ndarray, second: np.ndarray) -> bool:
 
 
 def reduced(x: np.ndarray, span: Span) -> Any:
-    return _view, (span, x.ctypes.data - span.start, x.strides, x.copy(), x.flags.writeable)
+    return _view, (span, x.ctypes.data - span.start, x.strides, x.copy(), _is_writable(x))
+
+
+def _is_writable(x: np.ndarray) -> bool:
+    """Asking by name would warn, for what `np.broadcast_arrays` has made."""
+    return bool(x.flags.num & _WRITEABLE)
+
+
+def in_its_order(x: np.ndarray) -> Any:
+    """NumPy pickles a part of a transposed array in C's order, which `ravel("K")` and `nditer`
+    show. A gap after each line keeps it from passing for Fortran's. None for any other array."""
+    axes = sorted((k for k in range(x.ndim) if x.shape[k] > 1), key=lambda k: -abs(x.strides[k]))
+    if x.flags.forc or axes == sorted(axes) or x.dtype.hasobject or not x.strides[axes[-1]]:
+        return None
+    start, stop = byte_bounds(x)
+    strides, step, gap = [0] * x.ndim, x.itemsize, x.itemsize * (stop - start > x.nbytes)
+    for k in reversed(axes):
+        strides[k], step, gap = step, step * x.shape[k] + gap, 0
+    return _view, (Span(0, step), 0, strides, x.copy(), _is_writable(x))
 
 
 def _view(memory: Any, offset: int, strides: Any, values: np.ndarray, is_writable: bool) -> Any:
