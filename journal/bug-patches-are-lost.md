@@ -21,6 +21,7 @@ In the other well-known packages, a patch that only their own code calls is beyo
 ## Cost
 
 On a busy machine, pickling a function that uses pandas took 22 ms where it took 3, and one that uses xarray 6 ms. One that uses only NumPy took 3 ms, as before.
+If a module's patch to xarray or pandas holds something that cannot be sent, such as an open log, workers import that module even for a function that never calls the patch. So it is refused if that import writes a file.
 
 ## Tests
 

@@ -19,7 +19,7 @@ Those inside an installed package's objects are not, as pandas shares memory onl
 Three more were seen then and fixed later. A dict that was given to `exec` arrives as the globals of the functions made in it, where each had a copy. A strided part of a transposed array keeps its order
 in memory, which `ravel("K")` shows. An exception that a function holds is made without its constructor, which formatted the message twice; one that a function raises always was.
 A function that a module had made by `exec` has no `__module__`, for which a script's function that held it was refused, though it ran at 212931b. It goes by value now.
-Asking whether a broadcast grid could be written to gave a warning, so under `-W error` the first fix refused a function that held one.
+Asking whether a broadcast grid could be written to gave a warning, so under `-W error` the first fix refused a function that held one. It also failed for an array whose class forbids `setattr`.
 
 Loading also runs a class's own `__new__`, `__setitem__` and the like a second time, so a subclass of `float` that converts units was converted twice. Skipping those would break classes
 that count on them, so such a function is [tried on made-up data](bug-options-set-at-import.md), with the gaps of that.

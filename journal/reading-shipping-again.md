@@ -28,3 +28,23 @@ A worker keeps its own number of jobs for joblib, as it does of threads.
 Each test in `tests/ops/test_rehearsals.py` failed when we took away what it checks, in eight ways. If the filter cannot be installed at all they are skipped, and the cases that need it fail.
 
 `test_samples.py` and `test_a_worker_makes_a_cached_call_to_a_library_that_it_loads` used `setenv` for a setting that cannot be sent. It is sent now, so they set a variable of the C library's instead, and assert what they did.
+
+## A second reading, of those fixes
+
+Another reader took the changes since 8863be6, and ran about 65 programs. Those that failed were run at 8863be6 too. No data was lost.
+
+These held: accessors (cf_xarray, pint, flox), xclim, xgcm, xrft, patches that hold locks or wrap what they replace, chaotic and warm-started functions, parallel Numba, and first imports that make temporary folders,
+SQLite files, logs and the caches of Matplotlib and Numba. Of the variables that only C sees, Open MPI leaves two, `IPATH_NO_BACKTRACE` and `HFI_NO_BACKTRACE`, which do no harm. Ray and Slurm were not tried.
+
+| What broke | |
+|---|---|
+| An object of a package's that the function set up got the driver's old values, and defaults undid the script's setting. Both were wrong answers where no sample was taken | [Fixed](bug-options-set-at-import.md) |
+| A function was refused for its own log, cache, lock or folder | [Fixed, unless another helper makes it](bug-element-read-twice.md) |
+| A bootstrap's yes or no was refused by a sample | [Fixed](bug-options-set-at-import.md) |
+| A lookup table was refused by a sample | [Fixed for Numba's functions](bug-sample-reads-past-a-table.md) |
+| A broadcast grid, a frozen array, and a function that a module made by `exec` | [Fixed](bug-views-arrive-as-copies.md) |
+| Older wrong answers: an `exec`'s namespace, an array's order in memory, and an error's message | [Fixed](bug-views-arrive-as-copies.md) |
+| `is` on a string, also older | [Fixed for single words](bug-is-on-a-copied-value.md) |
+
+The two tests that no longer use `setenv` are as strict. With one scale, `test_a_setting_that_matters_only_to_other_numbers_is_noticed` fails, and if a cached call's result is always sent, so does the test of that.
+`setting_in_c_that_matters_only_to_real_data_holds` passes even with one scale, as its variable is now sent. So it tests the environment, and the first of those two has taken over what it tested.

@@ -12,6 +12,8 @@ import sys
 from importlib.util import find_spec
 from pathlib import Path
 
+import numpy as np
+
 import skerry as sk
 from tests.support.cases import Skipped, case, known_bug, main
 
@@ -529,6 +531,42 @@ def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
     sys.path.insert(0, os.path.abspath("site-packages"))
     modes = importlib.import_module("modes")
     assert answer_of_workers(lambda how=modes.AUTO: modes.gain(how)) in (2, None)
+
+
+@known_bug
+@case("promise")
+def table_that_c_reads_without_checking_the_index_is_no_setting():
+    """Cause: made-up data index past the table's end, where the script has other bytes."""
+    table = np.repeat([3.0, 1e9], [4, 30_000])[:4]
+
+    def looked_up(a):
+        start = ctypes.cast(table.ctypes.data, ctypes.POINTER(ctypes.c_double))
+        return np.array([start[int(x)] for x in a.flat]).reshape(a.shape)
+
+    with sk.Mesh(2):
+        assert float(sk.apply_gufunc(looked_up, "()->()", sk.ones(4), output_dtypes=float)[0]) == 3
+
+
+@known_bug
+@case("promise")
+def file_that_a_helper_makes_on_another_worker_is_no_change():
+    """Cause: a worker cannot tell who has made a file, and only the helper names a way to."""
+
+    def start_log():
+        Path("log").touch()
+
+    def logged(line):
+        if not os.path.exists("log") and line[0] == 1500:
+            start_log()
+        return line + 1
+
+    with sk.Mesh(2):
+        rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
+        sk.to_zarr(rows, "raw.zarr", chunks=(100, 2000))
+        raw = sk.open_zarr("raw.zarr")
+        y = sk.apply_gufunc(logged, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
+        for row in (500, 1500, 500):
+            assert y[row].to_numpy()[0] == row + 1
 
 
 if __name__ == "__main__":

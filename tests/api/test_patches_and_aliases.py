@@ -176,6 +176,13 @@ depths = np.ones(4).view(Lengths)
 depths.unit = 1000
 def f(a): return a * depths.unit
 """,
+    "attribute of a frozen array": """
+class Frozen(np.ndarray):
+    def __setattr__(self, name, value): raise AttributeError(name)
+depths = np.ones(4).view(Frozen)
+vars(depths)["unit"] = 1000
+def f(a): return a * depths.unit
+""",
     "hard mask": """
 land = np.ma.array(np.zeros(4), mask=[1, 0, 0, 0], fill_value=-7, hard_mask=True)
 def f(a):

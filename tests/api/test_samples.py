@@ -98,7 +98,7 @@ def test_a_difference_that_goes_away_in_another_try_is_no_setting(monkeypatch):
 
     def differs(*tries):
         left = iter(tries)
-        monkeypatch.setattr(samples, "_tried", lambda *_: next(left, tries[-1]))
+        monkeypatch.setattr(samples, "_rehearsed", lambda *_: (next(left, tries[-1]), set()))
         return samples.differs(abs, sample)
 
     assert not differs({1.0: no, 30.0: yes}, {1.0: no, 30.0: no}, {1.0: yes, 30.0: no})
@@ -179,6 +179,22 @@ def test_a_constant_that_changed_after_numba_froze_it_is_noticed(tmp_path):
         except RuntimeError as error: print(error)
     """
     assert "Define a Numba function again" in printed_by(lines, PYTHONPATH=str(tmp_path))
+
+
+def test_what_numba_reads_past_the_end_of_a_table_is_no_result(tmp_path):
+    """Only the script has large numbers after the table. The second time, workers have compiled."""
+    pytest.importorskip("numba")
+    (tmp_path / "constants.py").write_text("RHO = 2.0")
+    lines = """
+        import constants, numba
+        applied(numba.njit(lambda a: 2 * a)).to_numpy()  # Loading Numba could take a sample's time.
+        table = np.repeat([3.0, 1e9], [4, 30_000])[:4]
+        lookup = numba.njit(lambda a, table: table[int(a[0, 0]) + 2] * constants.RHO + 0 * a)
+        lookup(np.ones((1, 4)), table)
+        for _ in range(2):
+            print(float(applied(lambda a: lookup(a.reshape(-1, 4), table).reshape(a.shape)).max()))
+    """
+    assert printed_by(lines, PYTHONPATH=str(tmp_path)).split() == ["6.0", "6.0"]
 
 
 def test_a_packages_setting_that_looks_like_its_own_state_is_noticed(tmp_path):

@@ -187,7 +187,8 @@ class Guarded:
                 f"in a package's private state, that cannot be sent, or pickling changes one of "
                 f"its objects. Set it up inside the function, each time or in a function with "
                 f"`functools.cache`, and not behind a flag. Define a Numba function again if a "
-                f"module's constant has changed. If the function is meant to differ from one "
+                f"module's constant has changed. The data were made up, so compiled code must keep "
+                f"its indices within its tables. If the function is meant to differ from one "
                 f"machine to another, use sk.local_map"
             )
         _agreed.append(self.application)

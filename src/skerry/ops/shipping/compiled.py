@@ -5,7 +5,9 @@ function is taken apart, and a worker uses an earlier copy only if it froze the 
 """
 
 import contextlib
+import functools
 import hashlib
+import sys
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
@@ -164,3 +166,13 @@ def _rebuilt(
     if len(_copies) > _MOST_KEPT:
         _copies.popitem(last=False)
     return _copies[key]
+
+
+@functools.cache
+def check_bounds() -> None:
+    """For a rehearsal, as it cannot be undone: the user's functions raise for an index that is out
+    of bounds. Each is compiled again when called, unless it has signatures. No ufunc can be."""
+    if numba := sys.modules.get("numba"):
+        numba.config.BOUNDSCHECK = 1
+        for copy in (x for x in list(_copies.values()) if hasattr(x, "recompile")):
+            copy._reset_overloads() if copy._can_compile else copy.recompile()

@@ -133,6 +133,13 @@ class _Namespace:
         return _same, (self._shared,), list(self._names.items()), None, None, _refill
 
 
+class _Attributes:
+    """Those of an object, to be set without its class's own `__setattr__`."""
+
+    def __init__(self, owner: Any) -> None:
+        self.__dict__ = vars(owner)
+
+
 # Code tests for these by `is`, as in `if fill is np.nan`.
 _NANS = {id(x.nan): _Call(pkgutil.resolve_name, f"{x.__name__}:nan") for x in (math, np)}
 
@@ -360,7 +367,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(x) is np.ndarray and (reduced := views.in_its_order(x)):
             return reduced
         if self._sends(type(x).__module__):
-            self._hooks += ((x, k, y) for k, y in getattr(x, "__dict__", {}).items())
+            own = getattr(x, "__dict__", {})
+            self._hooks += ((_Call(_Attributes, x), k, y) for k, y in own.items())
         elif getattr(x, "_hardmask", False) is True:
             self._hooks.append((x, "_hardmask", True))
         return self._object(x)

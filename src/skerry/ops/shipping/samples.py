@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping import rehearsals
+from skerry.ops.shipping import compiled, rehearsals
 from skerry.ops.shipping.owners import is_installed, is_users, package_of
 from skerry.ops.shipping.rehearsals import Act, Call, Verdict
 from skerry.units import GiB
@@ -95,18 +95,27 @@ def differs(function: Callable[..., Any], sample: Sample) -> bool:
     """On a worker. If a file has changed meanwhile, a difference says nothing of any library.
     Nor does one that goes away in another try. A function that draws random numbers and answers yes
     or no may have repeated itself on the driver by chance."""
-    drivers = dict(sample.numbers)
+    drivers = {scale: np.frombuffer(bytes.fromhex(x)) for scale, x in sample.numbers}
 
-    def agreement() -> dict[float, bool]:
-        pairs = {k: (drivers[k], x) for k, x in _tried(function, sample, drivers).items()}
-        arrays = {k: [np.frombuffer(bytes.fromhex(x)) for x in pair] for k, pair in pairs.items()}
-        return {k: _are_close(first, second, _TOLERANCE) for k, (first, second) in arrays.items()}
+    def agreement(found: dict[float, str]) -> dict[float, bool]:
+        ours = {scale: np.frombuffer(bytes.fromhex(x)) for scale, x in found.items()}
+        return {scale: _are_close(drivers[scale], x, _TOLERANCE) for scale, x in ours.items()}
 
-    differing = {scale for scale, agrees in agreement().items() if not agrees}
+    def within_bounds(scale: float) -> np.ndarray:
+        """Made-up data may index past a table's end, where each process has other bytes."""
+        compiled.check_bounds()
+        with contextlib.suppress(IndexError):
+            return _numbers_of(function, sample, scale)
+        return drivers[scale]
+
+    differing = {
+        k for k, agrees in agreement(_tried(function, sample, drivers)).items() if not agrees
+    }
     end = time.monotonic() + _LONGEST
     for _ in range(_MOST_TRIES):
         if differing and time.monotonic() < end:
-            differing -= {scale for scale, agrees in agreement().items() if agrees}
+            again = agreement(_rehearsed(within_bounds, drivers)[0])
+            differing -= {k for k, agrees in again.items() if agrees}
     return bool(differing) and all(_stamp_of(path) == stamp for path, stamp in sample.files)
 
 

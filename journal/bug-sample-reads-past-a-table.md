@@ -1,0 +1,27 @@
+# A compiled function with a lookup table is refused
+
+Kind: promise. State: partly fixed.
+
+## How it showed
+
+A Numba function read `table[int(t)] * constants.G` for temperatures within its table. It was refused for giving another result on a worker, as was one in C. Both ran at 8863be6.
+
+## Cause
+
+Such functions are now [tried on made-up data](bug-options-set-at-import.md) from -2,000 to 20,000. Compiled code checks no index, so it reads what lies beyond the table. Those bytes are the same in each of the
+driver's forks, and so pass for a result, but a worker has others.
+
+## Fix
+
+When a worker finds a difference, its further tries compile the user's Numba functions with their bounds checked. A scale at which an index is out of bounds is left out.
+
+What is left is C, Fortran and Numba's ufuncs, where nothing shows that a read was out of bounds. Filling unused memory does not reach what lies beside an old table. Going back to data near 1 alone would
+let a setting such as a limit in C give wrong answers again, which is worse than a refusal. The message now says to keep the indices within the table.
+
+## Cost
+
+Such a function is compiled once more on each worker, in a fork, at each application. If that takes over 5 s, it is still refused.
+
+## Tests
+
+`tests/api/test_samples.py`: `test_what_numba_reads_past_the_end_of_a_table_is_no_result`. `tests/api/cases_shipping.py`, as a known bug: `table_that_c_reads_without_checking_the_index_is_no_setting`.
