@@ -31,7 +31,7 @@ Each test in `tests/ops/test_rehearsals.py` failed when we took away what it che
 
 ## A second reading, of those fixes
 
-Another reader took the changes since 8863be6, and ran about 65 programs. Those that failed were run at 8863be6 too. No data was lost.
+Another reader took the changes since 8863be6, and ran about 75 programs. Those that failed were run at 8863be6 too. No data was lost.
 
 These held: accessors (cf_xarray, pint, flox), xclim, xgcm, xrft, patches that hold locks or wrap what they replace, chaotic and warm-started functions, parallel Numba, and first imports that make temporary folders,
 SQLite files, logs and the caches of Matplotlib and Numba. Of the variables that only C sees, Open MPI leaves two, `IPATH_NO_BACKTRACE` and `HFI_NO_BACKTRACE`, which do no harm. Ray and Slurm were not tried.

@@ -205,6 +205,8 @@ def test_what_the_script_changes_in_a_package_takes_effect(mesh, module, way):  
         "  return c._o\nget = D.get",
         "def _make():\n o = None\n def get():\n  nonlocal o\n  o = o or C()\n  return o\n"
         " return get\nget = _make()",
+        "def _make(_k):\n o = None\n def get():\n  nonlocal o\n  o = o or _k()\n  return o\n"
+        " return get\nget = _make(C)",
         "class get:\n _o = None\n def __new__(c):\n  if c._o is None:\n"
         "   c._o = super().__new__(c)\n   c._o.n = int(1)\n  return c._o",
         "class D:\n def __init__(s): s._o = None\n @property\n def o(s):\n  s._o = s._o or C()\n"
@@ -242,20 +244,26 @@ def test_so_is_one_that_a_package_makes_for_its_own_use(mesh, module, text):  # 
         assert mapped(lambda a: package.scale(a)) == n
 
 
-def test_one_that_the_function_sets_up_for_itself_is_left_as_it_is(mesh, module):  # noqa: F811
-    text = """
-        import threading
-        class C:
-            def __init__(s, n): s.n, s.lock = n, threading.Lock()
-        _o = None
-        def prepare(n):
-            global _o
-            _o = C(n)
-        def scale(a): return a * _o.n
-    """
-    package = installed(module, text)
-    package.prepare(7)
-    assert mapped(lambda a: package.prepare(3) or package.scale(a)) == 3
+@pytest.mark.parametrize(
+    "text",
+    [
+        "def setup(n):\n global _o\n _o = C(n)\ndef scale(a, n): return setup(n) or a * _o.n",
+        "def scale(a, n):\n global _o\n if _o is None or _o.n != n: _o = C(n)\n return a * _o.n",
+        "def setup(n):\n global _o\n _o = C(n)\n"
+        "def scale(a, n):\n if _o is None or _o.n != n: setup(n)\n return a * _o.n",
+        "def _make():\n o = None\n def scale(a, n):\n  nonlocal o\n  o = C(n)\n  return a * o.n\n"
+        " return scale\nscale = _make()",
+        "class M:\n def __init__(s): s._o = None\n"
+        " def fit(s, n):\n  s._o = C(n)\n  return s._o\n"
+        "_m = M()\ndef scale(a, n): return a * _m.fit(n).n",
+    ],
+    ids=["set up", "kept for one key", "both", "in a closure", "in an object"],
+)
+def test_one_that_the_function_sets_up_for_itself_is_left_as_it_is(mesh, module, text):  # noqa: F811
+    cls = "import threading\nclass C:\n def __init__(s, n): s.n, s.lock = n, threading.Lock()\n"
+    package = installed(module, f"{cls}_o = None\n{text}")
+    package.scale(1, 7)
+    assert mapped(lambda a: package.scale(a, 3)) == 3
 
 
 # It stands for a library in C, which knows only in this process that it has been started.

@@ -125,10 +125,12 @@ def changes_globals(function: FunctionType) -> bool:
 
 def makers_of(holder: Any, name: str) -> list[FunctionType]:
     """The functions of a module, a class or an object that test one of its attributes or hand it
-    out, and fill it or call a function that does. One that only fills it, as `setup(grid)` does,
-    makes another object than the driver's. A function makes what is in its own closure."""
+    out, and fill it or call a function that does. A function makes what is in its own closure.
+    What is filled from arguments, as by `setup(grid)`, may be another object than the driver's. It
+    counts only if a module or a class hands it out."""
     if type(holder) is FunctionType:
-        return [holder] if name in holder.__code__.co_freevars else []
+        is_its_own = name in holder.__code__.co_freevars
+        return [holder] if is_its_own and not _fills_from_a_local(holder.__code__, name) else []
     if isinstance(holder, ModuleType):
         own = list(functions_in(holder.__name__))
     else:
@@ -137,13 +139,29 @@ def makers_of(holder: Any, name: str) -> list[FunctionType]:
         getters = [x.fget for x in attributes if type(x) is property] + [cls.__new__]
         own = [*functions_among(attributes), *(x for x in getters if type(x) is FunctionType)]
     users = {x: _writes_of(x.__code__) for x in own if name in x.__code__.co_names}
-    fillers = {x.__name__ for x, writes in users.items() if name in writes.names}
-    return [
-        x
-        for x, writes in users.items()
-        if name in writes.returned | writes.tested
-        if name in writes.names - writes.emptied or not fillers.isdisjoint(x.__code__.co_names)
-    ]
+    fillers = [x for x, writes in users.items() if name in writes.names]
+    plain = [x for x in fillers if not _fills_from_a_local(x.__code__, name)]
+
+    def is_maker(function: FunctionType, writes: _Writes) -> bool:
+        is_getter = name in writes.returned and isinstance(holder, ModuleType | type)
+        names = function.__code__.co_names
+        fills = any(x is function or x.__name__ in names for x in (fillers if is_getter else plain))
+        return fills and name in writes.returned | writes.tested
+
+    return [x for x, writes in users.items() if is_maker(x, writes)]
+
+
+def _fills_from_a_local(code: CodeType, name: str) -> bool:
+    loaded: list[Any] = []  # since the last statement or test
+    for step in dis.get_instructions(code):
+        owner = loaded[-1:] if step.opname == "STORE_ATTR" else []
+        if step.opname.startswith("STORE") and step.argval == name and {*loaded} - {*owner}:
+            return True
+        if step.opname.startswith("LOAD_FAST"):
+            loaded += [step.argval] if type(step.argval) is str else step.argval
+        elif step.opname.startswith(("STORE", "POP", "RETURN")):
+            loaded.clear()
+    return False
 
 
 def emptied_with(module: str, changed: Collection[str]) -> set[str]:

@@ -213,5 +213,5 @@ def _divert(function: FunctionType, call: Callable[..., Any], undo: contextlib.E
 def _forwarding(closure: tuple[str, ...]) -> CodeType:
     """Code that calls the constant `...`. It must have the closure of what it replaces."""
     names = ", ".join(closure)
-    forward = f"lambda *_a, **_k: (lambda: [{names}], ...)[bool(1)](*_a, **_k)"
+    forward = f"lambda *_given_, **_named_: (lambda: [{names}], ...)[1](*_given_, **_named_)"
     return eval(f"(lambda {names}: {forward})(*{closure})").__code__
