@@ -14,7 +14,7 @@ A pickle keeps none of these.
 ## Fix
 
 Arrays that the user's functions, classes, modules and objects hold, also in collections of up to 100, are sent as views of one buffer if they share an element (`ops/shipping/views.py`).
-Those inside an installed package's objects are not, as pandas shares memory only until a write. NumPy's NaN and `math`'s go by name, and the rest is put back as it is loaded.
+Those inside an installed package's objects are not, as pandas shares memory only until a write. NumPy's NaN and `math`'s go by name, any other stays one object, and the rest is put back as it is loaded.
 
 Three more were seen then and fixed later. A dict that was given to `exec` arrives as the globals of the functions made in it, where each had a copy. A strided part of a transposed array keeps its order
 in memory, which `ravel("K")` shows. An exception that a function holds is made without its constructor, which formatted the message twice; one that a function raises always was.

@@ -43,7 +43,7 @@ SQLite files, logs and the caches of Matplotlib and Numba. Of the variables that
 | A bootstrap's yes or no was refused by a sample | [Fixed](bug-options-set-at-import.md) |
 | A lookup table was refused by a sample | [Fixed for Numba's functions](bug-sample-reads-past-a-table.md) |
 | A broadcast grid, a frozen array, and a function that a module made by `exec` | [Fixed](bug-views-arrive-as-copies.md) |
-| Older wrong answers: an `exec`'s namespace, an array's order in memory, and an error's message | [Fixed](bug-views-arrive-as-copies.md) |
+| Older wrong answers: an `exec`'s namespace, an array's order in memory, an error's message, and a NaN of the user's own in a list | [Fixed](bug-views-arrive-as-copies.md) |
 | `is` on a string, also older | [Fixed for single words](bug-is-on-a-copied-value.md) |
 
 The two tests that no longer use `setenv` are as strict. With one scale, `test_a_setting_that_matters_only_to_other_numbers_is_noticed` fails, and if a cached call's result is always sent, so does the test of that.

@@ -118,6 +118,11 @@ def f(a):
     return a + frame["x"].to_numpy()
 """,
     "NaN": "def f(a, fill=np.nan): return a * (1 + (fill is np.nan))",
+    "a NaN of its own": """
+MISSING = float("nan")
+FLAGS = [MISSING, 1.0]
+def f(a): return a * (1 + (MISSING in FLAGS))
+""",
     "a word": """
 import sys
 MODE, MADE = "linear", "".join(["line", "ar"])

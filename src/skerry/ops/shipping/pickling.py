@@ -19,6 +19,7 @@ import numbers
 import operator
 import pickle
 import pkgutil
+import struct
 import sys
 import threading
 import warnings
@@ -190,6 +191,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._residents: dict[int, _Resident] = {}
         self._tables: dict[int, dict[Any, Any]] = {}  # whose keys may be the `id`s of objects
         self._namespaces: dict[int, _Namespace] = {}
+        self._nans: dict[int, tuple[float, _Call]] = {}
         self._sets: dict[int, tuple[Any, _Call]] = {}
         self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
@@ -311,8 +313,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Sets do not come to `reducer_override`. Most of integers need no help."""
         if resident := self._residents.get(id(obj)):
             return resident.found
-        if type(obj) is float:
-            return _NANS.get(id(obj))
+        if type(obj) is float and math.isnan(obj):  # A list or a dict finds it only by identity.
+            own = obj, _Call(_float_of, struct.pack("<d", obj))
+            return _NANS.get(id(obj)) or self._nans.setdefault(id(obj), own)[1]
         if type(obj) is str:  # A worker interns it too, so that it `is` the same word in any code.
             return obj if obj.isidentifier() and sys.intern(obj) is obj else None
         if type(obj) is dict and "__builtins__" in obj and not _is_of_a_module(obj):
@@ -788,6 +791,10 @@ def _rekey(entries: list[tuple[dict[Any, Any], int, Any]]) -> list[Attribute]:
 def _logger(name: str, level: int) -> logging.Logger:
     (logger := logging.getLogger(name)).setLevel(level)
     return logger
+
+
+def _float_of(bits: bytes) -> float:
+    return struct.unpack("<d", bits)[0]
 
 
 def _same(x: Any) -> Any:
