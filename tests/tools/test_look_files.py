@@ -5,7 +5,7 @@ import contextlib
 import ctypes
 import functools
 import logging
-import multiprocessing
+import multiprocessing.pool
 import os
 import pickle
 import select
@@ -18,7 +18,7 @@ import tempfile
 import textwrap
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from os import remove, system
 from pathlib import Path
 from subprocess import PIPE
@@ -300,7 +300,11 @@ def test_a_child_process_spares_them_too(mesh, unchanged):
     assert "would really change" in ends[0].stderr
 
 
-def test_a_program_that_starts_after_a_look_is_not_marked(mesh, folder):
+@pytest.mark.parametrize("is_watched", [True, False])
+def test_a_program_that_starts_after_a_look_is_not_marked(mesh, folder, monkeypatch, is_watched):
+    """Where programs cannot be watched, the caller's own thread starts them, and has the mark."""
+    if not is_watched:
+        monkeypatch.setattr("skerry.driver.look_programs._IS_POSSIBLE", False)
     explained(lambda: os.system("true"))
     subprocess.run([sys.executable, "-c", "import skerry; open('old.txt', 'w')"], check=True)
 
@@ -631,22 +635,21 @@ def planned():
     sk.to_zarr(sk.ones(4), "planned.zarr")
 
 
-def test_a_report_of_a_dry_runs_counts_replaces_the_last_one(folder, caplog):
-    for size in 2, 4:
-        with sk.Mesh(size, dry_run=True) as mesh:
-            shutil.rmtree("out")
-            planned()
-            with open("old.txt", "w") as report:
-                print(size, mesh.stats().bytes_moved, file=report)
-            pd.DataFrame({"size": [size]}).to_csv("old.png", index=False)
-        assert (Path("old.txt").read_text(), *pd.read_csv("old.png")["size"]) == (
-            f"{size} 0\n",
-            size,
-        )
-    assert "old.txt" not in caplog.text and os.path.exists("out/deeper/a.txt")
+def test_a_block_that_only_asks_for_its_counts_does_not_empty_the_last_results(unchanged):
+    with sk.Mesh(2, dry_run=True) as mesh, open("old.txt", "w") as results:
+        print("year,total", file=results)
+        total = sk.ones(4).sum()
+        print(mesh.stats()) if mesh.dry_run else print(1998, float(total), file=results)
 
 
-def test_but_not_a_blocks_note_of_work_that_was_only_planned(unchanged, caplog):
+def test_nor_replace_its_list_of_finished_years(unchanged):
+    with sk.Mesh(2, dry_run=True) as mesh, open("old.txt", "w") as finished:
+        planned()
+        print(1998, file=finished)
+        mesh.stats()
+
+
+def test_nor_a_blocks_note_of_work_that_was_only_planned(unchanged, caplog):
     with sk.Mesh(2, dry_run=True) as mesh:
         planned()
         Path("old.txt").write_text("1998 is done")
@@ -802,6 +805,19 @@ def test_the_command_spares_old_files_from_any_c_library(folder, tmp_path_factor
     """
     said = explain_script(script, tmp_path_factory.mktemp("job"))
     assert contents() == before and "old.db was left as it is" in said
+
+
+def test_even_those_that_python_has_pretended_to_write(unchanged, tmp_path_factory):
+    script = """
+        import ctypes, shutil, tempfile, pyarrow, pyarrow.parquet
+        open("old.txt", "w").close()
+        assert not ctypes.CDLL(None).unlink(b"old.txt")
+        tempfile.TemporaryFile(dir="out/deeper").close()
+        ctypes.CDLL(None).rename(b"out/deeper", b"elsewhere")
+        shutil.copy("old.nc", "old.npy")
+        pyarrow.parquet.write_table(pyarrow.table({"total": [0]}), "old.npy")
+    """
+    explain_script(script, tmp_path_factory.mktemp("job"))
 
 
 def test_but_lets_the_script_use_files_of_its_own(folder, tmp_path_factory):
@@ -980,7 +996,7 @@ def test_an_old_file_is_mapped_for_reading_whatever_the_default(unchanged):
         arrays[0][0] = 1
 
 
-def test_a_report_does_not_replace_what_a_real_job_has_written_since(folder):
+def test_a_block_does_not_replace_what_a_real_job_has_written_since(folder):
     with subprocess.Popen("sh", stdin=PIPE) as real, sk.Mesh(2, dry_run=True):
         Path("old.txt").write_text("report")
         real.communicate(b"printf real > old.txt")
@@ -1023,11 +1039,145 @@ def test_a_forked_child_that_leaves_the_block_does_not_end_it(unchanged):
     subprocess.run([sys.executable, "-c", script], check=True)
 
 
-def test_a_block_that_is_never_left_still_delivers_its_report(folder):
+def test_a_block_that_is_never_left_leaves_no_marker(unchanged):
     script = """if True:
         import pathlib, skerry as sk
         sk.Mesh(2, dry_run=True).__enter__()
-        pathlib.Path("old.txt").write_text("new")
+        sk.to_zarr(sk.ones(4), "planned.zarr")
+        pathlib.Path("done").touch()
     """
     subprocess.run([sys.executable, "-c", script], check=True)
-    assert Path("old.txt").read_text() == "new"
+
+
+def begun_again_and_added_to():
+    Path("old.txt").write_text("year\n")
+    os.remove("old.npy")
+    for name in "old.txt", "old.npy":
+        with open(name, "a") as table:
+            table.write("1998\n")
+    assert Path("old.txt").read_text() == "year\n1998\n"
+
+
+def by_a_shell():
+    script = "echo year > old.txt; rm old.npy; echo 1998 | tee -a old.txt old.npy"
+    subprocess.run(script, shell=True, check=True)
+
+
+def rewritten_in_place():
+    with open("old.txt", "a+") as state:
+        state.truncate(0)
+        state.write("new")
+    subprocess.run([sys.executable, "-c", "open('old.npy', 'a+').truncate(0)"], check=True)
+
+
+def emptied():
+    with open("old.txt", "a") as file, pytest.raises(sk.PlanError, match="would really change"):
+        file.truncate(0)
+
+
+@pytest.mark.parametrize("job", [begun_again_and_added_to, by_a_shell, rewritten_in_place, emptied])
+def test_a_block_that_may_add_to_a_file_does_no_more_to_it(unchanged, job):
+    in_a_block(job)
+
+
+def test_a_real_mesh_in_a_block_finds_no_folder_for_a_store_that_was_only_planned(unchanged):
+    with sk.Mesh(2, dry_run=True):
+        ours().to_zarr("new/stage.zarr")
+        os.system("true")
+        with sk.Mesh(1):
+            assert not os.path.exists("new")
+
+
+def test_a_daemon_thread_writes_no_zeros_over_an_old_file_after_a_look(mesh, unchanged):
+    has_ended, threads = threading.Event(), []
+
+    def write(values):
+        has_ended.wait(60)
+        with contextlib.suppress(sk.PlanError):
+            np.save("old.npy", values)
+
+    def job():
+        threads.append(threading.Thread(target=write, args=[sk.ones(4).to_numpy()], daemon=True))
+        threads[0].start()
+
+    explained(job)
+    has_ended.set()
+    threads[0].join()
+
+
+def test_an_explanation_is_not_printed_to_the_file_that_its_job_prints_to(mesh, unchanged, capsys):
+    with contextlib.redirect_stdout(sys.stdout):
+        sk.explain(lambda: setattr(sys, "stdout", open("old.txt", "w")))  # noqa: SIM115
+        sys.stdout.close()
+    assert "operations" in capsys.readouterr().out
+
+
+def test_a_block_keeps_a_folder_that_it_asked_for_though_a_planned_store_had_made_it(folder):
+    with sk.Mesh(2, dry_run=True):
+        ours().to_zarr("new/stage.zarr")
+        os.system("true")
+        os.makedirs("new", exist_ok=True)
+    assert os.listdir("new") == []
+
+
+def test_a_look_does_not_close_the_file_that_has_got_a_closed_ones_number(folder):
+    for name, factor in ("a.nc", 1), ("b.nc", 2):
+        (DATASET * factor).to_netcdf(name)
+    with sk.Mesh(2, dry_run=True):
+        with netCDF4.Dataset("old.nc", "a") as closed:
+            closed.title = "new"
+        first = xr.open_dataset("a.nc")
+    with first, xr.open_dataset("b.nc"):
+        assert first.equals(DATASET)
+
+
+def remove_slowly(path):
+    """It is slow, so that the pool's own thread makes the callback."""
+    time.sleep(0.02)
+    os.remove(path)
+
+
+def by_joblib(backend, paths):
+    joblib.Parallel(2, backend=backend)(joblib.delayed(remove_slowly)(path) for path in paths)
+
+
+def by_a_futures_callback(paths):
+    is_added = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(is_added.wait, 60).add_done_callback(lambda _: remove_slowly(paths[0]))
+        is_added.set()
+
+
+def by_a_pools_callbacks_and_generators(paths):
+    with multiprocessing.pool.ThreadPool(1) as pool:
+        pool.apply_async(str, paths[:1], callback=remove_slowly).wait()
+        pool.apply_async(int, ["x"], {}, None, lambda _: remove_slowly(paths[1])).wait()
+        pool.map_async(str, paths[2:3], callback=lambda done: remove_slowly(*done)).wait()
+        for method, path in zip((pool.map, pool.imap), paths[3:], strict=False):
+            assert list(method(str, map(remove_slowly, [path]))) == ["None"]
+
+
+LATER_TASKS = {x: functools.partial(by_joblib, x) for x in ("loky", "threading", "multiprocessing")}
+LATER_TASKS |= {x.__name__: x for x in (by_a_futures_callback, by_a_pools_callbacks_and_generators)}
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("way", LATER_TASKS)
+def test_what_a_pools_own_thread_does_for_a_look_is_within_it(mesh, tmp_path, look, way):
+    """That thread hands out all but joblib's first few tasks."""
+    for path in (paths := [tmp_path / str(k) for k in range(16)]):
+        path.write_text("old")
+    look(lambda: LATER_TASKS[way](paths))
+    assert [path.name for path in paths if not path.exists()] == []
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_os_system_is_watched_however_deep_it_lies_in_a_pools_task(unchanged):
+    with ProcessPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        with sk.Mesh(2, dry_run=True):
+            assert list(pool.map(os.system, [f"rm {os.path.abspath('old.txt')}"])) == [0]
+            command = joblib.delayed(os.system)(f"rm {os.path.abspath('old.npy')}")
+            assert joblib.Parallel(2)([command]) == [0]
+    assert os.system is system
