@@ -15,7 +15,7 @@ The third came from listing the folder to tell its kind.
 
 ## Fix
 
-A folder of one's own, in another of one's own whose group one could not have passed on, counts as the store's. Another person's `.skerry` is
+A folder of one's own, in another of one's own whose group one could not have passed on, counts as the store's if it has the set-group-ID bit, which the store gives it. Another person's `.skerry` is
 written to if the umask would have let anybody write there. A folder that cannot be listed is plain if it has the records of one.
 
 ## Cost

@@ -21,6 +21,8 @@ in litter was taken for ours.
 - Only chunks are published from an array's draft.
 - Clearing up enters no folder that is less open than the one that it is in, as the store's does not.
 - Another person's NetCDF file that we may not replace is refused at once, and is not handed to the library by name.
+- After a recovery, a replacement moves its draft's files to new folders, which at first brought them out of a closed folder too. A draft that has one is now refused there.
+- [The exception for an owner who is out of the group](bug-store-refused-unusual-rights.md) at first let clearing up into any closed folder of hers. It now holds only for one with the bit that the store sets.
 
 What remains: `mode="w"` deletes all that is in the old store, as xarray's does. A store object of the user's own class
 must be given whole keys, so its way is checked just before each write, which a colleague could outrun.
@@ -34,4 +36,5 @@ different umasks.
 
 `tests/cluster/cases_links.py`: `workers_do_not_write_through_a_link_in_the_draft`,
 `own_link_does_not_vouch_for_a_planted_one`, `tree_that_is_moved_into_a_draft_is_neither_published_nor_deleted`,
-`append_deletes_no_tree_that_was_moved_into_the_store`.
+`append_deletes_no_tree_that_was_moved_into_the_store`, `tree_that_is_moved_into_a_draft_is_not_opened_by_a_recovery`.
+`tests/cluster/cases_security.py`: `failed_write_deletes_no_closed_folder_when_its_owner_is_out_of_the_group`.

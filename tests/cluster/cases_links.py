@@ -150,6 +150,29 @@ def tree_that_is_moved_into_a_draft_is_neither_published_nor_deleted():
         assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
 
 
+@case("security", seconds=120)
+def tree_that_is_moved_into_a_draft_is_not_opened_by_a_recovery():
+    """It holds a closed folder of Ann's, and her write then loses a worker and goes on."""
+    code = """
+from skerry.driver.data import sinks
+def write(*jobs, real=sinks.write):
+    print(); input()
+    os.kill(mesh.workers[1].pid, 9)
+    return real(*jobs)
+mesh, sinks.write = sk.Mesh(2, on_failure="recover"), write
+attempt(lambda: data(2).to_zarr("out.zarr", mode="w"))
+print(mesh.recoveries)
+"""
+    with Lab() as lab:
+        (group := lab.group_folder("project")).chmod(0o2775)
+        results = results_with_a_closed_folder(lab, group)
+        (job := lab.script(ANN, WRITING + code, cwd=group, umask=0o002)).stdout.readline()
+        assert not (said := lab.shell(BOB, f"mv {results} {group}/out.zarr/.skerry-draft-*")), said
+        assert last(said := job.communicate("\n")[0]) == "1", said
+        assert any(group.rglob("one.tex")), "her closed folder was emptied"
+        assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
+
+
 @case("lost", seconds=120)
 def append_deletes_no_tree_that_was_moved_into_the_store():
     """Bob cannot delete Ann's closed folder. He moves it into her Zarr store, within one that he

@@ -407,6 +407,28 @@ def save_deletes_no_tree_that_was_moved_into_the_store():
         assert any(Path("project").rglob("one.tex")), "her save deleted her closed folder"
 
 
+@case("lost", seconds=90)
+def failed_write_deletes_no_closed_folder_when_its_owner_is_out_of_the_group():
+    """Ann's job lacks the group of her folder of results. Bob cannot delete the closed folder in
+    that, and moving both into the draft of a write that then fails must not do it for him."""
+    with Lab() as lab:
+        group, results = lab.group_folder("project"), lab.group_folder("project/results")
+        for folder in group, results:
+            os.chown(folder, ANN, BOB)
+        group.chmod(0o2775)
+        lab.shell(ANN, f"mkdir -m 700 {results}/ann; echo text > {results}/ann/one.tex")
+        assert "denied" in lab.shell(BOB, f"rm -r {results}/ann")
+        code = """
+            from skerry.io.formats.replacing import Replacement
+            Replacement.swap_in = lambda *_: (print(), input(), 1 / 0)
+            sk.Mesh(1); sk.to_zarr(sk.ones(3), "out.zarr")
+            """
+        (ann := lab.script(ANN, code, cwd=group, umask=0o002)).stdout.readline()
+        assert not (said := lab.shell(BOB, f"mv {results} {group}/out.zarr/.skerry-draft-*")), said
+        assert "ZeroDivisionError" in ann.communicate("\n")[0]
+        assert any(group.rglob("one.tex")), "her write deleted her closed folder"
+
+
 @case("security", seconds=60)
 def repair_makes_nothing_outside_the_store():
     """Whatever owner Bob writes in a record, Ann's `store repair` makes nothing in her home."""
@@ -499,6 +521,73 @@ def netcdf_write_opens_no_other_file():
         ann.communicate()
         mode = Path("ann/.profile").stat().st_mode & 0o777
         assert mode == 0o600, f"her .profile now has mode {mode:o}"
+
+
+@case("security", seconds=90)
+def netcdf_draft_is_not_made_in_an_open_folder_that_is_swapped_for_its_own():
+    """Bob gives the name of her draft's folder, just as she has made it, to an empty one of hers
+    that the group may write in. He must not be able to leave a link there."""
+    with Lab() as lab:
+        group = lab.group_folder("project")
+        lab.shell(ANN, f"echo text > .profile; mkdir -m 770 {group}/pins; chgrp {LAB} {group}/pins")
+        code = """
+            from skerry.io.formats import file_drafts
+            def mkdir(name, *args, real=os.mkdir, **options):
+                real(name, *args, **options)
+                print(name); input()
+            os.mkdir = mkdir
+            with file_drafts.draft_of_file("out.nc", copy=False) as draft:
+                print(); input()
+                open(draft, "w").close()
+            """
+        name = (ann := lab.script(ANN, code, cwd=group)).stdout.readline().strip()
+        assert not (said := lab.shell(BOB, f"cd {group}; mv -T pins {name}")), said
+        print(file=ann.stdin, flush=True)
+        ann.stdout.readline()
+        lab.shell(BOB, f"ln -s {lab.top}/ann/.profile {group}/{name}/out.nc")
+        ann.communicate("\n")
+        assert Path("ann/.profile").read_text() == "text\n", "she wrote over her .profile"
+
+
+@case("security", seconds=90)
+def netcdf_template_keeps_no_file_that_a_link_leads_to():
+    """Bob puts a link in the place of her old file for the moment at which that is set aside. When
+    her write fails, what is put back must not be a file from her closed folder."""
+    with Lab() as lab:
+        lab.shell(ANN, "mkdir -m 700 thesis; echo a secret > thesis/one.tex")
+        code = """
+            import contextlib
+            from skerry.io.formats import file_drafts
+            def link(*args, real=os.link, **options):
+                print(); input()
+                if not has_links:
+                    raise PermissionError
+                real(*args, **options)
+            def copy_permissions(*args, real=file_drafts._copy_permissions):
+                print("back"); input()
+                real(*args)
+            def draft(*args, real=file_drafts.draft_of_file):
+                print("back"); input()
+                return real(*args)
+            os.link, has_links = link, input() == "True"
+            file_drafts._copy_permissions, file_drafts.draft_of_file = copy_permissions, draft
+            with contextlib.suppress(OSError), file_drafts.template_at("out.nc", copy=False):
+                raise OSError("the disk is full")
+            """
+        for has_links in True, False:
+            group = lab.group_folder(f"project-{has_links}")
+            lab.shell(ANN, f"echo old > {group}/out.nc")
+            ann = lab.script(ANN, code, cwd=group)
+            print(has_links, file=ann.stdin, flush=True)
+            for line in ann.stdout:
+                make = (
+                    "install -m 666 /dev/null"
+                    if line == "back\n"
+                    else "ln -s ../ann/thesis/one.tex"
+                )
+                assert not (said := lab.shell(BOB, f"cd {group}; rm out.nc; {make} out.nc")), said
+                print(file=ann.stdin, flush=True)
+            assert "secret" not in lab.shell(BOB, f"cat {group}/out.nc"), f"{has_links=}"
 
 
 @case("security", seconds=60)
@@ -853,6 +942,50 @@ def skerry_node_imports_nothing_from_the_current_folder():
         said = lab.python(ANN, "sk.Mesh(1, cluster='127.0.0.1'); print(int(sk.ones(3).sum()))")
         assert not Path("ann/marker").exists(), "Bob's file ran under the node's account"
         assert said == "3", last(said)
+
+
+@case("security", seconds=90)
+def judge_of_a_look_imports_nothing_from_the_current_folder():
+    """Ann's notebook has imported what it needs, and then goes to a folder where Bob has left
+    `ctypes.py`. A program that outlasts her dry run is still watched, and his file does not run."""
+    with Lab() as lab:
+        code = f"""
+            import subprocess
+            with sk.Mesh(1, dry_run=True):
+                sys.path.insert(0, ""), os.chdir("{plant(lab, "ctypes")}")
+                line = "read go; echo new > ~/new.txt; rm ~/old.txt"
+                program = subprocess.Popen(line, shell=True, stdin=subprocess.PIPE)
+            program.communicate(b"\\n")
+            """
+        lab.shell(ANN, "echo text > old.txt")
+        said = lab.python(ANN, code)
+        assert not Path("ann/marker").exists(), "Bob's file ran as Ann"
+        assert Path("ann/new.txt").exists() and Path("ann/old.txt").exists(), said
+
+
+@case("lost", seconds=60)
+def look_removes_its_folder_of_copies_only_once():
+    """Bob saw its name in the temporary folder. Once the dry run is over, he gives that name to a
+    folder that has a closed one of Ann's in it."""
+    with Lab() as lab:
+        lab.group_folder("tmp").chmod(0o1777)
+        lab.group_folder("project")
+        results = lab.group_folder("project/results")
+        lab.shell(ANN, f"mkdir -m 700 {results}/ann; echo text | tee {results}/ann/one.tex log")
+        code = """
+            import logging; logging.disable()
+            with sk.Mesh(1, dry_run=True):
+                open("log", "wb").close()
+                print(*os.listdir(os.environ["TMPDIR"]))
+                kept = sk.driver.looks.here()  # as a thread that was started here would keep it
+            print(); input()
+            """
+        ann = lab.script(ANN, code, TMPDIR=f"{lab.top}/tmp")
+        name, _ = ann.stdout.readline().strip(), ann.stdout.readline()
+        assert name.startswith("skerry-look-"), name
+        assert not (said := lab.shell(BOB, f"mv {results} ../tmp/{name}")), said
+        ann.communicate("\n")
+        assert any(Path("tmp").rglob("one.tex")), "her closed folder was emptied as she left"
 
 
 @case("security", seconds=120)

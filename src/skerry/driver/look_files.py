@@ -129,6 +129,7 @@ class Files:
         self._copies: dict[str, str] = {}
         self._input_copies: set[str] = set()  # which a real job may go on reading, if they are open
         self._folder: str | None = None  # that has those
+        self._remove_copies: Callable[[], object] = bool  # only once, as anybody may reuse its name
         self._numbers = itertools.count()
         self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
         self._warned: set[str] = set()
@@ -264,8 +265,7 @@ class Files:
                     shutil.copyfile(self._copies[path], path)
                 else:
                     self.warn(path)
-            if self._folder:
-                shutil.rmtree(self._folder, ignore_errors=True)
+            self._remove_copies()
 
     def _close_handles(self, going: set[str]) -> None:
         """Those of private copies, and of files that are `going`, which it may yet spare."""
@@ -420,7 +420,7 @@ class Files:
     def _new_copy(self, path: str) -> str:
         if not self._folder:
             self._folder = tempfile.mkdtemp(prefix="skerry-look-")
-            weakref.finalize(self, _remove_folder, self._folder, os.getpid())
+            self._remove_copies = weakref.finalize(self, _remove_folder, self._folder, os.getpid())
         self._copies[path] = os.path.join(self._folder, str(next(self._numbers)))
         return self._copies[path]
 

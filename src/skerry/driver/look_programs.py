@@ -38,7 +38,8 @@ _PATIENCE = 100  # milliseconds
 _IS_POSSIBLE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (5, 9)
 _JUDGE = """
 import os, pickle, sys
-sys.path[:], *arguments = pickle.load(sys.stdin.buffer)
+library, *arguments = pickle.load(sys.stdin.buffer)
+sys.path.insert(0, library)
 from skerry.driver.look_programs import judge_apart
 if not os.fork():
     os.setsid()
@@ -159,11 +160,12 @@ def _start_judge(record: dict[str, Any], listen: Callable[[], int], pretends: bo
     """It is given the listener only once it is ready. Returns that, or else -1."""
     ours, theirs = socket.socketpair()
     with ours, contextlib.suppress(OSError):
-        paths, explainer = [os.path.abspath(path) for path in sys.path], os.getpid() * pretends
+        # By now `sys.path` may lead to a folder where a colleague has left modules.
+        library, explainer = str(Path(__file__).parents[2]), os.getpid() * pretends
         with theirs:
             subprocess.run(
                 [sys.executable, "-I", "-c", _JUDGE],
-                input=pickle.dumps((paths, theirs.fileno(), record, explainer)),
+                input=pickle.dumps((library, theirs.fileno(), record, explainer)),
                 stdout=subprocess.DEVNULL,
                 stderr=None if pretends else subprocess.DEVNULL,
                 pass_fds=[theirs.fileno()],

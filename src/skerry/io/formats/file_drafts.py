@@ -107,14 +107,16 @@ class Template:
             self._keep_old_file(_closed_folder(self._kept, self._parent, aside), copy)
 
     def _keep_old_file(self, folder: int, copy: bool) -> None:
-        self._folder = folder
+        self._folder, parent, name = folder, self._parent, self._name
         try:
-            os.link(self._name, self._name, src_dir_fd=self._parent, dst_dir_fd=folder)
+            os.link(name, name, src_dir_fd=parent, dst_dir_fd=folder, follow_symlinks=False)
         except OSError:  # some file systems have no links, or allow none to another person's file
-            kept = shutil.copyfile(self._final, folders.path_of(folder, self._name))
-            with closing(os.open(kept, os.O_RDONLY)) as file:
-                _copy_permissions(self._parent, self._name, file)
-                folders.sync(file)
+            flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+            with closing(os.open(name, flags, dir_fd=parent)) as old:
+                kept = shutil.copyfile(f"/proc/self/fd/{old}", folders.path_of(folder, name))
+                with closing(os.open(kept, os.O_RDONLY)) as file:
+                    _make_like(old, file)
+                    folders.sync(file)
         folders.sync(folder)
         try:
             with draft_of_file(self._final, copy) as draft:  # so that the two are different files
@@ -335,6 +337,9 @@ def _closed_folder(stack: contextlib.ExitStack, parent: int, name: str) -> int:
     stack.callback(remove)
     flags = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
     folder = stack.enter_context(closing(os.open(name, flags, dir_fd=parent)))
+    with contextlib.suppress(OSError):  # a colleague may have put an open one of ours in its place
+        if (mode := stat.S_IMODE(os.fstat(folder).st_mode)) & 0o077:
+            os.fchmod(folder, mode & ~0o077)
     # A file system may give our files another owner, so one of them is the yardstick.
     with closing(os.open(name, os.O_CREAT | os.O_EXCL, dir_fd=folder)) as file:
         is_ours = os.fstat(file).st_uid == os.fstat(folder).st_uid

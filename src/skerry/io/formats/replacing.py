@@ -86,6 +86,10 @@ class Replacement:
         """The draft's folders are to become the node's, so a worker that woke with one of them open
         would put its chunk over whatever had been written there since."""
         tree, old = self.tree, self.draft.path
+        assert isinstance(tree, Disk)
+        with tree.opened(old) as top:
+            if closed := trees.closed_folder_in(top):  # its files would come out into open ones
+                raise self._failure(PermissionError(f"{closed} was moved into its draft"))
         self.draft = StorePath(self.place.store, tree.begin_draft(self.place.path, True))
         self.litter.append(posixpath.basename(self.draft.path))
         whole = [key for key in tree.keys(old) if not (is_ours(key) or key.endswith(".partial"))]

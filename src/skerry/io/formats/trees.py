@@ -582,6 +582,18 @@ def walk(top: int, prefix: str = "") -> Iterator[tuple[str, bool]]:
                 yield from walk(inner, join(prefix, name))
 
 
+def closed_folder_in(top: int) -> str | None:
+    """One beneath it that keeps people out, and that we would not have made so."""
+    for name in (name for name, is_folder in walk(top) if is_folder):
+        with (
+            _opened_within(top, name, follows=False) as inner,
+            closing(os.open("..", os.O_PATH, dir_fd=inner)) as outer,
+        ):
+            if ~os.fstat(inner).st_mode & 0o005 and not rights.could_be_made_in(inner, outer):
+                return name
+    return None
+
+
 def sync_folders(top: int, names: Iterable[str]) -> None:
     in_threads(lambda name: folders.sync_path(name or ".", top), names)
 

@@ -153,7 +153,9 @@ def could_be_made_in(inner: int, outer: int) -> bool:
     if not is_shared(above) and len({below.st_uid, above.st_uid} - {0}) <= 1:
         return True
     are_ours = os.geteuid() == below.st_uid == above.st_uid != 0
-    if are_ours and not (above.st_mode & stat.S_ISGID or _is_ours(above.st_gid)):
+    # `inherit` sets this bit, which a closed folder that was made there by hand would lack.
+    is_marked = below.st_mode & ~above.st_mode & stat.S_ISGID and below.st_gid != above.st_gid
+    if are_ours and is_marked and not _is_ours(above.st_gid):
         return True  # An owner who is not in a folder's group cannot pass that group on.
     if not (is_shared(below) and above.st_mode & stat.S_IWGRP):
         return False
