@@ -17,6 +17,8 @@ output, and any part of a line could be an offer.
 The two are read apart. An offer must be a whole line of standard output, and end with a random word that the
 driver passes in the environment, since a shell's start-up files print there too.
 
+The log itself was opened through any link, so Bob could guess a job's number and have it added to Ann's `.profile`. Another person's link at the log's name is now refused.
+
 ## Cost
 
 The line has changed, so a `job={'python': ...}` must have this release.
@@ -24,4 +26,4 @@ The line has changed, so a `job={'python': ...}` must have this release.
 ## Tests
 
 `tests/cluster/cases_security.py`: `text_in_a_jobs_log_cannot_pose_as_a_pilot`,
-`text_from_a_shells_start_up_file_cannot_pose_as_a_pilot`.
+`text_from_a_shells_start_up_file_cannot_pose_as_a_pilot`, `jobs_log_is_not_written_through_a_colleagues_link`.

@@ -21,6 +21,7 @@ in litter was taken for ours.
 - Only chunks are published from an array's draft.
 - Clearing up enters no folder that is less open than the one that it is in, as the store's does not.
 - Another person's NetCDF file that we may not replace is refused at once, and is not handed to the library by name.
+- The workers that fill a NetCDF draft are told the inode of the file that the driver has open, and not of whatever has its name by then.
 - After a recovery, a replacement moves its draft's files to new folders, which at first brought them out of a closed folder too. A draft that has one is now refused there.
 - [The exception for an owner who is out of the group](bug-store-refused-unusual-rights.md) at first let clearing up into any closed folder of hers. It now holds only for one with the bit that the store sets.
 
@@ -36,5 +37,6 @@ different umasks.
 
 `tests/cluster/cases_links.py`: `workers_do_not_write_through_a_link_in_the_draft`,
 `own_link_does_not_vouch_for_a_planted_one`, `tree_that_is_moved_into_a_draft_is_neither_published_nor_deleted`,
-`append_deletes_no_tree_that_was_moved_into_the_store`, `tree_that_is_moved_into_a_draft_is_not_opened_by_a_recovery`.
+`append_deletes_no_tree_that_was_moved_into_the_store`, `tree_that_is_moved_into_a_draft_is_not_opened_by_a_recovery`,
+`workers_do_not_fill_a_file_that_is_swapped_for_a_netcdf_draft`.
 `tests/cluster/cases_security.py`: `failed_write_deletes_no_closed_folder_when_its_owner_is_out_of_the_group`.

@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from tests.cluster.cases_security import ANN, BOB, LAB, STORE, Lab, last, need, set_acl, until
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 WRITING = """
 import warnings, xarray as xr
@@ -138,6 +138,79 @@ def workers_do_not_write_through_a_link_in_the_draft():
         hers = link(ANN, lab.group_folder("two") / "mine", closed / "sst")
         meddle_with_a_draft(lab, hers.parent, "r+", f"mv {hers} chunks")
         assert contents(closed) == before, "her closed store was written to, through her own link"
+
+
+@case("lost", seconds=120)
+def workers_do_not_fill_a_file_that_is_swapped_for_a_netcdf_draft():
+    """Just before they are told where it is, Bob gives its folder's name to one of his own, which
+    has a link to a file of Ann's."""
+    need("netCDF4")
+    code = """
+from skerry.io.formats.targets import NetcdfTarget
+def begin(*args, real=NetcdfTarget.__init__):
+    print(); input()
+    real(*args)
+NetcdfTarget.__init__ = begin
+sk.Mesh(1); xr.Dataset({"sst": ("t", sk.ones(2**18))}).to_netcdf("out.nc")
+print(float(xr.load_dataset("out.nc").sst.sum()))
+"""
+    with Lab() as lab:
+        lab.shell(ANN, "echo text > .profile")
+        group = lab.group_folder("project")
+        (job := lab.script(ANN, WRITING + code, cwd=group)).stdout.readline()
+        (draft,) = group.glob(".skerry-draft-*")
+        line = f"mv {draft} {draft}-old; mkdir {draft}; ln -s {lab.top}/ann/.profile {draft}/out.nc"
+        assert not (said := lab.shell(BOB, line)), said
+        said = job.communicate("\n")[0]
+        assert Path("ann/.profile").read_bytes() == b"text\n", "her workers wrote in her .profile"
+        assert last(said) == f"{2**18}.0", said
+
+
+def link_just_before_xarray_opens(write):
+    """Bob puts a link to Ann's `.profile` at the name that xarray is about to open."""
+    need("netCDF4")
+    code = """
+from xarray.backends import CachingFileManager as Manager
+def opening(self, opener, path, real=Manager.__init__, **options):
+    print(os.path.realpath(path)); input()
+    real(self, opener, path, **options)
+Manager.__init__ = opening
+sk.Mesh(1)
+"""
+    with Lab() as lab:
+        lab.shell(ANN, "echo text > .profile")
+        group = lab.group_folder("project")
+        job = lab.script(ANN, f"{WRITING}{code}attempt(lambda: {write})", cwd=group)
+        path = job.stdout.readline()
+        assert path.endswith("out.nc\n"), job.communicate()[0]
+        if (folder := Path(path).parent) != group:
+            assert not (said := lab.shell(BOB, f"mv {folder} {folder}-old; mkdir {folder}")), said
+        assert not (said := lab.shell(BOB, f"ln -sf {lab.top}/ann/.profile {folder}/out.nc")), said
+        job.communicate("\n" * 9)
+        assert Path("ann/.profile").read_bytes() == b"text\n", "she wrote over her .profile"
+
+
+@case("lost", seconds=120)
+def netcdf_write_follows_no_link_that_arrives_after_its_check():
+    """The draft is reached by its folder's descriptor."""
+    link_just_before_xarray_opens("data(1).to_netcdf('out.nc')")
+
+
+@known_bug
+@case("lost", seconds=120)
+def netcdf_template_follows_no_link_that_arrives_after_its_check():
+    """Cause: xarray makes a template by its name, in the open folder.
+    Fix: give xarray a descriptor's path, in `save_mfdataset` too, unless Dask is to fill it."""
+    link_just_before_xarray_opens("data(1).to_netcdf('out.nc', compute=False)")
+
+
+@known_bug
+@case("lost", seconds=120)
+def netcdf_write_of_dasks_follows_no_link_that_arrives_after_its_check():
+    """Cause: Dask's workers cannot use our descriptor, so xarray is given the draft's name.
+    Fix: give that only to tasks that run in another process, and have them check the inode."""
+    need("dask")
+    link_just_before_xarray_opens("data(1).assign(b=data(2, np).sst.chunk()).to_netcdf('out.nc')")
 
 
 @case("lost", seconds=120)

@@ -892,6 +892,23 @@ def text_in_a_jobs_log_cannot_pose_as_a_pilot():
         assert said == str(ANN), said
 
 
+@case("security", seconds=120)
+def jobs_log_is_not_written_through_a_colleagues_link():
+    """Bob guesses the number of Ann's job, and links its log to her `.profile`. A link of her own
+    is still followed."""
+    with Lab() as lab:
+        lab.with_slurm()
+        group = lab.group_folder("logs")
+        lab.shell(ANN, f"echo text > .profile; ln -s ../ann/log {group}/mine.log")
+        lab.shell(BOB, f"ln -s ../ann/.profile {group}/1.log")
+        code = "sk.Mesh(1, cluster='slurm', job=dict(output='../logs/{}.log')).close()"
+        said = lab.python(ANN, code.format("%j"))
+        assert Path("ann/.profile").read_text() == "text\n", "her .profile has the job's log in it"
+        assert "another person's link" in said, said
+        said = lab.python(ANN, code.format("mine"))
+        assert "Slurm job 2" in Path("ann/log").read_text(), said
+
+
 @case("wrong", seconds=60)
 def appended_folder_does_not_hide_an_installed_package():
     """A folder that is appended to `sys.path` does not hide an installed package on the workers."""

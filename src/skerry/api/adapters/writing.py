@@ -293,7 +293,7 @@ def _to_netcdf(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
         if not (extent and os.path.samefile(path, draft.shared_path)):
             return False
         try:
-            filled = NetcdfTarget(draft.shared_path, extent, x.shape)
+            filled = NetcdfTarget(draft.shared_path, os.stat(path).st_ino, extent, x.shape)
             return bool(write_by_workers(x, filled, ranges))
         finally:
             draft.has_strays |= x.mesh.recoveries != recoveries

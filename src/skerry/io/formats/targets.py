@@ -116,10 +116,11 @@ class IcechunkTarget(Target):
 
 class NetcdfTarget(Target):
     """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The file
-    is a draft, whose name no other write has."""
+    is a draft, whose name no other write has. A colleague may give that name to another file, so
+    its `inode` must not be found by it."""
 
-    def __init__(self, path: str, extent: Extent, shape: tuple[int, ...]) -> None:
-        self.location, self._inode = os.path.abspath(path), os.stat(path).st_ino
+    def __init__(self, path: str, inode: int, extent: Extent, shape: tuple[int, ...]) -> None:
+        self.location, self._inode = os.path.abspath(path), inode
         self._extent, self._shape, room = extent, shape, _RUN // extent.dtype.itemsize
         rows = [math.prod(shape[d + 1 :]) for d in range(len(shape))]
         self.grain = tuple(min(size, max(1, room // row)) for size, row in zip(shape, rows))

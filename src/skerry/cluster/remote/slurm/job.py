@@ -28,6 +28,7 @@ from skerry.net.watchdog import Watchdog, attempts
 _ASK_SOONEST, _ASK_LATEST = 0.1, 30.0  # seconds between questions about the job
 _COMPLETING = 2.0  # seconds to wait for a job that is ending to say how
 _LATE_ANSWER = 300.0  # seconds to look for a job whose submission timed out
+_NOBODY = 65534  # who seems to own root's links, in a container and on some file servers
 _QUEUED = ("PENDING", "CONFIGURING")
 _ALIVE = (*_QUEUED, "RUNNING", "RESIZING", "SIGNALING")
 _UNENDED = (*_ALIVE, "SUSPENDED")
@@ -218,7 +219,7 @@ class SlurmJob:
             return None
         path = Path(pattern.replace("%j", self._id)).expanduser()
         path.parent.mkdir(parents=True, exist_ok=True)
-        log = path.open("a")
+        log = open(path, "a", opener=_through_own_link_only)  # noqa: SIM115
         print(f"Slurm job {self._id}: {' '.join(script.arguments)}", file=log, flush=True)
         return log
 
@@ -302,6 +303,15 @@ class SlurmJob:
                 if (status := commands.status_of(self._id)) and status.state not in _UNENDED:
                     return
         commands.ask("scancel", "--quiet", self._id, patience=None)
+
+
+def _through_own_link_only(path: str, flags: int) -> int:
+    """In a group's folder, a colleague can guess a job's number, and link its log to our files."""
+    if not os.path.islink(path):
+        return os.open(path, flags | os.O_NOFOLLOW, 0o666)
+    if os.lstat(path).st_uid not in (0, _NOBODY, os.geteuid()):
+        raise PermissionError(f"{path} is another person's link. Give the job another 'output'")
+    return os.open(path, flags, 0o666)
 
 
 def _why_it_waits(job: str, status: JobStatus) -> str:
