@@ -17,6 +17,7 @@ The write saw the change and undid its exchange, which brought the closed folder
 What is left in a lobby is deleted only if it is the old store or the draft. Anything else goes back beside the store, as `NAME (moved …)`.
 A look removes only the names that it has made, one at a time, and leaves a folder that holds any other.
 Its folder of private copies was removed by name a second time, as late as the script's end, when that name could be anybody's. It is removed once.
+And it no longer makes a folder beside a hard link that it separates.
 
 ## Cost
 
@@ -26,4 +27,4 @@ A writer that is killed between its exchange and its clearing up still leaves th
 ## Tests
 
 `tests/cluster/cases_security.py`: `zarr_write_deletes_no_folder_that_is_swapped_for_its_store`, `look_deletes_no_folder_that_is_swapped_for_one_of_its_own`,
-`look_removes_its_folder_of_copies_only_once`.
+`look_removes_its_folder_of_copies_only_once`, `look_deletes_no_folder_that_is_swapped_in_as_it_separates_a_hard_link`.

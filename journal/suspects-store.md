@@ -21,9 +21,18 @@
 | Two locks are not reset after a fork | Real, and fixed | [The bug](bug-fork-inherits-a-held-lock.md) |
 | A SIGKILL from nobody | Not reproduced. A node could signal a stale number, and no longer can | [The bug](bug-stand-in-server-vanished.md) |
 | Eight saves were not whole | Did not come again; see below | |
+| A test of the store ran out of 240 s on Python 3.13 | **Not reproduced, and not explained**; see below | |
 
 **The eight saves.** A spill lane with three drivers was run at 650ea22 with each of the seeds 506563, 478496 and 511289, for ten minutes, all
 three at once on two cores. They struck 10, 15 and 12 faults. Each lane's `verify` gave 28 rows, all `ok`, and printed no error. The checker found nothing broken, but that such short lanes
 never finished one or two kinds of job. This is not the same order of faults, which follows a lane's place in its campaign, and the load was not the 400 of that day.
+
+Only the campaign of seed 506563 had spill lanes, its fifth and its last. Both were run again at 1c0d429, under those numbers and with their deadline of 4 s, for 22 minutes on two cores that other tests
+were using too. The computer's load was 73 to 129, on 32 cores. They struck 101 faults. `verify` took 38 and 51 s with its repair, against 73 s then, and gave 25 and 30 rows, all `ok`, with no error. Nothing was left over.
+The checker's one report was that no large redistribution had run, which spill lanes alone did not draw. The order of faults also follows the campaign's limits on faults and minutes, which were never recorded, so it cannot be had again.
+So the incident is closed as a [false alarm of `verify`](bug-verify-calls-lost-what-is-not.md), which is inferred and not shown.
+
+**The test on Python 3.13.** It was not named, but 240 s is the limit of `run_in_lab`, which twelve tests of the store use. Ten of them passed eight times each on Python 3.13.0 with NumPy 2.6, at a load of about 100, and the slowest took 60 s.
+The other two need Ray, which that environment lacked; on Python 3.11 they took 24 s. Of the store's other tests, 249 passed once on 3.13, and those that need Ray or a bucket could not run.
 
 After these fixes, a local lane and a cluster lane with two drivers each (seed 628727) struck 57 faults in six minutes, with no violation.

@@ -981,6 +981,29 @@ def judge_of_a_look_imports_nothing_from_the_current_folder():
 
 
 @case("lost", seconds=60)
+def look_deletes_no_folder_that_is_swapped_in_as_it_separates_a_hard_link():
+    """Bob gives the name of whatever it has made for the copy to Ann's closed folder."""
+    with Lab() as lab:
+        group = lab.group_folder("project")
+        lab.shell(ANN, f"cd {group}; mkdir -m 700 thesis; echo text | tee thesis/one.tex old")
+        code = """
+            import subprocess
+            def replace(*names, real=os.replace):
+                real(*names); print(os.path.relpath(names[0]).partition("/")[0]); input()
+            os.replace = replace
+            with sk.Mesh(1, dry_run=True):
+                subprocess.run("ln old new; echo more > new", shell=True)
+            """
+        name = (ann := lab.script(ANN, code, cwd=group)).stdout.readline().strip()
+        assert name.startswith("tmp"), name
+        assert not (said := lab.shell(BOB, f"mv -T {group}/thesis {group}/{name}")), said
+        ann.communicate("\n")
+        assert any(group.rglob("one.tex")), "her closed folder was emptied"
+        assert [(group / x).read_text() for x in ("old", "new")] == ["text\n", "more\n"]
+        assert (group / "new").stat().st_mode == (group / "old").stat().st_mode
+
+
+@case("lost", seconds=60)
 def look_removes_its_folder_of_copies_only_once():
     """Bob saw its name in the temporary folder. Once the dry run is over, he gives that name to a
     folder that has a closed one of Ann's in it."""

@@ -935,8 +935,14 @@ def _separate(path: str) -> None:
     """Give a hard link a copy of its file, so that a write to it reaches no other name."""
     if os.path.getsize(path) > _MOST_COPIED:
         raise refusal(path)
-    with _unguarded(), tempfile.TemporaryDirectory(dir=os.path.dirname(path)) as folder:
-        os.replace(shutil.copy2(path, folder), path)
+    # A colleague could swap a folder that was made here for another, which would then be removed.
+    with _unguarded(), tempfile.NamedTemporaryFile(dir=os.path.dirname(path), delete=False) as new:
+        try:
+            shutil.copy2(path, f"/proc/self/fd/{new.fileno()}")
+            os.replace(new.name, path)
+        except OSError:
+            os.remove(new.name)
+            raise
 
 
 def _inode(path: str) -> object:
