@@ -36,6 +36,8 @@ even if nothing of the object is on the mesh.
 Those files were at first held to 16 GiB, and could not be made where the temporary folder is in memory. They may now take a quarter of
 the free room, up to 1 TiB, or 1 GiB in memory. If that is too little, a mesh with `on_failure="recover"` uses a store that has room for the array only once,
 and failing that `persist` raises `PlanError`, while the file is still there.
+That at first refused an empty array, once the driver's memory had its fill of small ones. And nothing looked for a dead worker or a cancellation while
+so large a copy was checked, or an upload's was written. `tests/driver/recovery/test_kept_arrays.py` has the test for that.
 
 Still open: any other mesh only logs that no copy was kept, and `recover()`, or a cancelled step that had consumed the array, then needs the file.
 With no room for a second copy, the only cure is to refuse. That would end every job on the default settings that persists terabytes only for speed,

@@ -17,6 +17,9 @@ The kernel never waits past `TCP_USER_TIMEOUT`. On an older kernel, `retry_in_ti
 is due, and takes it away once the shortened wait has begun. So the kernel tries once more, in time, and does not give up. A cut is now borne until 3 s before
 the deadline, as against 2 s on newer kernels. It is done for the links between workers, the control tree and the holder. Linux has shortened the wait so since 4.19.
 
+That at first reset a link that fell silent a second time before it had made good its first losses, since the kernel counts from those. Such a link is now left to back off
+as it did before. And `deadline=math.inf` failed every mesh on an older kernel.
+
 To move the timeout on each second was rejected, since any pause during any loss would then reset the link.
 
 ## Cost

@@ -1,11 +1,18 @@
 """Links on a kernel that lacks an option which newer ones have."""
 
 import ctypes
+import math
 import os
+import socket
+import subprocess
 import threading
+import time
 from pathlib import Path
 
 import skerry as sk
+from skerry import linux
+from skerry.net import watchdog
+from skerry.net.threads import in_background
 from tests.support import network
 from tests.support.cases import Skipped, case, main
 
@@ -86,6 +93,45 @@ def a_link_that_a_mesh_waits_for_outlasts_its_last_try_on_an_older_kernel():
         network.drop(f"sport {port}")
         threading.Timer(16, network.heal).start()
         assert int((sk.roll(x, 1) * x).sum()) == 240 and mesh.workers == workers
+
+
+@case("crash", seconds=120, measured=True, long=True)
+def a_link_that_comes_back_for_a_moment_is_not_given_up_on_an_older_kernel():
+    """Two cuts of 9 s, under a deadline of 20 s. The link is too slow to catch up between them."""
+
+    def send():
+        while True:
+            near.sendall(bytes(2**16))
+
+    def look():
+        for _ in watchdog.attempts(math.inf, watchdog.TICK):
+            watchdog.retry_in_time(near, 20)
+
+    _on_an_older_kernel()
+    network.ip("link set lo mtu 1500")
+    slowly = "tc qdisc add dev lo root tbf rate 1mbit burst 4k latency 50ms"
+    subprocess.run(slowly.split(), check=True)
+    listener = socket.create_server(("127.0.0.1", 0))
+    near = socket.create_connection(address := listener.getsockname())
+    far = listener.accept()[0]
+    in_background(send), in_background(look)
+    far.recv(2**17, socket.MSG_WAITALL)
+    for _ in range(2):
+        network.drop(f"dport {address[1]}")
+        time.sleep(9)
+        while linux.is_readable(far, 0):
+            far.recv(2**20)
+        network.heal()
+        assert linux.is_readable(far, 40), "the link has been given up"
+
+
+@case("crash", seconds=90)
+def a_mesh_with_no_deadline_runs_on_an_older_kernel():
+    _on_an_older_kernel()
+    with sk.Mesh((2,), machines=2, shard_above=0, deadline=math.inf):
+        x = sk.arange(10)
+        time.sleep(2.5)
+        assert int((sk.roll(x, 1) * x).sum()) == 240
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ Python runs a handler in the main thread, between any two steps of whatever that
 
 import functools
 import inspect
+import signal
 import sys
 from pathlib import Path
 from types import FrameType
@@ -25,7 +26,7 @@ def raise_lost_interrupts() -> None:
     earlier = sys.unraisablehook
 
     def hook(details: "sys.UnraisableHookArgs") -> None:
-        if number := signal_behind(details.exc_value):
+        if (number := signal_behind(details.exc_value)) and callable(signal.getsignal(number)):
             send_again(number)  # not at once, or this hook would swallow it too
         else:
             earlier(details)

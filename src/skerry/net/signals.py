@@ -3,6 +3,8 @@
 import _signal  # `signal` makes each call ten times as slow.
 import contextlib
 import ctypes
+import itertools
+import operator
 import signal
 import sys
 import threading
@@ -26,12 +28,14 @@ _Action = ctypes.c_char * 256  # It has room for a `struct sigaction`.
 _sigaction = ctypes.PyDLL(None).sigaction
 
 
-def _swap(number: int, handler: Any) -> None:
+def _swap(number: int, old: Any, new: Any) -> None:
     """Put one Python handler in the place of another, and leave the kernel's action as it is. That
     may be a C library's, such as `faulthandler`'s, or may restart system calls, as asyncio asks."""
     _sigaction(number, None, action := _Action())
-    _signal.signal(number, handler)
-    _sigaction(number, action, None)
+    calls = (_signal.signal, number, new), (_sigaction, number, action, None)
+    found, _ = itertools.starmap(operator.call, calls)  # so that no handler runs between the two
+    if found is not old:  # A handler has just set another, which must stay.
+        _signal.signal(number, found)
 
 
 def held_back() -> contextlib.AbstractContextManager[None]:
@@ -89,13 +93,13 @@ def _diverted(
         for number in _SIGNALS:
             if callable(handler := signal.getsignal(number)):
                 handlers[number] = handler
-                _swap(number, note)
+                _swap(number, handler, note)
         yield
     finally:
         is_holding = False
         for number, handler in handlers.items():
             if signal.getsignal(number) is note:  # The block may have set another.
-                _swap(number, handler)
+                _swap(number, note, handler)
         with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
@@ -128,8 +132,11 @@ def carry_errors(lock: object) -> dict[int, _Carrier]:
         if callable(handler) and handler is not signal.default_int_handler:
             if threading.current_thread() is not threading.main_thread():
                 break
-            carriers[number] = _Carrier(handler, lock)
-            _swap(number, carriers[number])
+            own = handler  # A signal at the very start or end of a call leaves its carrier behind.
+            while isinstance(own, _Carrier) and not own.lock._is_owned():
+                own = own.handler
+            carriers[number] = _Carrier(own, lock)
+            _swap(number, handler, carriers[number])
     return carriers
 
 
@@ -142,7 +149,7 @@ def signal_behind(error: BaseException | None) -> int | None:
 def stop_carrying(carriers: dict[int, _Carrier]) -> None:
     for number, carrier in carriers.items():
         if _signal.getsignal(number) is carrier:  # Another may have been set meanwhile.
-            _swap(number, carrier.handler)
+            _swap(number, carrier, carrier.handler)
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:
@@ -156,4 +163,11 @@ def _is_locking(frame: FrameType) -> bool:
 
 
 def send_again(number: int) -> None:
-    threading.Timer(_PAUSE, signal.pthread_kill, [threading.get_ident(), number]).start()
+    """Unless its handler has been taken away by then, as the default is to end the process."""
+
+    def send() -> None:
+        if callable(_signal.getsignal(number)):
+            signal.pthread_kill(main, number)
+
+    main = threading.main_thread().ident or 0
+    threading.Timer(_PAUSE, send).start()

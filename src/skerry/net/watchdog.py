@@ -7,10 +7,12 @@ process was itself running, so that a driver that was suspended blames nobody wh
 import contextlib
 import errno
 import functools
+import math
 import select
 import socket
 import struct
 import time
+import weakref
 from collections.abc import Callable, Iterator
 
 TICK = 1.0  # seconds between looks at anything that has a deadline
@@ -18,7 +20,10 @@ TICK = 1.0  # seconds between looks at anything that has a deadline
 _LONGEST_GAP = 2 * TICK
 _TCP_RTO_MAX_MS, _SYN_SENT = 44, 2
 _LONGEST_WAIT = 120  # seconds, at which the kernel stops doubling
-_BACKING_OFF = struct.Struct("2xBxB3xI")  # of `tcp_info`: retransmissions, doublings, microseconds
+# Of `tcp_info`: the state of congestion, retransmissions, doublings and microseconds of waiting.
+_BACKING_OFF, _RECOVERING = struct.Struct("xBBxB3xI"), 3
+# Each link's retransmissions at the last look, or infinity if it has come only halfway back.
+_tries_seen = weakref.WeakKeyDictionary[socket.socket, float]()
 
 now = time.monotonic  # A test may put another clock here.
 
@@ -130,18 +135,23 @@ def retry_in_time(sock: socket.socket, deadline: float) -> None:
 
     The kernel doubles its wait after each try, but never waits past `TCP_USER_TIMEOUT`. It would
     give the link up then, so that is set only until the last ordinary try has begun its wait.
+    It counts from the first loss that it has not made good, so a link that has fallen silent again
+    before then is left alone.
     """
     with contextlib.suppress(OSError):  # It has been closed.
         if sock.family == socket.AF_UNIX or not backs_off():
             return
         info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BACKING_OFF.size)
-        tries, doublings, microseconds = _BACKING_OFF.unpack(info)
+        state, tries, doublings, microseconds = _BACKING_OFF.unpack(info)
+        has_answered = state >= _RECOVERING and tries < max(1, _tries_seen.get(sock, 0))
+        _tries_seen[sock] = math.inf if has_answered else tries
         wait, latest = microseconds / 1e6, deadline - TICK
         # In seconds from the first loss. The first few waits of a call may all be of one length.
         next_try = 2 * wait + (tries - doublings - 1) * wait / 2**doublings
         is_doubling = tries >= doublings > 1 and wait < _LONGEST_WAIT
         is_last = is_doubling and next_try + _LONGEST_GAP < latest < next_try + 2 * wait
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * latest) * is_last)
+        timeout = int(1000 * latest) if is_last and not has_answered else 0
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout)
 
 
 def is_unanswered(sock: socket.socket) -> bool:

@@ -7,12 +7,16 @@ spread, and the long ones try them all.
 
 import contextlib
 import functools
+import itertools
+import re
 import signal
 import sys
 import threading
 import time
 import traceback
 from concurrent.futures import CancelledError
+from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -267,6 +271,72 @@ def exit_of_a_handler_is_not_lost_in_a_finaliser():
     with sk.Mesh(1), pytest.raises(SystemExit):
         sk.asarray(Argument())
         time.sleep(20)
+
+
+@case("crash", seconds=120)
+def alarm_that_was_lost_in_a_finaliser_is_not_sent_again_once_its_handler_has_gone():
+    """It would end the process."""
+
+    class Litter:
+        def __del__(self):
+            signal.raise_signal(signal.SIGALRM)
+
+    class Argument:
+        def __array__(self, dtype=None, copy=None):
+            Litter()
+            return DATA
+
+    def handle(*_):
+        raise TimeIsUp
+
+    with sk.Mesh(1), mock.patch("skerry.net.signals._PAUSE", 1.0):
+        signal.signal(signal.SIGALRM, handle)
+        with contextlib.suppress(TimeIsUp):
+            sk.asarray(Argument())
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        time.sleep(2)
+
+
+def _at_each_moment_of_wrapping(handler, x):
+    """Yields after each operation in which an alarm has come, as handlers were being changed."""
+
+    def is_moment(frame, _):
+        return frame.f_code.co_filename.endswith("net/signals.py")
+
+    for skip in itertools.count():
+        signal.signal(signal.SIGALRM, handler)
+        with contextlib.suppress(TimeIsUp), signal_at(is_moment, skip, signal.SIGALRM) as struck:
+            x + 1
+        if not struck:
+            return
+        yield
+
+
+@case("promise", seconds=120)
+def handler_that_a_handler_has_set_stays():
+    """A first Ctrl-C often asks for a clean stop, and leaves the second to its default."""
+
+    def step_aside(number, _):
+        signal.signal(number, signal.SIG_IGN)
+
+    with sk.Mesh(1):
+        for _ in _at_each_moment_of_wrapping(step_aside, sk.ones(3)):
+            assert signal.getsignal(signal.SIGALRM) is signal.SIG_IGN
+            ignored = re.search(r"SigIgn:\s*(\w+)", Path("/proc/self/status").read_text())[1]
+            assert int(ignored, 16) >> (signal.SIGALRM - 1) & 1
+
+
+@case("crash", seconds=120)
+def wrappers_of_a_handler_that_raises_do_not_pile_up():
+    """After some thousands of alarms, it could no longer be called."""
+
+    def handle(*_):
+        raise TimeIsUp
+
+    with sk.Mesh(1):
+        for _ in _at_each_moment_of_wrapping(handle, x := sk.ones(3)):
+            x + 1
+            assert signal.getsignal(signal.SIGALRM) is handle
 
 
 @case("hang", seconds=7200, long=True)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import threading
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -12,6 +13,7 @@ import pytest
 import skerry as sk
 from skerry.driver import local_map
 from skerry.driver.recovery import copies, lineage, supervisor
+from skerry.net.watchdog import comes_true
 from tests.chaos.test_cancelling import DATA, ROWS, cut_short, gated
 
 
@@ -48,11 +50,40 @@ def test_uploads_that_outgrow_the_drivers_memory_are_kept_on_its_disk(monkeypatc
 
 def test_a_damaged_copy_on_the_drivers_disk_is_never_used():
     source = copies.on_disk(np.ones(2**20), lambda data, _: data)
-    assert source.fetch(None).sum() == 2**20
+    program = SimpleNamespace(look=lambda: None)
+    assert source.fetch(program).sum() == 2**20
     file = source.fetch.func.__self__
     file._data = np.zeros(2**20)
     with pytest.raises(sk.StoreError, match="damaged"):
-        source.fetch(None)
+        source.fetch(program)
+
+
+@pytest.mark.parametrize("work", ["written", "read back"])
+def test_a_dead_worker_is_noticed_while_a_large_copy_is_on_its_way(monkeypatch, work):
+    """A copy may have a thousand gigabytes. This one has eight blocks, and stops after one."""
+
+    def kill_and_count(content):
+        blocks.append(content)
+        if len(blocks) == 1:
+            session = mesh._program.session.newest
+            psutil.Process(session.agents[0].workers[0].pid).kill()
+            assert comes_true(lambda: session.failure, 60)
+        return checksum(content)
+
+    monkeypatch.setattr(lineage, "MOST_BYTES", 2**20)
+    monkeypatch.setattr(supervisor, "ATTEMPTS", 1)
+    blocks, checksum, data = [], copies.google_crc32c.value, np.ones(2**23, np.int8)
+    with sk.Mesh(1) as mesh:
+        if work == "read back":
+            x = sk.asarray(data)
+            psutil.Process(mesh.workers[0].pid).kill()
+        with monkeypatch.context() as patch, pytest.raises(sk.MeshError, match="killed"):
+            patch.setattr(copies, "google_crc32c", SimpleNamespace(value=kill_and_count))
+            mesh.recover()
+            sk.asarray(data).sum().item()
+        assert len(blocks) == 1
+        mesh.recover()
+        assert work == "written" or x.sum() == data.size
 
 
 def test_a_long_loop_runs_a_function_of_two_results_once_for_each_call():

@@ -328,3 +328,13 @@ def test_a_release_while_the_store_is_away_does_not_give_up_the_copy_there(tmp_p
         (tmp_path / "away").rename(chunk)
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert x.sum() == x.size and mesh.release()
+
+
+def test_an_empty_array_is_persisted_though_the_drivers_memory_has_its_fill(tmp_path):
+    with sk.Mesh(1, on_failure="recover") as mesh:
+        days = [sk.asarray(np.full(400_000, float(k))) for k in range(30)]
+        zarr.create_array(tmp_path / "x", shape=(0, 5), chunks=(1, 5), dtype=float)
+        empty = sk.open_zarr(tmp_path / "x").persist()
+        shutil.rmtree(tmp_path / "x")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert empty.sum() == 0 and days[2].max() == 2

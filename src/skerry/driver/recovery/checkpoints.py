@@ -40,7 +40,7 @@ def checkpoint(
     errors: dict[Node, Exception] = {}
     for value in values:
         flat = _flat(value.spec)
-        keep = _on_driver if flat.nbytes <= min(_SMALL, room) else shelve
+        keep = _on_driver if flat.nbytes <= min(_SMALL, max(0, room)) else shelve
         if keep is None or (budget := budget - flat.nbytes) < 0:
             break
         try:

@@ -42,12 +42,13 @@ def in_memory(data: np.ndarray, put: Put) -> Source:
     return Source(partial(put, copy), copy.nbytes, move_to_disk=partial(on_disk, copy, put))
 
 
-def on_disk(data: np.ndarray, put: Put) -> Source | None:
-    """None if there is no room for it."""
+def on_disk(data: np.ndarray, put: Put, look: Callable[[], None] = lambda: None) -> Source | None:
+    """None if there is no room for it. It may take minutes, so `look` is called as it goes."""
 
     def pieces() -> Iterator[tuple[int, np.ndarray]]:
         start = 0
         for block in np.nditer(data, ["external_loop", "buffered"], order="C", buffersize=_BLOCK):
+            look()
             yield start, (piece := np.asarray(block))
             start += piece.size
 
@@ -105,6 +106,7 @@ class _File:
         content = self._data.reshape(-1).view(np.uint8)
         try:
             for (start, stop), checksum in self._checksums.items():
+                program.look()
                 if google_crc32c.value(content[start:stop].tobytes()) != checksum:
                     raise StoreError("the driver's copy of it has been damaged on disk")
             return put(self._data, program)

@@ -71,7 +71,7 @@ class CheckpointPolicy:
                 self.note_batch(0, 0)
             elif self._shelve:
                 self._checkpoint([value.node])
-            if not value.node.sources and (source := copies.on_disk(data, put)):
+            if not value.node.sources and (source := copies.on_disk(data, put, self._program.look)):
                 self.lineage.offer(value.node, source)
             return value
 
