@@ -29,7 +29,10 @@ The main thread now checks that before it raises, and does not raise inside xarr
 
 A thread for every trial was rejected. Functions that set handlers would no longer run, and one that Ctrl-C had left behind
 would go on using libraries, such as HDF5, that two threads must not share. So one call into compiled code that ignores signals
-is still waited for, as is xarray's own opening on another thread than the main one. A call that holds the interpreter's lock stops every thread, so no thread could help there.
+is still waited for, as is xarray's own opening of a NetCDF file on another thread than the main one. A call that holds the interpreter's lock stops every thread, so no thread could help there.
+
+On such a thread, the opening of a Zarr store waits for zarr's loop, so the mesh's thread gives that wait its error after 5 s. It cannot ask which block the other thread is in, so it does that only
+if the opening names the mesh, or no other is open or entered. To wrap xarray's `open_...` functions would cover the rest, but the patches are not on until xarray has had one of our arrays.
 
 A call that only waits for a program, as `os.system` does, is now ended as Ctrl-C would end it: if the main thread has not taken the signal after 5 s,
 that one program and its descendants are killed.
@@ -50,6 +53,6 @@ tests/driver/cases_core.py: `a_lost_worker_goes_unnoticed_while_a_long_loop_on_a
 tests/driver/recovery/test_waiting.py: the two on a silent file, the one on a slow file, and the one on a trial.
 tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker`,
 `trial_of_xarrays_map_blocks_hides_a_dead_worker`. So are
-`xarrays_own_open_of_a_hung_file_hides_a_dead_worker` and `trial_on_another_thread_hides_a_dead_worker`.
+`xarrays_own_open_of_a_hung_file_hides_a_dead_worker`, `xarrays_own_open_on_another_thread_hides_a_dead_worker` and `trial_on_another_thread_hides_a_dead_worker`.
 tests/driver/recovery/test_foreign_code.py. `trial_in_compiled_code_hides_a_dead_worker` is for `os.system`.
-Still open, in cases_signals.py: `trial_in_one_long_call_to_c_hides_a_dead_worker` and `xarrays_own_open_on_another_thread_hides_a_dead_worker`.
+Still open, in cases_signals.py: `trial_in_one_long_call_to_c_hides_a_dead_worker` and `xarrays_own_open_of_netcdf_on_another_thread_hides_a_dead_worker`.

@@ -103,14 +103,17 @@ def a_link_that_comes_back_for_a_moment_is_not_given_up_on_an_older_kernel():
         while True:
             near.sendall(bytes(2**16))
 
+    def slow_to(rate, queue):
+        command = f"tc qdisc replace dev lo root tbf rate {rate} burst 2k latency {queue}"
+        subprocess.run(command.split(), check=True)
+
     def look():
         for _ in watchdog.attempts(math.inf, watchdog.TICK):
             watchdog.retry_in_time(near, 20)
 
     _on_an_older_kernel()
     network.ip("link set lo mtu 1500")
-    slowly = "tc qdisc add dev lo root tbf rate 1mbit burst 4k latency 50ms"
-    subprocess.run(slowly.split(), check=True)
+    slow_to("1mbit", "50ms")
     listener = socket.create_server(("127.0.0.1", 0))
     near = socket.create_connection(address := listener.getsockname())
     far = listener.accept()[0]
@@ -121,6 +124,7 @@ def a_link_that_comes_back_for_a_moment_is_not_given_up_on_an_older_kernel():
         time.sleep(9)
         while linux.is_readable(far, 0):
             far.recv(2**20)
+        slow_to("12kbit", "10s")
         network.heal()
         assert linux.is_readable(far, 40), "the link has been given up"
 

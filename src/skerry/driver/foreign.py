@@ -2,9 +2,11 @@
 
 That is a user's function on trial, an argument as it is converted or pickled, or xarray as it opens
 a file for the mesh. On the main thread a signal breaks into it. No signal reaches another thread,
-so a trial there is made on a thread of its own, which can be left behind.
+so a trial there is made on a thread of its own, which can be left behind. An opening there can be
+ended only while it waits for zarr's loop.
 """
 
+import contextlib
 import contextvars
 import itertools
 import queue
@@ -15,6 +17,7 @@ import threading
 import traceback
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future, InvalidStateError
 from functools import partial, wraps
 from pathlib import Path
 from types import FrameType
@@ -84,11 +87,12 @@ def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
 
 
 class Lookout:
-    """Once a mesh has failed, it looks in the main thread's stack for other calls to break into."""
+    """Once a mesh has failed, it looks in the threads' stacks for other calls to break into."""
 
     def __init__(self, program: "Program") -> None:
         self._program, self._entry = program, 0
         self._patience = Watchdog(_FORBEARANCE)
+        self._awaited: dict[Future[Any], Watchdog] = {}
 
     def watch(self) -> None:
         """To be called often, from another thread than the main one."""
@@ -106,6 +110,26 @@ class Lookout:
             if self._patience.expired(alive=is_new) and entry:
                 self._patience.silence -= TICK
                 _break_in(_BreakIn(entry, raised, True, partial(self._is_meant, named)))
+            self._end_other_openings(error)
+
+    def _end_other_openings(self, error: MeshError) -> None:
+        stacks = sys._current_frames()
+        stacks.pop(threading.main_thread().ident or 0, None)
+        futures = filter(None, (self._future_of_opening(_stack(x)) for x in stacks.values()))
+        self._awaited = {x: self._awaited.get(x) or Watchdog(_FORBEARANCE) for x in futures}
+        for future in (x for x, patience in self._awaited.items() if patience.expired()):
+            # The loop would complain if the file answered later, unless it is told not to reply.
+            vars(future)["set_running_or_notify_cancel"] = lambda: False
+            with contextlib.suppress(InvalidStateError):  # It has just answered.
+                future.set_exception(MeshError(*error.args))
+
+    def _future_of_opening(self, frames: list[FrameType]) -> "Future[Any] | None":
+        """What zarr waits for, if it is opening a file that can be for no other mesh."""
+        waits = (x for x in frames if x.f_globals.get("__name__") == "zarr.core.sync")
+        if not ((wait := next(waits, None)) and (opening := _opening_for_us(frames))):
+            return None
+        is_meant = self._program.owner is (_mesh_named_in(opening) or current.only())
+        return wait.f_locals.get("future") if is_meant else None
 
     def _is_meant(self, named: object) -> bool:
         """The main thread asks again, as only it can tell which block or dry run it is in."""

@@ -174,13 +174,9 @@ def xarrays_own_open_of_a_hung_file_hides_a_dead_worker():
                 os.close(os.open(stuck, os.O_WRONLY | os.O_NONBLOCK))
 
 
-@known_bug
 @case("hang", seconds=90, measured=True, long=True)
 def xarrays_own_open_on_another_thread_hides_a_dead_worker():
-    """Cause: none of our code is running, and no signal reaches that thread.
-
-    Fix: wrap xarray's `open_...` functions, and run them on a thread that can be left behind.
-    """
+    """A crash raises within 30 s, though xarray is opening a hung Zarr store on another thread."""
 
     def work():
         with contextlib.suppress(sk.MeshError, OSError, ValueError):
@@ -196,6 +192,24 @@ def xarrays_own_open_on_another_thread_hides_a_dead_worker():
         os.unlink(stuck)
         os.close(pipe)
         assert has_ended, "no error 30 s after the worker was killed"
+
+
+@known_bug
+@case("hang", seconds=90, measured=True, long=True)
+def xarrays_own_open_of_netcdf_on_another_thread_hides_a_dead_worker():
+    """Cause: that thread is in a system call, and neither a signal nor zarr's loop can end it.
+
+    Fix: wrap xarray's `open_...` functions, and run them on a thread that can be left behind.
+    """
+
+    def work():
+        with contextlib.suppress(sk.MeshError, OSError, ValueError):
+            xr.open_dataset("in.nc", chunks={}, chunked_array_type="skerry")
+
+    os.mkfifo("in.nc")
+    with sk.Mesh(1) as mesh:
+        kill_a_worker(mesh)
+        assert ends_on_a_thread(31, work), "no error 30 s after the worker was killed"
 
 
 @case("hang", seconds=90, measured=True, long=True)

@@ -1,5 +1,6 @@
 """The driver leaves other people's code when it must, and that code cannot swallow the reason."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -13,7 +14,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.driver import foreign
+from skerry.driver import current, foreign
 from skerry.net.threads import in_background
 from tests.chaos.test_cancelling import cut_short
 from tests.driver.recovery.test_caught_failures import Swallowing
@@ -261,3 +262,49 @@ def test_a_failure_is_not_raised_while_xarray_takes_one_of_its_locks(tmp_path, m
             xr.open_zarr(tmp_path, chunked_array_type="skerry")
         timer.join()
     assert not (first.locked() or second.locked())
+
+
+@pytest.mark.parametrize("meant", ["the only mesh", "the failed one", "another", "a dry run"])
+def test_a_slow_opening_on_another_thread_gets_the_error_of_its_own_mesh_alone(
+    tmp_path, monkeypatch, caplog, meant
+):
+    xr, sync = pytest.importorskip("xarray"), pytest.importorskip("zarr.core.sync").sync
+
+    async def answer():
+        while not is_back.is_set():
+            await asyncio.sleep(0.01)
+
+    def load_slowly(own):
+        sync(answer())
+        return load(own)
+
+    def work():
+        options = {"from_array_kwargs": {"mesh": failed}} if meant == "the failed one" else {}
+        with sound.as_default() if is_spared else contextlib.nullcontext():
+            return xr.open_zarr(tmp_path, chunked_array_type="skerry", **options).v.data.device
+
+    xr.Dataset({"v": ("x", np.ones(3))}).to_zarr(tmp_path)
+    load, is_back = xr.backends.ZarrStore.load, threading.Event()
+    is_spared = meant in ("another", "a dry run")
+    monkeypatch.setattr(xr.backends.ZarrStore, "load", load_slowly)
+    monkeypatch.setattr(foreign, "_FORBEARANCE", 0.5)
+    monkeypatch.setattr(current, "_open", {})  # Other tests share meshes, which stay open.
+    with contextlib.ExitStack() as stack:
+        if meant != "the only mesh":
+            sound = sk.Mesh(1, dry_run=meant == "a dry run")
+            stack.callback(sound.close)
+        failed, pool = stack.enter_context(sk.Mesh(1)), stack.enter_context(ThreadPoolExecutor())
+        stack.callback(is_back.set)
+        os.kill(failed.workers[0].pid, signal.SIGKILL)
+        with pytest.raises(sk.MeshError):
+            failed.wait()
+        opening = pool.submit(work)
+        if is_spared:
+            time.sleep(2)
+            is_back.set()
+            assert opening.result(60) is sound
+        else:
+            with pytest.raises(sk.MeshError, match="killed"):
+                opening.result(60)
+    sync(asyncio.sleep(0.1))
+    assert "unexpected state" not in caplog.text
