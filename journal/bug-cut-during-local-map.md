@@ -28,5 +28,6 @@ itself, a `timeout` of under 6 s is reported up to 6 s after the wait began, sin
 tests/cluster/cases_clusters.py: `cut_during_local_map_is_recovered_from`.
 And, marked `long`: `cut_during_local_map_with_a_short_timeout_is_recovered_from`.
 tests/api/test_local_map.py: `test_a_short_timeout_holds_on_a_mesh_that_recovers`. tests/cluster/test_blame.py: the test on a link that was just silent.
-The late report is still open, since to report sooner would make a cut end the job, which is worse. Expected to fail, in tests/driver/recovery/cases_signals.py:
+The late report is still open, since to report sooner would make a cut end the job, which is worse. That was tried: with 2 s in the place of 6 the case passes, but four cuts of four ended the job,
+where all four are now recovered from. Nor can the waiting rank decide by testing its own links, as the late rank may be held up by a cut between two other machines. Expected to fail, in tests/driver/recovery/cases_signals.py:
 `short_timeout_of_local_map_is_reported_in_time_on_a_mesh_that_recovers`.

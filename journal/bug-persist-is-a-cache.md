@@ -44,6 +44,8 @@ With no room for a second copy, the only cure is to refuse. That would end every
 and such jobs run rightly today. A second copy on another
 machine's spill disk would not do, since a recovery ends every worker, and spill ends with its worker.
 Nor would hard links to the source's files: they change the times in our own stamps, and do not outlast a write in place.
+Ctrl-C alone could be covered by keeping each operand until its last reader has finished. But the results have no copy either, so every step of such a job would hold both its operand and its result,
+and jobs that only just fit would spill or be refused. An array that the script still has a name for is not consumed, and outlasts Ctrl-C as it is.
 
 ## Cost
 

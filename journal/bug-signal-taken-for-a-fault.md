@@ -28,6 +28,9 @@ The wrapping made three bugs of its own. In a loop of small operations, one sign
 and if it raised, its wrapper stayed, and wrappers piled up. A swap now keeps what a handler has set, and the next call takes away a wrapper that was left.
 And an alarm that was sent again, after the script had put the default back, ended the process. A signal is now sent again only while it has a handler.
 
+A signal that was held back reached asyncio twice, since it was raised again. Now only Python's handler is called. One that comes just as zarr takes a lock is still really sent again,
+as only that wakes the wait that follows. And an alarm's error passed for a fault of the store as a new mesh first looked at that.
+
 ## Cost
 
 A few system calls for each read, which was not timed. Each operation looks for handlers, in under a microsecond, and takes about 11 µs more, on a busy machine, for each that the script has set.
@@ -38,4 +41,4 @@ A handler whose error was lost in a finaliser runs a second time.
 tests/driver/recovery/cases_sweeps.py. Two cases try a sample of the moments, and those that are marked `long` try them all.
 `signals_at_the_moments_that_once_did_harm` has these.
 See also `error_of_a_handler_reaches_the_script` and `exit_of_a_handler_is_not_lost_in_a_finaliser`, and in cases_signals.py
-`handler_that_a_c_library_has_put_in_front_of_the_scripts_stays`. The three cases after `exit_of_a_handler_is_not_lost_in_a_finaliser` are for the wrapping's own bugs.
+`handler_that_a_c_library_has_put_in_front_of_the_scripts_stays`. The three cases after `exit_of_a_handler_is_not_lost_in_a_finaliser` are for the wrapping's own bugs, and the next is for asyncio.

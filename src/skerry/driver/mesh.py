@@ -175,7 +175,8 @@ class Mesh:
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger, fuse)
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
-        self._store = choose_store(store, cluster, machines, dry_run)
+        with program.interruptible(), program.lock:
+            self._store = choose_store(store, cluster, machines, dry_run)
         if self._store:
             self._store.deadline = deadline
         finder = self._store.finder if isinstance(self._store, ClusterStore) else None

@@ -103,7 +103,15 @@ def _diverted(
         with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
-                    stack.callback(signal.raise_signal, number)
+                    stack.callback(_deliver, number)
+
+
+def _deliver(number: int) -> None:
+    """A real signal would come a second time to asyncio, and to any C library that listens."""
+    if callable(handler := _signal.getsignal(number)):
+        handler(number, sys._getframe())  # `refuse_handlers` knows it by that.
+    else:
+        signal.raise_signal(number)
 
 
 class _Carrier(NamedTuple):

@@ -5,6 +5,7 @@ C. Each is tried the first time that the work reaches it. The quick cases try a 
 spread, and the long ones try them all.
 """
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -238,6 +239,7 @@ def error_of_a_handler_reaches_the_script():
         ("recover", "first_word"),
         ("wait", "users_modules"),
         ("start", "first_word"),
+        ("start", "unless_hung"),
     ]:
         scene.mesh.wait()
         scene.prepare(work)
@@ -337,6 +339,24 @@ def wrappers_of_a_handler_that_raises_do_not_pile_up():
         for _ in _at_each_moment_of_wrapping(handle, x := sk.ones(3)):
             x + 1
             assert signal.getsignal(signal.SIGALRM) is handle
+
+
+@case("promise", seconds=120)
+def asyncio_hears_once_of_a_signal_that_was_held_back():
+    """Many a program takes a second one for an order to stop at once."""
+
+    async def work():
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, heard.append, True)
+        with sk.Mesh(1), signal_at(is_sending, number=signal.SIGTERM):
+            assert sk.ones(3).sum().item() == 3
+        await asyncio.sleep(0.5)
+
+    def is_sending(frame, _):
+        return frame.f_code.co_qualname == "Program._send"
+
+    heard = []
+    asyncio.run(work())
+    assert heard == [True]
 
 
 @case("hang", seconds=7200, long=True)
