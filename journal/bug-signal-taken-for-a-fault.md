@@ -25,7 +25,8 @@ takes. The script gets the error itself. If one is raised in a finaliser, where 
 Only Python's own table of handlers is changed for this, or to hold signals back. At first the kernel's action was too, which removed a handler that a C library had put in front.
 
 The wrapping made three bugs of its own. In a loop of small operations, one signal in five came as its handler was being swapped. If that set another handler, the change was undone,
-and if it raised, its wrapper stayed, and wrappers piled up. A swap now keeps what a handler has set, and the next call takes away a wrapper that was left.
+and if it raised, its wrapper stayed, and wrappers piled up. A swap now keeps what a handler has set, and the next call takes away any wrapper that was left.
+Those that hold signals back had piled up too, and one that was left could let an `Unwinding` reach the script.
 And an alarm that was sent again, after the script had put the default back, ended the process. A signal is now sent again only while it has a handler.
 
 A signal that was held back reached asyncio twice, since it was raised again. Now only Python's handler is called. One that comes just as zarr takes a lock is still really sent again,

@@ -55,6 +55,15 @@ def held_back_at_locks(on_error: OnError | None = None) -> Iterator[None]:
         yield
 
 
+class _Diversion(NamedTuple):
+    handler: Any
+    note: Callable[[int, FrameType | None], None]
+    is_spent: Callable[[], bool]
+
+    def __call__(self, number: int, frame: FrameType | None) -> None:
+        self.note(number, frame)
+
+
 @contextlib.contextmanager
 def _diverted(
     is_bad_moment: Callable[[FrameType | None], bool] | None, on_error: OnError | None = None
@@ -63,7 +72,7 @@ def _diverted(
     if threading.current_thread() is not threading.main_thread():  # no other is interrupted
         yield
         return
-    handlers: dict[int, Any] = {}
+    diversions: dict[int, _Diversion] = {}
     waiting: dict[int, bool] = {}
     is_holding, is_trying, main = True, False, threading.get_ident()
 
@@ -83,7 +92,8 @@ def _diverted(
                 threading.Thread(target=keep_trying, name="skerry signals", daemon=True).start()
         else:  # as it also must be if another handler raised before this one had been put back
             try:
-                handlers[number](number, sys._getframe())  # `refuse_handlers` knows it by that.
+                # `refuse_handlers` knows it by that frame.
+                diversions[number].handler(number, sys._getframe())
             except BaseException as error:
                 if on_error:
                     on_error(error, frame)
@@ -91,15 +101,15 @@ def _diverted(
 
     try:
         for number in _SIGNALS:
-            if callable(handler := signal.getsignal(number)):
-                handlers[number] = handler
-                _swap(number, handler, note)
+            if callable(handler := _signal.getsignal(number)):
+                diversions[number] = _Diversion(handler, note, lambda: not is_holding)
+                _swap(number, handler, diversions[number])
         yield
     finally:
         is_holding = False
-        for number, handler in handlers.items():
-            if signal.getsignal(number) is note:  # The block may have set another.
-                _swap(number, note, handler)
+        for number, diversion in diversions.items():
+            if _signal.getsignal(number) is diversion:  # The block may have set another.
+                _swap(number, diversion, diversion.handler)
         with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
@@ -128,6 +138,16 @@ class _Carrier(NamedTuple):
                 raise raised from None
             raise
 
+    def is_spent(self) -> bool:
+        return not self.lock._is_owned()
+
+
+def _unwrapped(handler: Any) -> Any:
+    """An error that is raised as handlers are being swapped leaves their wrappers behind."""
+    while isinstance(handler, (_Carrier, _Diversion)) and handler.is_spent():
+        handler = handler.handler
+    return handler
+
 
 def carry_errors(lock: object) -> dict[int, _Carrier]:
     """Until `stop_carrying`, a handler's error comes inside an `Unwinding` while `lock` is held.
@@ -140,10 +160,7 @@ def carry_errors(lock: object) -> dict[int, _Carrier]:
         if callable(handler) and handler is not signal.default_int_handler:
             if threading.current_thread() is not threading.main_thread():
                 break
-            own = handler  # A signal at the very start or end of a call leaves its carrier behind.
-            while isinstance(own, _Carrier) and not own.lock._is_owned():
-                own = own.handler
-            carriers[number] = _Carrier(own, lock)
+            carriers[number] = _Carrier(_unwrapped(handler), lock)
             _swap(number, handler, carriers[number])
     return carriers
 
@@ -156,8 +173,9 @@ def signal_behind(error: BaseException | None) -> int | None:
 
 def stop_carrying(carriers: dict[int, _Carrier]) -> None:
     for number, carrier in carriers.items():
-        if _signal.getsignal(number) is carrier:  # Another may have been set meanwhile.
-            _swap(number, carrier, carrier.handler)
+        found = _signal.getsignal(number)  # Another may have been set meanwhile.
+        if (own := carrier.handler if found is carrier else _unwrapped(found)) is not found:
+            _swap(number, found, own)
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:

@@ -308,7 +308,7 @@ def _at_each_moment_of_wrapping(handler, x):
     for skip in itertools.count():
         signal.signal(signal.SIGALRM, handler)
         with contextlib.suppress(TimeIsUp), signal_at(is_moment, skip, signal.SIGALRM) as struck:
-            x + 1
+            x.sum().item()
         if not struck:
             return
         yield
@@ -339,6 +339,7 @@ def wrappers_of_a_handler_that_raises_do_not_pile_up():
         for _ in _at_each_moment_of_wrapping(handle, x := sk.ones(3)):
             x + 1
             assert signal.getsignal(signal.SIGALRM) is handle
+            assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
 
 
 @case("promise", seconds=120)
