@@ -29,8 +29,8 @@ and if it raised, its wrapper stayed, and wrappers piled up. A swap now keeps wh
 Those that hold signals back had piled up too, and one that was left could let an `Unwinding` reach the script.
 And an alarm that was sent again, after the script had put the default back, ended the process. A signal is now sent again only while it has a handler.
 
-A signal that was held back reached asyncio twice, since it was raised again. Now only Python's handler is called. One that comes just as zarr takes a lock is still really sent again,
-as only that wakes the wait that follows. And an alarm's error passed for a fault of the store as a new mesh first looked at that.
+A signal that was held back reached asyncio twice, since it was raised again. Its handler does nothing, and is now left alone.
+And an alarm's error passed for a fault of the store as a new mesh first looked at that.
 
 ## Cost
 

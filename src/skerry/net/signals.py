@@ -101,7 +101,7 @@ def _diverted(
 
     try:
         for number in _SIGNALS:
-            if callable(handler := _signal.getsignal(number)):
+            if _may_interrupt(handler := _signal.getsignal(number)):
                 diversions[number] = _Diversion(handler, note, lambda: not is_holding)
                 _swap(number, handler, diversions[number])
         yield
@@ -113,15 +113,12 @@ def _diverted(
         with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
-                    stack.callback(_deliver, number)
+                    stack.callback(signal.raise_signal, number)
 
 
-def _deliver(number: int) -> None:
-    """A real signal would come a second time to asyncio, and to any C library that listens."""
-    if callable(handler := _signal.getsignal(number)):
-        handler(number, sys._getframe())  # `refuse_handlers` knows it by that.
-    else:
-        signal.raise_signal(number)
+def _may_interrupt(handler: Any) -> bool:
+    """asyncio's does nothing. Its loop hears of each signal by a pipe, and would hear twice."""
+    return callable(handler) and getattr(handler, "__module__", "") != "asyncio.unix_events"
 
 
 class _Carrier(NamedTuple):
@@ -158,6 +155,8 @@ def carry_errors(lock: object) -> dict[int, _Carrier]:
     for number in _SIGNALS:
         handler = _signal.getsignal(number)
         if callable(handler) and handler is not signal.default_int_handler:
+            if not _may_interrupt(handler):
+                continue
             if threading.current_thread() is not threading.main_thread():
                 break
             carriers[number] = _Carrier(_unwrapped(handler), lock)
