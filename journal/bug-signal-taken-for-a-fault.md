@@ -30,7 +30,7 @@ Those that hold signals back had piled up too, and one that was left could let a
 And an alarm that was sent again, after the script had put the default back, ended the process. A signal is now sent again only while it has a handler.
 
 A signal that was held back reached asyncio twice, since it was raised again. Its handler does nothing, and is now left alone.
-And an alarm's error passed for a fault of the store as a new mesh first looked at that.
+And an alarm's error passed for a fault of the store as a new mesh first looked at that, and for a broken link as a mesh closed.
 
 ## Cost
 

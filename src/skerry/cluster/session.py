@@ -242,7 +242,8 @@ class Session:
         with self._lock:
             if self.failure is None:
                 self.failure = reason
-                self._relay.broadcast(Stop())
+                with held_back():  # or an alarm's error would pass for a broken link
+                    self._relay.broadcast(Stop())
                 os.eventfd_write(self._wake, 1)
             self._ring()
         if is_in_handler:  # The listener needs the lock that the interrupted call is holding.

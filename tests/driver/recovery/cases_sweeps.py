@@ -259,6 +259,19 @@ def error_of_a_handler_reaches_the_script():
 
 
 @case("promise", seconds=120)
+def error_of_a_handler_is_not_taken_for_a_broken_link_as_a_mesh_closes():
+    def handle(*_):
+        raise TimeIsUp
+
+    def is_sending(frame, _):
+        return frame.f_code.co_qualname == "Channel.send"
+
+    signal.signal(signal.SIGALRM, handle)
+    with sk.Mesh(1) as mesh, pytest.raises(TimeIsUp), signal_at(is_sending, number=signal.SIGALRM):
+        mesh.close()
+
+
+@case("promise", seconds=120)
 def exit_of_a_handler_is_not_lost_in_a_finaliser():
     class Litter:
         def __del__(self):
