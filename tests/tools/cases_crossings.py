@@ -16,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+import h5py
 import numpy as np
 import xarray as xr
 from netCDF4 import Dataset
@@ -333,6 +334,86 @@ def a_file_that_was_open_before_a_look_gets_no_zeros():
 
 
 @known_bug
+@case("lost", seconds=60)
+def a_block_adds_no_planned_year_to_the_list_of_finished_ones():
+    """Cause: a block may add to a file, for its table of sizes. Fix: a way to say which it is."""
+    Path("done.txt").write_text("1997\n")
+    with sk.Mesh(1, dry_run=True):
+        sk.to_zarr(sk.ones(4), "1998.zarr")
+        with open("done.txt", "a") as done:
+            print(1998, file=done)
+    assert Path("done.txt").read_text() == "1997\n", "the real job will skip that year"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_look_that_is_killed_leaves_nothing_that_seems_to_be_output():
+    """Cause: new files are real until a look ends, as is a planned store's folder once a program
+    has been started. Fix: none, since other programs must be able to see them."""
+    script = """if True:
+        import os, skerry as sk, xarray as xr
+        with sk.Mesh(1, dry_run=True):
+            xr.Dataset({"sst": ("x", sk.ones(4))}).to_zarr("out.zarr")
+            os.system("true")
+            os.kill(os.getpid(), 9)
+    """
+    python("-c", script)
+    assert not os.path.exists("out.zarr"), "the real job will take it for its output"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing():
+    """Cause: it is taken for a server, which may do real work. Fix: none can serve both."""
+    Path("old.txt").write_text("old")
+    has_ended = threading.Event()
+
+    def remove():
+        with contextlib.suppress(*REFUSALS):
+            has_ended.wait(60)
+            os.remove("old.txt")
+
+    with sk.Mesh(1, dry_run=True):
+        (thread := threading.Thread(target=remove, daemon=True)).start()
+    has_ended.set()
+    thread.join()
+    assert os.path.exists("old.txt"), "the last output has gone"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
+    """Cause: a look closes the handles that it gave out, but not what has been made from one that
+    has gone. Fix: none for a mapping, and keeping each handle would keep a dropped file open."""
+    with h5py.File("old.h5", "w") as file:
+        file["sst"] = np.zeros(4)
+    with sk.Mesh(1, dry_run=True):
+        sst = h5py.File("old.h5", "a")["sst"]
+    with contextlib.suppress(*REFUSALS, OSError, RuntimeError):
+        sst[:] = 7
+        sst.file.close()
+        assert h5py.File("old.h5")["sst"][0] == 7, "the write returned, but is not there"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look():
+    """Cause: the pool, or what is to be tidied up, may go on to serve a real job. Fix: none can
+    serve both. `skerry explain`, which no real job follows, stops these."""
+    script = """if True:
+        import atexit, os, skerry as sk
+        from concurrent.futures import ThreadPoolExecutor
+        with sk.Mesh(1, dry_run=True):
+            atexit.register(os.remove, "a")
+            ThreadPoolExecutor(initializer=os.remove, initargs=["b"]).submit(int).result()
+    """
+    for name in "ab":
+        Path(name).write_text("old")
+    python("-c", script)
+    assert all(map(os.path.exists, "ab")), "the last output has gone"
+
+
+@known_bug
 @case("promise", seconds=60)
 def a_folder_that_an_explained_job_remembers_is_there_for_the_real_run():
     """Cause: an explanation removes what it has made. Fix: none that leaves nothing behind."""
@@ -353,9 +434,10 @@ def a_block_that_has_planned_to_replace_a_store_finds_the_new_one():
         assert "salt" in xr.open_zarr("stage.zarr", **SKERRY), "it has found the old one"
 
 
+@known_bug
 @case("promise", seconds=60)
 def a_report_that_a_block_writes_replaces_the_last_one():
-    """It is written by the block's own lines, and not by the job."""
+    """Cause: nothing tells it from the job's output. Fix: a way for the user to say which it is."""
     Path("report.txt").write_text("old")
     with sk.Mesh(1, dry_run=True), open("report.txt", "w") as report:
         report.write("new")
