@@ -3,6 +3,8 @@
 import _signal  # `signal` makes each call ten times as slow.
 import contextlib
 import ctypes
+import itertools
+import operator
 import signal
 import sys
 import threading
@@ -26,12 +28,14 @@ _Action = ctypes.c_char * 256  # It has room for a `struct sigaction`.
 _sigaction = ctypes.PyDLL(None).sigaction
 
 
-def _swap(number: int, handler: Any) -> None:
+def _swap(number: int, old: Any, new: Any) -> None:
     """Put one Python handler in the place of another, and leave the kernel's action as it is. That
     may be a C library's, such as `faulthandler`'s, or may restart system calls, as asyncio asks."""
     _sigaction(number, None, action := _Action())
-    _signal.signal(number, handler)
-    _sigaction(number, action, None)
+    calls = (_signal.signal, number, new), (_sigaction, number, action, None)
+    found, _ = itertools.starmap(operator.call, calls)  # so that no handler runs between the two
+    if found is not old:  # A handler has just set another, which must stay.
+        _signal.signal(number, found)
 
 
 def held_back() -> contextlib.AbstractContextManager[None]:
@@ -51,6 +55,15 @@ def held_back_at_locks(on_error: OnError | None = None) -> Iterator[None]:
         yield
 
 
+class _Diversion(NamedTuple):
+    handler: Any
+    note: Callable[[int, FrameType | None], None]
+    is_spent: Callable[[], bool]
+
+    def __call__(self, number: int, frame: FrameType | None) -> None:
+        self.note(number, frame)
+
+
 @contextlib.contextmanager
 def _diverted(
     is_bad_moment: Callable[[FrameType | None], bool] | None, on_error: OnError | None = None
@@ -59,7 +72,7 @@ def _diverted(
     if threading.current_thread() is not threading.main_thread():  # no other is interrupted
         yield
         return
-    handlers: dict[int, Any] = {}
+    diversions: dict[int, _Diversion] = {}
     waiting: dict[int, bool] = {}
     is_holding, is_trying, main = True, False, threading.get_ident()
 
@@ -79,7 +92,8 @@ def _diverted(
                 threading.Thread(target=keep_trying, name="skerry signals", daemon=True).start()
         else:  # as it also must be if another handler raised before this one had been put back
             try:
-                handlers[number](number, sys._getframe())  # `refuse_handlers` knows it by that.
+                # `refuse_handlers` knows it by that frame.
+                diversions[number].handler(number, sys._getframe())
             except BaseException as error:
                 if on_error:
                     on_error(error, frame)
@@ -87,19 +101,24 @@ def _diverted(
 
     try:
         for number in _SIGNALS:
-            if callable(handler := signal.getsignal(number)):
-                handlers[number] = handler
-                _swap(number, note)
+            if _may_interrupt(handler := _signal.getsignal(number)):
+                diversions[number] = _Diversion(handler, note, lambda: not is_holding)
+                _swap(number, handler, diversions[number])
         yield
     finally:
         is_holding = False
-        for number, handler in handlers.items():
-            if signal.getsignal(number) is note:  # The block may have set another.
-                _swap(number, handler)
+        for number, diversion in diversions.items():
+            if _signal.getsignal(number) is diversion:  # The block may have set another.
+                _swap(number, diversion, diversion.handler)
         with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
             for number in reversed(list(waiting)):
                 if waiting.pop(number, False):
                     stack.callback(signal.raise_signal, number)
+
+
+def _may_interrupt(handler: Any) -> bool:
+    """asyncio's does nothing. Its loop hears of each signal by a pipe, and would hear twice."""
+    return callable(handler) and getattr(handler, "__module__", "") != "asyncio.unix_events"
 
 
 class _Carrier(NamedTuple):
@@ -116,6 +135,16 @@ class _Carrier(NamedTuple):
                 raise raised from None
             raise
 
+    def is_spent(self) -> bool:
+        return not self.lock._is_owned()
+
+
+def _unwrapped(handler: Any) -> Any:
+    """An error that is raised as handlers are being swapped leaves their wrappers behind."""
+    while isinstance(handler, (_Carrier, _Diversion)) and handler.is_spent():
+        handler = handler.handler
+    return handler
+
 
 def carry_errors(lock: object) -> dict[int, _Carrier]:
     """Until `stop_carrying`, a handler's error comes inside an `Unwinding` while `lock` is held.
@@ -126,10 +155,12 @@ def carry_errors(lock: object) -> dict[int, _Carrier]:
     for number in _SIGNALS:
         handler = _signal.getsignal(number)
         if callable(handler) and handler is not signal.default_int_handler:
+            if not _may_interrupt(handler):
+                continue
             if threading.current_thread() is not threading.main_thread():
                 break
-            carriers[number] = _Carrier(handler, lock)
-            _swap(number, carriers[number])
+            carriers[number] = _Carrier(_unwrapped(handler), lock)
+            _swap(number, handler, carriers[number])
     return carriers
 
 
@@ -141,8 +172,9 @@ def signal_behind(error: BaseException | None) -> int | None:
 
 def stop_carrying(carriers: dict[int, _Carrier]) -> None:
     for number, carrier in carriers.items():
-        if _signal.getsignal(number) is carrier:  # Another may have been set meanwhile.
-            _swap(number, carrier.handler)
+        found = _signal.getsignal(number)  # Another may have been set meanwhile.
+        if (own := carrier.handler if found is carrier else _unwrapped(found)) is not found:
+            _swap(number, found, own)
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:
@@ -156,4 +188,11 @@ def _is_locking(frame: FrameType) -> bool:
 
 
 def send_again(number: int) -> None:
-    threading.Timer(_PAUSE, signal.pthread_kill, [threading.get_ident(), number]).start()
+    """Unless its handler has been taken away by then, as the default is to end the process."""
+
+    def send() -> None:
+        if callable(_signal.getsignal(number)):
+            signal.pthread_kill(main, number)
+
+    main = threading.main_thread().ident or 0
+    threading.Timer(_PAUSE, send).start()
