@@ -21,13 +21,14 @@ in one function, put the result in the same place or nowhere, and only one of th
 infinities. A real swap passes for that only if it too meets all three.
 
 Two such calls on one line, as in `total, count = add(x), add(n)`, at first passed in either order. Each now goes by its own words.
+The two arms of `add(x) if is_red else add(y)` do not, as only one of them runs; ranks that took turns at those were at first refused.
 
 Calls that come from the very same lines, and differ only in their data, cannot be told apart by any check.
 
 ## Cost
 
 A call's message has a few more bytes for each frame, and an operand that begins with a zero is searched for
-another value. Two groups of ranks that take turns at two lines, and send data from both, look just like a swap. They are refused, with the remedy of calling from one line.
+another value. Two groups of ranks that take turns at two lines, and send data from both, look just like a swap. So do two that take turns at lines with two collectives each, though one line sends only zeros. They are refused, with the remedy of calling from one line.
 
 ## Tests
 
