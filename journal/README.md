@@ -205,9 +205,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md). **Partly fixed.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
+- [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
+- [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md). **Open.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
@@ -248,7 +252,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Small differences from NumPy and xarray](bug-small-differences.md)
 - [Sparse weights for each depth give NaN everywhere](bug-sparse-weights-made-dense.md)
 - [`x = sin(x)` on damaged spill gives NaN](bug-spill-damaged-beneath-a-buffer.md)
-- [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md)
 - [The spread of a large group of singles is wrong near zero](bug-spread-by-group.md)
 - [A file that was replaced after opening is decoded with the old scale](bug-stale-description.md)
 - [A function runs with other code or settings than the script has](bug-stale-settings.md)
@@ -261,6 +264,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Security
 
 - [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Partly fixed.**
+- [A colleague who is quick can still lead two kinds of NetCDF write to another of my files](bug-netcdf-opened-by-name.md). **Open.**
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bug-endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bug-imports-from-current-folder.md)
 - [Idle connections locked the live page](bug-live-page-locked.md)
@@ -301,6 +305,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
+- [An index that is damaged in spill while it is being used fails the whole mesh](bug-damaged-index-fails-the-mesh.md)
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
 - [Writes that had worked failed once they went through drafts](bug-drafts-refused-sound-writes.md)
 - [An empty piece under a stencil ended the mesh](bug-empty-piece-under-a-stencil.md)
@@ -316,6 +321,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A very large save could fail on the limits that `disks://` sets for one person](bug-one-persons-limits-fail-a-large-save.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
 - [`to_zarr` of an array and a scalar from one file raises `IndexError`](bug-scalar-beside-an-array.md)
+- [Work on a sound spill disk fails, or passes the limit](bug-shield-failed-sound-work.md)
 - [Before Linux 6.15, a cut that heals in time can still end a job](bug-short-cut-on-an-older-kernel.md)
 - [A short suspension of a Slurm job ends the mesh](bug-short-suspension-ended-the-job.md)
 - [A signal's handler ends the mesh, or Ctrl-C is lost](bug-signal-taken-for-a-fault.md)
@@ -334,6 +340,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
+- [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
