@@ -114,3 +114,16 @@ def test_a_mesh_that_hears_nonsense_from_its_driver(trials):
             with contextlib.suppress(sk.MeshError):
                 assert float(x.sum()) == 36
         assert_all_end(ours)
+
+
+@pytest.mark.parametrize("transport", ["tcp", "mpi"])
+def test_a_second_start_ends_the_mesh_at_once(transport):
+    """The workers would forget their arrays, and might wait 25 s for MPI."""
+    with sk.Mesh(2, shard_above=0) as mesh:
+        x, session = sk.arange(9.0), mesh._supervisor.current
+        mesh.wait()
+        with session._lock:
+            again = frame(Start((2,), session.agents, 32, transport))
+            session._relay.send(next(iter(session._relay.agents)).channel, again)
+        with pytest.raises(sk.MeshError, match="told to start twice"):
+            float(x.sum())

@@ -163,6 +163,8 @@ class Agent:
             if isinstance(message, Heartbeat):
                 continue
             if isinstance(message, Start):
+                if self._transport:
+                    return self.leave("it was told to start twice, which is a bug in Skerry")
                 self._transport = message.transport
                 if failure := self._relay.connect(message):
                     self._tell(failure)
