@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from tests.cluster.cases_security import ANN, BOB, LAB, STORE, Lab, last, need, set_acl, until
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 WRITING = """
 import warnings, xarray as xr
@@ -141,11 +141,107 @@ def workers_do_not_write_through_a_link_in_the_draft():
 
 
 @case("lost", seconds=120)
+def workers_do_not_fill_a_file_that_is_swapped_for_a_netcdf_draft():
+    """Just before they are told where it is, Bob gives its folder's name to one of his own, which
+    has a link to a file of Ann's."""
+    need("netCDF4")
+    code = """
+from skerry.io.formats.targets import NetcdfTarget
+def begin(*args, real=NetcdfTarget.__init__):
+    print(); input()
+    real(*args)
+NetcdfTarget.__init__ = begin
+sk.Mesh(1); xr.Dataset({"sst": ("t", sk.ones(2**18))}).to_netcdf("out.nc")
+print(float(xr.load_dataset("out.nc").sst.sum()))
+"""
+    with Lab() as lab:
+        lab.shell(ANN, "echo text > .profile")
+        group = lab.group_folder("project")
+        (job := lab.script(ANN, WRITING + code, cwd=group)).stdout.readline()
+        (draft,) = group.glob(".skerry-draft-*")
+        line = f"mv {draft} {draft}-old; mkdir {draft}; ln -s {lab.top}/ann/.profile {draft}/out.nc"
+        assert not (said := lab.shell(BOB, line)), said
+        said = job.communicate("\n")[0]
+        assert Path("ann/.profile").read_bytes() == b"text\n", "her workers wrote in her .profile"
+        assert last(said) == f"{2**18}.0", said
+
+
+def link_just_before_xarray_opens(write):
+    """Bob puts a link to Ann's `.profile` at the name that xarray is about to open."""
+    need("netCDF4")
+    code = """
+from xarray.backends import CachingFileManager as Manager
+def opening(self, opener, path, real=Manager.__init__, **options):
+    print(os.path.realpath(path)); input()
+    real(self, opener, path, **options)
+Manager.__init__ = opening
+sk.Mesh(1)
+"""
+    with Lab() as lab:
+        lab.shell(ANN, "echo text > .profile")
+        group = lab.group_folder("project")
+        job = lab.script(ANN, f"{WRITING}{code}attempt(lambda: {write})", cwd=group)
+        path = job.stdout.readline()
+        assert path.endswith("out.nc\n"), job.communicate()[0]
+        if (folder := Path(path).parent) != group:
+            assert not (said := lab.shell(BOB, f"mv {folder} {folder}-old; mkdir {folder}")), said
+        assert not (said := lab.shell(BOB, f"ln -sf {lab.top}/ann/.profile {folder}/out.nc")), said
+        job.communicate("\n" * 9)
+        assert Path("ann/.profile").read_bytes() == b"text\n", "she wrote over her .profile"
+
+
+@case("lost", seconds=120)
+def netcdf_write_follows_no_link_that_arrives_after_its_check():
+    """The draft is reached by its folder's descriptor."""
+    link_just_before_xarray_opens("data(1).to_netcdf('out.nc')")
+
+
+@known_bug
+@case("lost", seconds=120)
+def netcdf_template_follows_no_link_that_arrives_after_its_check():
+    """Cause: xarray makes a template by its name, in the open folder.
+    Fix: give xarray a descriptor's path, in `save_mfdataset` too, unless Dask is to fill it."""
+    link_just_before_xarray_opens("data(1).to_netcdf('out.nc', compute=False)")
+
+
+@known_bug
+@case("lost", seconds=120)
+def netcdf_write_of_dasks_follows_no_link_that_arrives_after_its_check():
+    """Cause: Dask's workers cannot use our descriptor, so xarray is given the draft's name.
+    Fix: give that only to tasks that run in another process, and have them check the inode."""
+    need("dask")
+    link_just_before_xarray_opens("data(1).assign(b=data(2, np).sst.chunk()).to_netcdf('out.nc')")
+
+
+@case("lost", seconds=120)
 def tree_that_is_moved_into_a_draft_is_neither_published_nor_deleted():
     """It holds a closed folder of Ann's, which Bob can neither read nor delete."""
     with Lab() as lab:
         results = results_with_a_closed_folder(lab, group := lab.group_folder("project"))
         meddle_with_a_draft(lab, group, "r+", f"mkdir -m 777 chunks; mv {results} chunks")
+        assert any(group.rglob("one.tex")), "her closed folder was emptied"
+        assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
+
+
+@case("security", seconds=120)
+def tree_that_is_moved_into_a_draft_is_not_opened_by_a_recovery():
+    """It holds a closed folder of Ann's, and her write then loses a worker and goes on."""
+    code = """
+from skerry.driver.data import sinks
+def write(*jobs, real=sinks.write):
+    print(); input()
+    os.kill(mesh.workers[1].pid, 9)
+    return real(*jobs)
+mesh, sinks.write = sk.Mesh(2, on_failure="recover"), write
+attempt(lambda: data(2).to_zarr("out.zarr", mode="w"))
+print(mesh.recoveries)
+"""
+    with Lab() as lab:
+        (group := lab.group_folder("project")).chmod(0o2775)
+        results = results_with_a_closed_folder(lab, group)
+        (job := lab.script(ANN, WRITING + code, cwd=group, umask=0o002)).stdout.readline()
+        assert not (said := lab.shell(BOB, f"mv {results} {group}/out.zarr/.skerry-draft-*")), said
+        assert last(said := job.communicate("\n")[0]) == "1", said
         assert any(group.rglob("one.tex")), "her closed folder was emptied"
         assert not (seen := lab.shell(BOB, f"grep -rls Atlantis {group}")), f"Bob has read {seen}"
 

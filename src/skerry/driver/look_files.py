@@ -90,6 +90,7 @@ class Files:
         self._copies: dict[str, str] = {}
         self._input_copies: set[str] = set()  # which a real job may go on reading, if they are open
         self._folder: str | None = None  # that has those
+        self._remove_copies: Callable[[], object] = bool  # only once, as anybody may reuse its name
         self._numbers = itertools.count()
         self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
         self._warned: set[str] = set()
@@ -223,8 +224,7 @@ class Files:
             for path in sorted(self._parents & self.made.keys(), reverse=True):
                 with contextlib.suppress(OSError):
                     os.rmdir(path)
-            if self._folder:
-                shutil.rmtree(self._folder, ignore_errors=True)
+            self._remove_copies()
 
     def _close_handles(self, going: set[str]) -> None:
         """Those of private copies, and of files that are `going`, which it may yet spare."""
@@ -386,7 +386,7 @@ class Files:
     def _new_copy(self, path: str) -> str:
         if not self._folder:
             self._folder = tempfile.mkdtemp(prefix="skerry-look-")
-            weakref.finalize(self, _remove_folder, self._folder, os.getpid())
+            self._remove_copies = weakref.finalize(self, _remove_folder, self._folder, os.getpid())
         self._copies[path] = os.path.join(self._folder, str(next(self._numbers)))
         return self._copies[path]
 
@@ -904,8 +904,14 @@ def _separate(path: str) -> None:
     """Give a hard link a copy of its file, so that a write to it reaches no other name."""
     if os.path.getsize(path) > _MOST_COPIED:
         raise refusal(path)
-    with _unguarded(), tempfile.TemporaryDirectory(dir=os.path.dirname(path)) as folder:
-        os.replace(shutil.copy2(path, folder), path)
+    # A colleague could swap a folder that was made here for another, which would then be removed.
+    with _unguarded(), tempfile.NamedTemporaryFile(dir=os.path.dirname(path), delete=False) as new:
+        try:
+            shutil.copy2(path, f"/proc/self/fd/{new.fileno()}")
+            os.replace(new.name, path)
+        except OSError:
+            os.remove(new.name)
+            raise
 
 
 def _inode(path: str) -> object:

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping import rehearsals
+from skerry.ops.shipping import compiled, rehearsals
 from skerry.ops.shipping.owners import is_installed, is_users, package_of
 from skerry.ops.shipping.rehearsals import Act, Call, Verdict
 from skerry.units import GiB
@@ -32,7 +32,7 @@ _LARGEST = 2**22  # elements of an operand
 _MOST_MEMORY = GiB
 _MOST_COMPARED = 500  # numbers, which fit in one note
 _ONLY_WAITING = {"skerry", "ipykernel", "IPython", "zmq", "ray"}  # in their own threads
-_MOST_FILES = 256
+_MOST_FILES, _MOST_TRIES = 256, 20
 _M_PERTURB, _FILLERS = -6, (0x41, 0xBE)  # for `mallopt`, and two bytes for unused memory
 _RESULT = "result:"
 _PATIENCE, _LONGEST, _FOR_FURTHER_SCALES = 1, 5, 0.5  # seconds
@@ -92,12 +92,31 @@ def may_be_computing() -> bool:
 
 
 def differs(function: Callable[..., Any], sample: Sample) -> bool:
-    """On a worker. If a file has changed meanwhile, a difference says nothing of any library."""
-    drivers = dict(sample.numbers)
-    pairs = ((drivers[scale], x) for scale, x in _tried(function, sample, drivers).items())
-    arrays = ([np.frombuffer(bytes.fromhex(x)) for x in pair] for pair in pairs)
-    are_close = all(_are_close(first, second, _TOLERANCE) for first, second in arrays)
-    return not are_close and all(_stamp_of(path) == stamp for path, stamp in sample.files)
+    """On a worker. If a file has changed meanwhile, a difference says nothing of any library.
+    Nor does one that goes away in another try. A function that draws random numbers and answers yes
+    or no may have repeated itself on the driver by chance."""
+    drivers = {scale: np.frombuffer(bytes.fromhex(x)) for scale, x in sample.numbers}
+
+    def agreement(found: dict[float, str]) -> dict[float, bool]:
+        ours = {scale: np.frombuffer(bytes.fromhex(x)) for scale, x in found.items()}
+        return {scale: _are_close(drivers[scale], x, _TOLERANCE) for scale, x in ours.items()}
+
+    def within_bounds(scale: float) -> np.ndarray:
+        """Made-up data may index past a table's end, where each process has other bytes."""
+        compiled.check_bounds()
+        with contextlib.suppress(IndexError):
+            return _numbers_of(function, sample, scale)
+        return drivers[scale]
+
+    differing = {
+        k for k, agrees in agreement(_tried(function, sample, drivers)).items() if not agrees
+    }
+    end = time.monotonic() + _LONGEST
+    for _ in range(_MOST_TRIES):
+        if differing and time.monotonic() < end:
+            again = agreement(_rehearsed(within_bounds, drivers)[0])
+            differing -= {k for k, agrees in again.items() if agrees}
+    return bool(differing) and all(_stamp_of(path) == stamp for path, stamp in sample.files)
 
 
 def _stamp_of(path: str) -> tuple[int, int] | None:
