@@ -27,8 +27,8 @@ Operands are checked again after a step, also those beneath a streamed value. Wh
 
 The shield replaced five special cases: for scans, gufuncs, exchanges, selections, and changes in place.
 
-What no check can see is damage in the instant between a guard's or a move's write and its checksum, or while one large chunk is being decoded into its place.
-Those pages have just been written, and have not been to the disk.
+Still unseen is damage between a guard's or a move's write and its checksum, which may be as long as one tile takes, or while one large chunk is being decoded into its place.
+Those pages have just been written, and are in the system's cache. A shield would see it, but one narrow tile may write to more pages than the limit allows, so that was not tried.
 
 Once half of the allowed files are open, spill files keep no descriptor, and a shield needs one. A new file now borrows one until its step ends.
 
@@ -53,4 +53,4 @@ A step that finds damage only through a collective, such as a sort, may end the 
 
 `tests/io/formats/test_damaged_spill.py`, which damages each kind of step at six moments. The cases named `spill_that_is_damaged_...` in `tests/io/cases_disks.py`.
 The tests of damage and of false alarms in `tests/io/formats/test_spill.py`. Expected to fail, in `tests/io/cases_disks.py`:
-`spill_that_is_damaged_is_noticed_without_a_page_table` and `spill_that_is_damaged_in_place_is_noticed_with_few_descriptors`.
+`spill_that_is_damaged_within_a_tile_is_noticed`, `spill_that_is_damaged_is_noticed_without_a_page_table` and `spill_that_is_damaged_in_place_is_noticed_with_few_descriptors`.

@@ -38,6 +38,7 @@ What held:
 
 What broke: [sound work under `ulimit -d` or with no descriptor free, and the limit for a histogram](bug-shield-failed-sound-work.md), all fixed.
 [Some files have no shield](bug-spill-damaged-meanwhile.md), which is partly fixed. [A damaged mask or ascending index](bug-damaged-index-fails-the-mesh.md) failed or hung the mesh; fixed.
+So is [damage between two tiles, or to totals](bug-damaged-totals-go-unnoticed.md), which gave wrong values.
 
 Not tried: swap, a worker that is not root's, a machine that never overcommits, and MPI over a network card that pins memory.
 

@@ -711,13 +711,26 @@ def spill_that_is_damaged_in_place_is_noticed_with_few_descriptors():
 @case("wrong", seconds=120)
 def spill_that_is_damaged_between_two_tiles_is_noticed():
     """The last number that a tile has written changes, while the next has yet to end its run."""
+    damage_the_first_tile(is_within=False)
 
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_within_a_tile_is_noticed():
+    """The same, after the number is written and before its tile has been added up."""
+    damage_the_first_tile(is_within=True)
+
+
+def damage_the_first_tile(is_within):
     def arm(*_):
         def damaging(self, cell, after=Guard.after):
-            after(self, cell)
+            if not is_within:
+                after(self, cell)
             if not is_done:
                 is_done.append(True)
                 os.pwrite(pages_of(cell).descriptor, bytes(8), cell.nbytes - 8)
+            if is_within:
+                after(self, cell)
 
         is_done, Guard.after = [], damaging
 
