@@ -28,6 +28,7 @@ Marks are deleted when the template is filled, or when the script ends. A write 
 
 A delayed write reads its coordinates three times. It is refused if they have been changed in place, or if the store has been replaced by a copy of itself.
 Where it needs marks, it makes a few more requests for each array, and is refused if its marks are deleted as litter. A script that is killed leaves them, and one that ends waits up to 5 s to delete them.
+A store of fsspec's that needs a pool of threads can no longer be used by then, so there an unfilled template keeps its marks.
 
 ## Tests
 

@@ -2,15 +2,20 @@
 
 import contextlib
 import os
+import resource
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import skerry as sk
 from skerry.api.grouping import reduce_groups
+from skerry.ops import masks, rows
 from skerry.plan.steps import Task
+from skerry.worker import spill
 from skerry.worker.spill import Spill
+from skerry.worker.tree import Tree
 from tests.support.workloads import noise, stop_the_pager
 
 N = 2**21
@@ -38,6 +43,9 @@ WORK = {
     "assignment": assigned,
     "mask": lambda x, _: x[x > 0.1],
     "gather": lambda x, _: x[sk.arange(N) * 7919 % N],
+    "product": lambda *_: sk.ones((2**11, 256)).persist() @ sk.ones((256, 2**10)).persist(),
+    "one scan": lambda x, _: sk.cumsum(x),
+    "reordering": lambda x, _: x.reshape(-1, 512)[np.arange(N // 512) * 7 % (N // 512)],
     "unique": lambda x, _: sk.unique(x),
     "generated": lambda *_: noise(N),
     "zarr": lambda _, folder: sk.open_zarr(folder / "x.zarr"),
@@ -85,8 +93,33 @@ def crowded(tmp_path_factory):
 
 @pytest.mark.parametrize("name", WORK)
 def test_damage_at_any_moment_never_becomes_a_value(crowded, name):
-    mesh, x, folder = crowded
+    assert_noticed(*crowded, name)
 
+
+@pytest.mark.parametrize("name", ["one scan", "reordering", "product"])
+def test_nor_once_half_of_the_descriptors_are_taken(tmp_path, name):
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path / "spill") as mesh:
+        take_half_of_the_descriptors(mesh)
+        assert_noticed(mesh, x := noise(N, seed=1).persist(), tmp_path, name)
+        _result, held = WORK[name](x, tmp_path).persist(), []
+        for path in Path(f"/proc/{mesh.workers[0].pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                held += [path.stat().st_ino] * os.readlink(path).startswith(str(tmp_path))
+        assert len(held) == len(set(held)), "the worker has kept a descriptor of its own"
+
+
+def take_half_of_the_descriptors(mesh):
+    """Or so it seems to the worker. One stays open on each new spill file, to damage it by."""
+
+    def take(*_):
+        spill.resource = SimpleNamespace(**vars(resource) | {"getrlimit": lambda _: (0, 0)})
+        spill._prepare = lambda descriptor, _: os.dup(descriptor)
+
+    stop_the_pager(mesh)
+    mesh._program.tell(Task(take))
+
+
+def assert_noticed(mesh, x, folder, name):
     def attempt(moment):
         mesh.wait()
         damage_at(mesh, str(folder / "spill"), moment)
@@ -105,3 +138,63 @@ def test_damage_at_any_moment_never_becomes_a_value(crowded, name):
             else:
                 assert np.array_equal(got, want), f"damage {k} of {MOMENTS} went unnoticed"
     assert noticed
+
+
+@pytest.mark.parametrize(
+    ("workers", "work"), [(1, "put"), (2, "put"), (2, "take"), (2, "in order")]
+)
+def test_a_damaged_index_spoils_only_its_result(tmp_path, workers, work):
+    """Its first element becomes huge, just after the step has checked it."""
+
+    def arm(*_):
+        for task in rows.Pull, rows.Push:
+
+            def damaging(self, worker, shards, call=task.__call__):
+                os.pwrite(spill.pages_of(shards[-1]).descriptor, b"\x40", 7)
+                return call(self, worker, shards)
+
+            task.__call__ = damaging
+
+    with sk.Mesh(workers, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(arm))
+        x, index = noise(size := workers * 2**20).persist(), np.arange(size) * 7919 % size
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            if work == "put":
+                x[index] = 1
+            else:
+                x = x[index if work == "take" else np.sort(index // 2 * 2)]
+            x.to_numpy()
+        assert sk.ones(9).sum() == 9
+
+
+def test_so_does_a_mask_that_gains_true_elements(tmp_path):
+    def arm(*_):
+        def damaging(self, worker, shards, call=masks.Select.__call__):
+            os.pwrite(spill.pages_of(shards[1]).descriptor, b"\1" * 9, 0)
+            return call(self, worker, shards)
+
+        masks.Select.__call__ = damaging
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(arm))
+        x, mask = sk.ones(2**23, dtype="i1"), (sk.arange(2**23) % 8 == 0).persist()
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            x[mask].to_numpy()
+        assert sk.ones(9).sum() == 9
+
+
+def test_totals_that_are_damaged_as_their_all_reduce_begins_raise(tmp_path):
+    def arm(*_):
+        def damaging(self, shards, arguments, run=Tree.run):
+            if file := spill.pages_of(shards[0]):
+                os.pwrite(file.descriptor, b"\x40", 7)
+            return run(self, shards, arguments)
+
+        Tree.run = damaging
+
+    with sk.Mesh(2, memory_limit="4 MiB", spill=tmp_path, shard_above=0) as mesh:
+        mesh._program.tell(Task(arm))
+        x = sk.arange(2400 * 1031).reshape(2400, 1031) * 7919 % 1_000_003
+        x = sk.cumsum(x, axis=0) % 1_000_003
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            (x * 5 - x.sum(0)).to_numpy()
