@@ -22,12 +22,8 @@ import zarr
 import skerry as sk
 from tests.history import functions, world, writes
 from tests.io.formats.cases_files import s3_server
-<<<<<<< HEAD
 from tests.support.cases import case, main
-=======
-from tests.support.cases import case, known_bug, main
 from tests.support.workloads import stop_the_pager
->>>>>>> main
 
 DIMS = "time", "x"
 FILLS_A_REGION = """
