@@ -294,3 +294,63 @@ then run singly. Three on clusters had passed their 150 s, and then took 36 to 8
 
 A real loss of power, faults within S3, a join of three stores or under another head's name, removals beside a join, a Dask `Client`, and xarray's trees. With so few cores each lane met only about 10 to 20 faults,
 so many of the campaign's harms were never dealt.
+
+## The check at 8dd38bc, and of the fixes after it
+
+It was made by someone who wrote none of the library. About three runs at a time shared four cores, with no burners, and no run was repeated.
+
+| Seed | Commit | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 6101 | 8dd38bc | `folder` | 5 | 86, 104 | Both analysts | 347 | 77 | None |
+| 6102 | 8dd38bc | The campaign: `spill` | 6 | 86, 127 | Three | 540 | 12 | `unreached`: 2 |
+| 6103 | 8dd38bc | `bucket` | 5 | 86, 104 | Both analysts | 365 | 77 | **P56: 2** |
+| 6104 | 941e630 | `cluster` | 5 | 104, 105 | `tight`, the analyst that recovers | 378 | 66 | None |
+| 6105 | 941e630 | The campaign: `s3`, `files` | 5 | 127, 109 | Two in each | 753 | 30 | `unreached`: 1 |
+| 6106 | 941e630 | `rivals` | 4 | 104, 108 | `raise` | 440 | 27 | None |
+| 6107 | 941e630 | `slurm` | 4 | 105, 79 | The analyst that recovers | 8 | 3 | None |
+| 6108 | 941e630 | `pair`, `standins` | 4 | 109, 78 | `tight` | 597 | 57 | None |
+| 6109 | 941e630 | `servers` | 4 | 108, 103 | `recover`, `analyst` | 490 | 59 | None |
+| 6110 | 941e630 | The campaign: `cluster-mpi`, `slurm` | 5 | 79, 131 | Two in each | 748 | 23 | None |
+| 6111 | 0f83cb7 | The campaign: `spill`, with the harms of spill, Ctrl-C and handlers | 6 | 78, 80 | Three | 406 | 9 | `unreached`: 2 |
+| 6112 | 0f83cb7 | The campaign: `local`, `mpi`, `cluster` | 4 | 104, 63 | Two in each | 679 | 28 | None |
+| 6113 | bd40415 | `folder`, `bucket` | 5 | 112, 56 | `analyst` | 379 | 77 | None |
+| 6114 | ac9e370 | `standins` | 4 | 56, 53 | `tight`, the analyst that recovers | 591 | 80 | None |
+
+- **The P56 of seed 6103 was already known:** [a delayed write that fills another program's store](bug-delayed-write-into-a-replaced-store.md), in a bucket.
+- **Each `unreached` comes of so short a campaign.** Seeds 6102 and 6111 drew no `redistribution`, and 6111 no `release`. The one plain overwrite of 6102 met a full spill disk, and the one `release` of 6105 a Ctrl-C.
+- In `pair`, 8 saves were acknowledged and 32 refused, while voters were replaced seven times.
+
+### Bits flipped in spill at any moment
+
+The campaign damages spill only between jobs, so it never tries the shield or the guards. A script did: it flipped one bit of one spill file, at a random moment of one of 13 kinds of operation,
+on two workers under a limit of 4 MiB. It is not in the repository. Its flips go through the system's cache, so they also reach pages that have not yet been to the disk.
+
+| Seed | Commit | Operations | Flips | Right | `StoreError` | `MeshError` | Wrong |
+|---|---|---|---|---|---|---|---|
+| 6150 | 941e630 | All, but most were computed too late for their flip | 37 | 8 | 26 | **3** | 0 |
+| 6151 | 941e630 | `x[order]` | 16 | 4 | 10 | **2** | 0 |
+| 6152 | 1a2141f | All but that | 102 | 51 | 49 | 0 | **2** |
+| 6153 | ef0e045 | `x[order]`, and assignments | 35 | 12 | 23 | 0 | 0 |
+| 6154 | f4519be | An anomaly | 193 | 83 | 108 | 0 | **2** |
+
+The five `MeshError`s are [a damaged index](bug-damaged-index-fails-the-mesh.md), whose fix seed 6153 did not break. One wrong value of seed 6152 is [damaged totals](bug-damaged-totals-go-unnoticed.md), whose fix seed 6154 did not break.
+The other was a sorted row. It came again when a bit was flipped between the writing of a cell and the adding up of its bits. The two of seed 6154 are single elements of a large result, and look the same.
+Those cells had 2 MB, a fifth of their file, so that gap is longer than an instant. It is still open.
+
+### A second reading of the changes since 8863be6
+
+Only `tests/history` had changed. Every new rule has a forged violation that it finds.
+
+| Change | Verdict |
+|---|---|
+| A load may say that nothing is saved while a second store is apart | **Looser than it need be.** It also excused a second store that forgot a save of its own. Now only older saves are excused, and the records of seeds 6009, 6011 and 6014 break P4 no more than before. What is excused still breaks P4, so it now has [an entry](bug-blank-cluster-says-nothing-is-saved.md) and a case |
+| `skerry-kept/…` may hold a version of another name | Needed. The version must still be whole, and no other world has such names |
+| `joins_keep_every_save` | It can fail. It covers three names in each join, and only saves that returned. That the loser of a driver's own name is kept is not checked |
+| Templates and fillings in `files.py` | No weaker for other writes. A failed filling may leave blanks in Zarr, as its template did. Only a timeout was followed by a later write that must stay; now Ctrl-C is too |
+| A draft after a write has returned; `explanations_end_well` | Stricter |
+| `rivals` removes no names, and spares its probes | They narrow only that world |
+
+### What it still cannot see
+
+All that the last check could not. Neither harness damages spill during an operation, and the campaign's `hang_spill` and `damage_spill` missed in four of seven tries.
+`folder` and `bucket` had only analysts, and so no plain saves, and `slurm` made only eight calls.
