@@ -467,5 +467,30 @@ def totals_that_are_damaged_in_spill_as_they_are_taken_give_no_wrong_anomaly():
     assert not wrong, f"damage went unnoticed at the pauses {wrong}"
 
 
+@known_bug
+@case("wrong", seconds=120)
+def tile_that_is_damaged_in_spill_before_its_checksum_gives_no_wrong_value():
+    """P60 and P1. A bit of a spill file changes in a tile that has only just been written."""
+    from skerry.plan.steps import Task
+    from skerry.worker.spill import pages_of
+    from skerry.worker.stages.guarding import Guard
+
+    def arm(*_):
+        def damaging(self, cell):
+            Guard.after, file = after, pages_of(cell)
+            place = cell.ctypes.data - file.address
+            os.pwrite(file.descriptor, bytes([os.pread(file.descriptor, 1, place)[0] ^ 4]), place)
+            after(self, cell)
+
+        after, Guard.after = Guard.after, damaging
+        return []
+
+    with sk.Mesh(2, memory_limit="4 MiB", spill=Path("spill").absolute()) as mesh:
+        x = sk.asarray(values := np.arange(2**21)).persist()
+        mesh._program.ask(Task(arm, replies=True))
+        with contextlib.suppress(sk.StoreError):
+            assert np.array_equal((x + 1).persist().to_numpy(), values + 1), "it went unnoticed"
+
+
 if __name__ == "__main__":
     main()
