@@ -170,11 +170,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md). **Partly fixed.**
-- [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md). **Partly fixed.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
+- [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
@@ -182,6 +181,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
 - [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
+- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md)
+- [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
@@ -206,7 +207,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
-- [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md). **Partly fixed.**
+- [Damage to a tile of spill that is still being written gives wrong numbers](bug-damaged-tile-goes-unnoticed.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -221,6 +222,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A chunk that is missing for a moment reads as the fill value](bug-chunk-away-for-a-moment.md)
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
+- [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
@@ -293,6 +295,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A forked child could hang on a lock that another thread had held](bug-fork-inherits-a-held-lock.md)
 - [A function that holds a large table hangs the driver](bug-large-table-hung-the-driver.md)
 - [A one-way cut went unreported for as long as the other worker computed](bug-probe-dropped-by-its-listener.md)
+- [A second order to start was obeyed](bug-second-start.md)
 - [Ctrl-C during `to_netcdf` on a busy machine hangs the script](bug-signal-leaves-netcdf-lock-held.md)
 - [Ctrl-C or a handler's `close()` hangs a later call](bug-signals-left-locks-held.md)
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)
