@@ -23,11 +23,12 @@ Dask's variables are filled only after ours; see [the templates of NetCDF](bug-n
 An object store has no folders, and an object's time has only whole seconds. NFS and overlayfs tell no inode's generation, and on overlayfs a new folder had the old one's number, and was filled, in one try of eight.
 So there each unfilled array gets a *mark*, an empty draft, which any replacement takes away.
 Marks are deleted when the template is filled, or when the script ends. A write that is computed a second time has only the coordinates to go by there.
+Python 3.12 starts no thread at exit, so there a script ended with a traceback and left its marks for good. The thread that deletes them is now started with the first mark.
 
 ## Cost
 
 A delayed write reads its coordinates three times. It is refused if they have been changed in place, or if the store has been replaced by a copy of itself.
-Where it needs marks, it makes a few more requests for each array, and is refused if its marks are deleted as litter. A script that is killed leaves them, and one that ends waits up to 5 s to delete them.
+Where it needs marks, it makes a few more requests for each array, and is refused if its marks are deleted as litter. A script that is killed leaves them, and one that ends waits up to 5 s to delete them. One idle thread waits for that, and on Python 3.12 deletes them one at a time.
 A store of fsspec's that needs a pool of threads can no longer be used by then, so there an unfilled template keeps its marks.
 
 ## Tests

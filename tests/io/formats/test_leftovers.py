@@ -263,6 +263,23 @@ def test_the_marks_of_a_template_go_when_its_script_ends(s3):
     assert "sst/zarr.json" in keys and not [key for key in keys if "skerry" in key]
 
 
+def test_the_marks_of_a_template_go_though_no_thread_can_start_at_exit(tmp_path):
+    """As in Python 3.12."""
+    script = (
+        "import atexit, glob, threading, skerry as sk, xarray as xr\n"
+        "from skerry.io.formats import identity\n"
+        "identity._AT_EXIT, identity._FS_IOC_GETVERSION = 60, 0\n"
+        "with sk.Mesh(1):\n"
+        "    xr.Dataset({'sst': ('time', sk.ones(4))}).to_zarr('out', compute=False)\n"
+        "assert glob.glob('out/sst/.skerry-*')\n"
+        "def refuse(_):\n"
+        "    raise RuntimeError('no new thread')\n"
+        "atexit.register(setattr, threading.Thread, 'start', refuse)\n"
+    )
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+    assert not list(tmp_path.glob("out/sst/.skerry-*"))
+
+
 @pytest.mark.parametrize("is_fused", [False, True])
 @pytest.mark.parametrize("options", [{}, {"callbacks": []}])
 def test_a_delayed_write_is_made_where_a_signal_can_stop_it(

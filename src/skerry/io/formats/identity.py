@@ -8,9 +8,11 @@ The coordinates are compared too, as they may be changed in place. An append cha
 import atexit
 import contextlib
 import fcntl
+import functools
 import hashlib
 import os
 import posixpath
+import threading
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -27,6 +29,7 @@ from skerry.net.threads import in_background, in_parallel
 _FS_IOC_GETVERSION = 0x80087601
 _AT_EXIT = 5.0  # seconds, after which marks are left as litter
 _marks: dict[str, Tree] = {}  # those that this process has left, by their keys
+_is_exiting = threading.Event()
 os.register_at_fork(after_in_child=_marks.clear)
 
 
@@ -36,6 +39,7 @@ def mark(tree: Tree, folders: Iterable[str]) -> list[str]:
     for folder in (x for x in folders if _folder_at(tree, x) is None):
         keys.append(key := tree.begin_draft(folder, may_be_kept=False))
         _marks[key] = tree
+        _sweeper(os.getpid())
     return keys
 
 
@@ -43,16 +47,39 @@ def has_marks(tree: Tree, keys: Iterable[str]) -> bool:
     return all(tree.version(join(key, UNTOUCHED)) is not None for key in keys)
 
 
-def unmark(keys: Iterable[str], seconds: float = PATIENCE) -> None:
+def unmark(keys: Iterable[str]) -> None:
+    if keys := list(keys):
+        in_background(_remove_all, keys).join(PATIENCE)
+
+
+def _remove_all(keys: list[str]) -> None:
     def remove(key: str) -> None:
         with contextlib.suppress(Exception):
             _marks.pop(key).remove(key)
 
-    if keys := list(keys):
-        in_background(in_parallel, remove, keys, 32).join(seconds)
+    try:
+        in_parallel(remove, keys, 32)
+    except RuntimeError:  # no thread could be started
+        for key in keys:
+            remove(key)
 
 
-atexit.register(lambda: unmark(_marks, _AT_EXIT))
+@functools.cache
+def _sweeper(_process: int) -> threading.Thread:
+    """It waits for the script to end, as Python 3.12 starts no thread by then."""
+
+    def sweep() -> None:
+        _is_exiting.wait()
+        _remove_all(list(_marks))
+
+    return in_background(sweep)
+
+
+@atexit.register
+def _unmark_at_exit() -> None:
+    if _marks:
+        _is_exiting.set()
+        _sweeper(os.getpid()).join(_AT_EXIT)
 
 
 class Identities:
