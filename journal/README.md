@@ -207,7 +207,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
-- [Damage to a tile of spill that is still being written gives wrong numbers](bug-damaged-tile-goes-unnoticed.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**

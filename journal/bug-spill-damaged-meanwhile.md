@@ -29,6 +29,7 @@ The shield replaced five special cases: for scans, gufuncs, exchanges, selection
 
 Still unseen is damage between a guard's or a move's write and its checksum, which may be as long as one tile takes, or while one large chunk is being decoded into its place.
 Those pages have just been written, and are in the system's cache. A shield would see it, but one narrow tile may write to more pages than the limit allows, so that was not tried.
+Nor was computing a tile in memory, adding it up there and then copying it. At 75d620a, two of 159 bits that [the checks](promise-checks.md) flipped at random moments became wrong values in this way.
 
 Once half of the allowed files are open, spill files keep no descriptor, and a shield needs one. A new file now borrows one until its step ends.
 
@@ -54,3 +55,4 @@ A step that finds damage only through a collective, such as a sort, may end the 
 `tests/io/formats/test_damaged_spill.py`, which damages each kind of step at six moments. The cases named `spill_that_is_damaged_...` in `tests/io/cases_disks.py`.
 The tests of damage and of false alarms in `tests/io/formats/test_spill.py`. Expected to fail, in `tests/io/cases_disks.py`:
 `spill_that_is_damaged_within_a_tile_is_noticed`, `spill_that_is_damaged_is_noticed_without_a_page_table` and `spill_that_is_damaged_in_place_is_noticed_with_few_descriptors`.
+In `tests/history/cases_found.py`: `tile_that_is_damaged_in_spill_before_its_checksum_gives_no_wrong_value`.

@@ -336,7 +336,7 @@ on two workers under a limit of 4 MiB. It is not in the repository. Its flips go
 
 The five `MeshError`s are [a damaged index](bug-damaged-index-fails-the-mesh.md), whose fix seed 6153 did not break. One wrong value of seed 6152 is [damaged totals](bug-damaged-totals-go-unnoticed.md), whose fix seed 6154 did not break.
 The other was a sorted row. It came again when a bit was flipped between the writing of a cell and the adding up of its bits. The two of seed 6154 are single elements of a large result, and look the same.
-Those cells had 2 MB, a fifth of their file, so that gap is longer than an instant. It is [still open](bug-damaged-tile-goes-unnoticed.md), and the last seeds sorted two more such rows.
+Those cells had 2 MB, a fifth of their file, so that gap is longer than an instant. It is [still open](bug-spill-damaged-meanwhile.md), and the last seeds sorted two more such rows.
 
 ### A second reading of the changes since 8863be6
 
