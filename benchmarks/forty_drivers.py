@@ -154,7 +154,8 @@ class Driver:
             job.run(3)
             mesh.wait()
             began = time.time()
-            while mesh.workers and time.time() < self.options.until:
+            until = max(self.options.until, began + 4 * LEASE)  # It may have queued until the end.
+            while mesh.workers and time.time() < until:
                 time.sleep(0.1)
             log("misdeed", kind="notebook", contained=not mesh.workers, after=time.time() - began)
             job.run(3)

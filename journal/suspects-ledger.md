@@ -16,5 +16,5 @@ Each row was compared with the other `suspects-*.md` pages and the bugs' own. Th
 | A second `close()` hung | [Fixed](bug-signals-left-locks-held.md), with a case |
 | Seed 24200689 | [Fixed](bug-scratch-of-a-short-sort.md) |
 | Agents that ended with no fault | Not seen again, so no cause is known. The kept records of the checks have about 600 starts of meshes on clusters, under loads of up to 400. All 14 messages that blamed an agent or a pilot came with a fault of that very machine. Forty drivers then ran 79 jobs, in two runs, with no recovery |
-| The forty drivers on a crowded computer | The test is wrong, and is unchanged. It failed again at bd40415, on four busy cores: all 41 jobs were right and the queue drained, but the notebook got its mesh 35 s after the run's 60. It watches for its lease only until the run ends, so it gave up after 36 microseconds. A copy that watched for at least 20 s passed once: its notebook came later still, and gave way after 8.7 s. That change awaits a second reader |
+| The forty drivers on a crowded computer | The test was wrong. It failed again at bd40415, on four busy cores: all 41 jobs were right and the queue drained, but the notebook got its mesh 35 s after the run's 60. It watches for its lease only until the run ends, so it gave up after 36 microseconds. A copy that watched for at least 20 s passed once: its notebook came later still, and gave way after 8.7 s. A second reader checked that change and made it: nothing differs if the notebook gets its mesh 20 s before the end, and the lease must still be given up |
 | Two bounds on Python 3.13 | **Not settled.** No cause is known |
