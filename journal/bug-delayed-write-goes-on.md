@@ -19,6 +19,8 @@ If it fails, the NetCDF templates of the same graph that are still unfilled give
 
 The first fix was a global callback before each task. Dask hides those while another thread is computing, and when it is given `callbacks=`, and a fused task hid the write from it.
 
+The node needs Dask 2025.1. With an older one, every delayed write failed to import it. There the write is now a task, as at 8863be6, so a signal does not stop it.
+
 ## Cost
 
 Delayed writes of one graph are made one after another, and before its tasks, so a progress bar stands at nought meanwhile.
@@ -26,4 +28,4 @@ Delayed writes of one graph are made one after another, and before its tasks, so
 ## Tests
 
 `tests/history/cases_found.py`: `delayed_write_does_not_go_on_once_a_timeout_has_been_raised`, `delayed_netcdf_write_that_times_out_brings_the_old_file_back`,
-`delayed_write_does_not_go_on_beside_another_threads_dask_work`. `tests/io/formats/test_leftovers.py`: `test_a_delayed_write_is_made_where_a_signal_can_stop_it`.
+`delayed_write_does_not_go_on_beside_another_threads_dask_work`. `tests/io/formats/test_leftovers.py`: `test_a_delayed_write_is_made_where_a_signal_can_stop_it`, `test_a_delayed_write_works_with_an_older_dask`.

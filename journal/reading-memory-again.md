@@ -43,3 +43,9 @@ So is [damage between two tiles, or to totals](bug-damaged-totals-go-unnoticed.m
 Not tried: swap, a worker that is not root's, a machine that never overcommits, and MPI over a network card that pins memory.
 
 `test_damage_ahead_of_a_scan_in_place_is_noticed` is as strict as before. It fails if a write-back does not check what it replaces.
+
+## A last reading, for false alarms
+
+On a sound disk, nothing was said to be damaged, and no value was wrong. Over 1,200 chains of up to four of 49 operations matched NumPy under limits of 1 to 4 MiB, in eleven dtypes, with NaNs and signed zeros.
+So did the bits of 428 random programs that were short of memory. A spilled index that was out of bounds raised `IndexError`, and negative ones worked. Errors in tiles, indices and masks kept their own types.
+No descriptor was left after 46 cancels. `test_spill.py` is as strict as before, and `test_damaged_spill.py` is new.

@@ -59,3 +59,15 @@ The sweep ran at every step, with no failure:
 - At c3d4584: `template` with every store and harm, but for a paused worker on `fsspec`, which was stopped for lack of time. And on S3 with the script paused, every other kind but `group append` and `array`.
 
 Of the changed tests, the two on exchanges and the excuse for `.zmetadata` are stricter than they were. `test_leases.py` was only added to, and `test_leftovers.py` is new.
+
+## A last reading
+
+No lost data or wrong answer was found. Delayed writes were made in 34 ways with the local schedulers, and in 20 with a `Client`, each to Zarr, to NetCDF and beside Dask's variables.
+None wrote twice, or returned unwritten. Tokenising, optimising, drawing and pickling wrote nothing. Twenty uses of templates on tmpfs and in an object store met no false refusal. Overlayfs was not tried.
+
+What broke, all with other versions than those of CI, and all fixed:
+
+- On Python 3.12, a script that left a template unfilled [ended with a traceback, and left its marks](bug-delayed-write-into-a-replaced-store.md).
+- With Dask 2024.12 or older, [every delayed write failed](bug-delayed-write-goes-on.md). With 2025.5 or older, so did one with some variables of Dask's, for want of its newer pool of threads.
+
+`test_leases.py` and `test_leftovers.py` lost no check. `MOST_PATCHES` rose by one, for the patch that lets Ctrl-C stop a write.

@@ -295,6 +295,19 @@ def test_a_delayed_write_is_made_where_a_signal_can_stop_it(
     xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), dataset(OLD))
 
 
+@pytest.mark.parametrize("lacks", ["task_spec", "ContextAwareThreadPoolExecutor"])
+def test_a_delayed_write_works_with_an_older_dask(mesh, tmp_path, monkeypatch, lacks):
+    if lacks == "task_spec":
+        monkeypatch.setitem(sys.modules, "dask.task_spec", None)
+        monkeypatch.delitem(sys.modules, "skerry.api.adapters.dask_graph", raising=False)
+        monkeypatch.delattr("skerry.api.adapters.dask_graph", raising=False)
+    else:
+        monkeypatch.delattr(dask.threaded, lacks)
+    mixed = ours(OLD).assign(salt=dataset(OLD).salt.chunk())
+    mixed.to_zarr(tmp_path / "out", compute=False).compute(scheduler="sync")
+    xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), dataset(OLD))
+
+
 @pytest.mark.parametrize("version", [2, 3])
 def test_a_template_may_be_added_to_before_it_is_filled(mesh, anywhere, version):
     later = ours(OLD).to_zarr(anywhere, mode="w", compute=False, zarr_format=version)

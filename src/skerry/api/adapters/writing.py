@@ -1,11 +1,13 @@
 """`target[region] = x`, for other libraries' files. The workers write wherever they can."""
 
 import contextlib
+import importlib.util
 import os
 import sys
 import threading
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
 from types import FrameType
@@ -58,12 +60,12 @@ def store(
     template = file_drafts.templates.pop(path or "", None)
     write = _filling(template, targets[0], write_all) if template else write_all
     write = partial(as_errand, path, sources, write)
-    if HAS_DASK:
+    if HAS_DASK and importlib.util.find_spec("dask.task_spec"):  # which came in 2025.1
         from skerry.api.adapters import dask_graph
 
         return dask_graph.delayed(DelayedWrite(write, template))
     file = getattr(targets[0], "datastore", None) if targets else None
-    return delayed(write, file and file.close)
+    return delayed(DelayedWrite(write, template), file and file.close)
 
 
 def as_errand(
@@ -147,7 +149,8 @@ def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
             client.gather([chunk for chunk in chunks if chunk.status != "finished"])
         elif kind == "threaded":
             threads = dask.config.get("num_workers", None) or dask.system.CPU_COUNT
-            with dask.threaded.ContextAwareThreadPoolExecutor(threads) as pool:
+            executor = getattr(dask.threaded, "ContextAwareThreadPoolExecutor", ThreadPoolExecutor)
+            with executor(threads) as pool:  # An older Dask uses the plain kind itself.
                 store(compute=True, scheduler=scheduler, pool=pool, **dask_stopping_with_errand())
         else:  # which waits for its processes
             store(compute=True, scheduler=scheduler)
