@@ -110,6 +110,21 @@ It found these too:
 - A real mesh within a block found the empty folder of a planned store, which then stayed. And a block removed a parent of that, though the job had asked for it.
 - A daemon thread wrote made-up zeros over an old file after the look. `sk.explain` printed its table into an old file at which the job had pointed `sys.stdout`.
 
+An eighth reading mended these:
+
+- A block added planned years to a list of finished ones. Once it has planned a write, what it appends now goes to a private copy, and a list that it has begun in that way is removed.
+  The exceptions are `logging`, and the block's own lines between `stats()` and the next planned write. Text is judged at each `write`, since a list is often opened before the job,
+  and a table before `stats()`. Bytes and other programs are judged as they open the file, so that an archive is not left with half a member.
+  An explanation added to such a list too, if it was still empty, since that was taken for a temporary file.
+- The job's `atexit` function ran for real, and after the real run's, so it could write made-up zeros over the result. It is now refused old files, as other unfinished work is.
+  The initialiser of a pool of threads is within the look while that is open.
+- `past_reads` wrote zeros to an array's file that had been opened before the look. It is now refused while one is open for writing. They are known by their names, since reading
+  the first bytes of each open file would drop SQLite's locks.
+- An h5py dataset or group whose `File` had been dropped went on writing to the private copy. HDF5 is now asked for those as the look ends, and their file is closed.
+- A refusal in a callback of `multiprocessing` ended the pool's own thread, and hung the job. It is logged.
+- `skerry explain` let through the calls of a script that had made itself undumpable. They all fail with `EROFS`.
+- A block within an explanation kept its function's frame, and so all its arrays, until the explanation ended. They were then counted as results: 70.5 TiB read, for 35.3.
+
 Still open:
 
 - **C libraries in `sk.explain` and in a block.** A filter cannot be lifted, and would leave the user's process for ever without `sudo` and dependent on a judge.
@@ -122,15 +137,21 @@ Still open:
   order, a shell that is given a command after the look, and ask for opposite outcomes. The one that loses no data was chosen. Pools of
   `concurrent.futures`, `multiprocessing` and joblib are not affected, since the look goes with each task.
 - Programs are unwatched before Linux 5.9, and outside `skerry explain` if `os.exec*`, Ray, a C library or a spawned child that has not imported Skerry starts them.
-  Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. It lets through
-  those of a process that has made itself undumpable, though Python's own writers still pretend there. If it is killed, the script's writes fail. Changes of modes and times are real.
-- **Notes of work that was only planned.** New files of a block, of a child process, of a C library, of an import and of `tempfile` stay, and a block really appends. A job that
-  resumes from such notes skips work. A block's table of sizes is made by the same calls in the same order. Telling them apart by whose lines make the calls was tried for reports, and lost data.
+  Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. A program that
+  the look has started is unwatched if it makes itself undumpable, as `ssh-agent` does. If the judge is killed, the script's writes fail. Changes of modes and times are real.
+- **Notes of work that was only planned.** New files of a block, of a child process, of a C library, of an import and of `tempfile` stay, and a block's own lines really append after `stats()`,
+  as does a descriptor or a file of bytes that was opened before the first planned write. A job that resumes from such notes skips work. A block's table of sizes is made by the same calls in the same order. Telling them apart by whose lines make the calls was tried for reports, and lost data.
 - **A look that is killed** leaves all its new files, and a planned store's empty folder if it had started a program. Another job can see those while it runs, too.
+  Making that folder only when a program tries to change it was tried, and `rm -r stage.zarr` then failed, as it first asks what is there. Making it only if the command names it
+  passed the tests, but `mv *.zarr final` failed. Neither does anything for new files.
 - **A daemon thread** that a look has started may be a server for real jobs, and so can change old files afterwards, unless the look made up zeros. So can
-  an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as are a pool's initialiser and the job's `atexit` functions outside `skerry explain`.
-- **What is made from a private copy's handle**, such as a mapping, a duplicate descriptor or an h5py dataset whose `File` was dropped, goes on writing to that copy after the look.
-- **A file that was open for writing before the look** is really written to, with zeros under `past_reads`. A write to a mapping makes no call that could be held, and
+  an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as are the `atexit` functions of packages and of modules that it imports, outside `skerry explain`.
+  Refusing old files to every daemon was tried. A job that keeps one thread to write its results then hung in its real run, as that thread died of the refusal.
+- **The initialiser of a pool of processes** runs for real, outside `skerry explain`. Giving it a look of its own, as a task has, was tried: the log that it had opened was closed
+  as that look ended, and every task failed.
+- **What is made from a private copy's handle**, such as a mapping or a duplicate descriptor, goes on writing to that copy after the look.
+  A mapping cannot be closed under an array that uses it, and refusing it would stop each job that maps its input in the default way.
+- **A file that was open for writing before the look** is really written to, with zeros under `past_reads` unless its name is an array's. A write to a mapping makes no call that could be held, and
   swapping descriptors for copies would swallow the writes of real threads and logs, as descriptors belong to the whole process.
 - A real run that has cached the name of a folder that its explanation made finds it gone. Keeping it would break the promise that an explanation leaves nothing.
 - A block that reopens an old store that it has planned to replace finds the old one, since its own code may want the last output's values. An explanation finds the planned one.
@@ -151,6 +172,10 @@ A report that a block writes over the last one is left out too, with a line in t
 
 In a block, a file that is opened with `"a+"` is a private copy, and `truncate` on an old one that is opened with `"a"` is refused.
 
+A table that a block adds to after a planned write is left as it is, with a line in the log, if it has not asked for `stats()` or does so through a function. So is a log
+that is written by `print`. `past_reads` is refused while an array's file is open for writing, even if the job only reads it.
+An exit function that a job registers only once, and first in a look, is refused old files even after a real run.
+
 What a C library or a pool has put in the look's folder is removed only in pretence.
 
 A helper that a look starts, and that a real job goes on using, gets `EROFS` for old files. A look cannot fetch its input by `scp` or `aws`.
@@ -165,8 +190,8 @@ even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is wri
 `tests/io/formats/cases_files.py`.
 Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
-`a_block_adds_no_planned_year_to_the_list_of_finished_ones`, `a_look_that_is_killed_leaves_nothing_that_seems_to_be_output`,
+`a_block_leaves_no_new_note_that_planned_work_is_finished`, `a_look_that_is_killed_leaves_nothing_that_seems_to_be_output`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
-`a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look`,
-`a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write`, `a_file_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
+`the_initialiser_of_a_pool_of_processes_changes_nothing_in_a_look`,
+`a_mapping_that_a_look_has_made_swallows_no_later_write`, `a_table_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

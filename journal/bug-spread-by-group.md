@@ -18,6 +18,7 @@ Each square is split in two halves, whose sums are exact for nearly equal terms.
 ## Cost
 
 One more sum by group, if a group, or such a dimension, has over 32 terms. For ten years of daily maps of 720 by 1,440, `std` then plans 59 MiB a worker for 51, and moves half as much again.
+The Pangeo analyses, planned at full size on 16 workers, move 989 GiB for 948. All of that is in `std`: 139 GiB for 104 by month, and 24 for 17 along time.
 
 ## Tests
 

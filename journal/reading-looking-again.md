@@ -38,3 +38,13 @@ Arrow's datasets, matplotlib with no cache, `tempfile`, SQLite, shared memory, h
 The examples gave the same totals as at 212931b, and six larger scripts, two of them with Numba, ended as they did there.
 
 `a_file_that_was_open_before_a_look_gets_no_zeros` was not tried again. Refusing zeros while any old file is open for writing would refuse each script that has a log or a database open.
+
+## A third reading
+
+What broke, and what was tried for each open case, is under the eighth reading in the bug's entry. One job was run in a block, under `sk.explain` and for real, twice over, with one event loop,
+one pool of threads and one Dask client for all six. It also used Dask's threads, zarr, and `os.system` through joblib. No look changed a file through those, and each real run did. Ray was not run.
+
+`skerry explain` of the reanalysis read twice as much as at 212931b because a block kept its frame, and not because of handlers for errors. What the Pangeo analyses move
+has grown by 4%, which is [the cost of an exact spread](bug-spread-by-group.md).
+
+`test_a_block_keeps_its_table_of_sizes_but_not_the_jobs_template` now asks for `stats()` before it adds its line. Without that, its calls are those of a list of finished years.

@@ -7,6 +7,7 @@ import collections
 import contextlib
 import ctypes
 import functools
+import mmap
 import os
 import shutil
 import subprocess
@@ -324,8 +325,16 @@ def a_server_that_a_look_has_started_may_write_for_a_real_job():
 
 @known_bug
 @case("lost", seconds=60)
+def a_table_that_was_open_before_a_look_gets_no_zeros():
+    """Cause: only openings are judged. Fix: none, as it cannot be told from a log."""
+    with open("totals.csv", "w") as table, sk.Mesh(1), contextlib.suppress(*REFUSALS):
+        sk.explain(lambda: print(float(sk.ones(4).sum()), file=table), past_reads=True, show=False)
+    assert not Path("totals.csv").read_text(), "it has a total that was made up"
+
+
+@case("lost", seconds=60)
 def a_file_that_was_open_before_a_look_gets_no_zeros():
-    """Cause: only openings are judged. Fix: none, as a real thread may be writing to it too."""
+    """Here that is a mapping, whose writes make no call that could be judged."""
     np.save("totals.npy", np.ones(4))
     totals = np.load("totals.npy", mmap_mode="r+")
     with sk.Mesh(1), contextlib.suppress(*REFUSALS):
@@ -335,8 +344,17 @@ def a_file_that_was_open_before_a_look_gets_no_zeros():
 
 @known_bug
 @case("lost", seconds=60)
+def a_block_leaves_no_new_note_that_planned_work_is_finished():
+    """Cause: a block keeps its new files, such as a report. Fix: a way to say which it is."""
+    with sk.Mesh(1, dry_run=True):
+        sk.to_zarr(sk.ones(4), "1998.zarr")
+        Path("progress.json").write_text("[1998]")
+    assert not os.path.exists("progress.json"), "the real job will skip that year"
+
+
+@case("lost", seconds=60)
 def a_block_adds_no_planned_year_to_the_list_of_finished_ones():
-    """Cause: a block may add to a file, for its table of sizes. Fix: a way to say which it is."""
+    """A block may add to a file, but not once it has planned a write."""
     Path("done.txt").write_text("1997\n")
     with sk.Mesh(1, dry_run=True):
         sk.to_zarr(sk.ones(4), "1998.zarr")
@@ -382,9 +400,19 @@ def a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing():
 
 @known_bug
 @case("lost", seconds=60)
+def a_mapping_that_a_look_has_made_swallows_no_later_write():
+    """Cause: it is of the private copy. Fix: none, as closing it under an array would crash."""
+    Path("old.raw").write_bytes(b"old")
+    with sk.Mesh(1, dry_run=True), open("old.raw", "r+b") as file:
+        mapping = mmap.mmap(file.fileno(), 0)
+    with contextlib.suppress(*REFUSALS):
+        mapping[:] = b"new"
+        assert Path("old.raw").read_bytes() == b"new", "the write returned, but is not there"
+
+
+@case("lost", seconds=60)
 def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
-    """Cause: a look closes the handles that it gave out, but not what has been made from one that
-    has gone. Fix: none for a mapping, and keeping each handle would keep a dropped file open."""
+    """The write is made or raises, though the look has dropped the file that it opened."""
     with h5py.File("old.h5", "w") as file:
         file["sst"] = np.zeros(4)
     with sk.Mesh(1, dry_run=True):
@@ -397,9 +425,17 @@ def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
 
 @known_bug
 @case("lost", seconds=60)
+def the_initialiser_of_a_pool_of_processes_changes_nothing_in_a_look():
+    """Cause: what it opens must outlast any one task's look. Fix: none is known."""
+    Path("old.txt").write_text("old")
+    with sk.Mesh(1, dry_run=True), ProcessPoolExecutor(1, None, os.unlink, ["old.txt"]) as pool:
+        pool.submit(int).result()
+    assert os.path.exists("old.txt"), "the last output has gone"
+
+
+@case("lost", seconds=60)
 def a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look():
-    """Cause: the pool, or what is to be tidied up, may go on to serve a real job. Fix: none can
-    serve both. `skerry explain`, which no real job follows, stops these."""
+    """Both are the look's work, though neither is called by its thread."""
     script = """if True:
         import atexit, os, skerry as sk
         from concurrent.futures import ThreadPoolExecutor

@@ -18,6 +18,7 @@ import tempfile
 import textwrap
 import threading
 import time
+import weakref
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from os import remove, system
 from pathlib import Path
@@ -274,9 +275,10 @@ def test_but_what_a_real_job_has_since_written_to_stays_whole(mesh, folder):
 
 def test_a_block_keeps_its_table_of_sizes_but_not_the_jobs_template(folder):
     for size in 2, 4:
-        with sk.Mesh(size, dry_run=True), open("sizes.txt", "a") as table:
+        with sk.Mesh(size, dry_run=True) as mesh, open("sizes.txt", "a") as table:
             DATASET.drop_vars("sst").to_zarr("new.zarr")
             xr.Dataset({"sst": ("x", sk.ones(4))}).to_zarr("new.zarr", mode="a")
+            mesh.stats()
             print(size, file=table)
     assert Path("sizes.txt").read_text() == "2\n4\n" and not os.path.exists("new.zarr")
 
@@ -1181,3 +1183,215 @@ def test_os_system_is_watched_however_deep_it_lies_in_a_pools_task(unchanged):
             command = joblib.delayed(os.system)(f"rm {os.path.abspath('old.npy')}")
             assert joblib.Parallel(2)([command]) == [0]
     assert os.system is system
+
+
+def note(year):
+    with open("done.txt", "a") as done:
+        print(year, file=done)
+
+
+def noted_by_a_function(mesh):
+    for year in 1998, 1999:
+        planned()
+        mesh.stats()
+        note(year)
+    assert Path("done.txt").read_text().endswith("1998\n1999\n")
+
+
+def noted_in_a_file_that_was_opened_first(mesh):
+    with open("done.txt", "a") as done:
+        planned()
+        done.writelines(["1998\n"])
+
+
+def noted_by_pandas(mesh):
+    planned()
+    pd.DataFrame({"year": [1998]}).to_csv("done.txt", mode="a")
+
+
+def noted_in_bytes(mesh):
+    planned()
+    with open("done.txt", "ab") as done:
+        done.write(b"1998\n")
+
+
+def noted_by_a_shell(mesh):
+    planned()
+    os.system("echo 1998 >> done.txt")
+
+
+NOTES = [noted_by_a_function, noted_in_a_file_that_was_opened_first, noted_by_pandas]
+
+
+@pytest.mark.parametrize(
+    ("job", "old"),
+    [
+        *((x, "") for x in NOTES),
+        *((x, "1997\n") for x in (*NOTES, noted_in_bytes, noted_by_a_shell)),
+    ],
+)
+def test_a_block_notes_no_planned_work_as_finished(folder, caplog, job, old):
+    if old:
+        Path("done.txt").write_text(old)
+    with sk.Mesh(2, dry_run=True) as mesh:
+        job(mesh)
+    assert (Path("done.txt").read_text() if os.path.exists("done.txt") else "") == old
+    assert "done.txt was left as it is" in caplog.text
+
+
+def noted_carelessly():
+    planned()
+    open("done.txt", "a").write("1998\n")  # noqa: SIM115
+    open("1998.done", "a")  # noqa: SIM115
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_nor_does_it_leave_a_list_that_it_has_not_closed(unchanged):
+    in_a_block(noted_carelessly)
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("job", [noted_by_pandas, noted_in_bytes, noted_by_a_shell])
+def test_nor_does_a_look_add_to_a_list_that_is_still_empty(mesh, folder, look, job):
+    Path("done.txt").touch()
+    look(lambda: job(None))
+    assert not Path("done.txt").read_text()
+
+
+def test_a_block_really_adds_to_the_input_that_it_makes_in_a_temporary_folder():
+    with sk.Mesh(2, dry_run=True), tempfile.TemporaryDirectory() as folder:
+        sk.to_zarr(sk.ones(4), f"{folder}/planned.zarr")
+        with open(name := f"{folder}/names.txt", "a") as names:
+            names.write("a.nc")
+        subprocess.run(f"printf ' b.nc' >> {name}", shell=True, check=True)
+        assert subprocess.check_output(["cat", name]) == b"a.nc b.nc"
+
+
+def test_but_its_table_and_its_log_are_added_to(folder):
+    for size in 2, 4:
+        with sk.Mesh(size, dry_run=True) as mesh:
+            planned()
+            with open("sizes.txt", "a") as table:
+                print(size, mesh.stats().bytes_moved, file=table)
+            planned()
+            with open("sizes.txt", "a") as table:
+                print("done", file=table)
+            log = open("old.txt", "a")  # noqa: SIM115
+            logging.StreamHandler(log).emit(logging.makeLogRecord({"msg": "er"}))
+        with log:
+            log.write("after")
+    assert Path("sizes.txt").read_text() == "2 0\n4 0\n"
+    assert Path("old.txt").read_text() == "older\nafterer\nafter"
+
+
+def test_and_a_new_log_goes_on_after_it(folder):
+    with sk.Mesh(2, dry_run=True):
+        log = open("new.txt", "a", newline="\r\n", encoding="latin-1")  # noqa: SIM115
+        log.write("é\n")
+        planned()
+        log.write("planned")
+    with log:
+        log.write("real")
+    assert (log.name, log.mode, Path("new.txt").read_bytes()) == ("new.txt", "a", b"\xe9\r\nreal")
+
+
+def test_and_so_is_the_result_of_a_real_mesh_within_it(folder):
+    with sk.Mesh(2, dry_run=True), open("old.txt", "a") as results:
+        planned()
+        with sk.Mesh(1):
+            print(sk.ones(4).sum(), file=results)
+    assert Path("old.txt").read_text() == "old4.0\n"
+
+
+def test_an_exit_function_of_a_look_writes_no_zeros_over_the_real_result(folder):
+    Path("own.py").write_text("import atexit, os; atexit.register(os.remove, 'old.png')")
+    script = """if True:
+        import atexit, numpy as np, skerry as sk
+        def job():
+            import own
+            atexit.register(np.save, "old.npy", sk.ones(4).to_numpy())
+            atexit.unregister(atexit.register(lambda: print("It was not taken back")))
+        with sk.Mesh(1):
+            sk.explain(job, past_reads=True, show=False)
+            job()
+    """
+    assert not subprocess.check_output([sys.executable, "-c", script])
+    assert np.load("old.npy").all() and not os.path.exists("old.png")
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_the_initialiser_of_a_pool_of_threads_is_within_the_look(mesh, unchanged, look):
+    def job():
+        with multiprocessing.pool.ThreadPool(1, remove_slowly, ["old.txt"]) as pool:
+            pool.apply(int)
+
+    look(job)
+
+
+def test_but_not_for_a_thread_that_starts_after_it(folder):
+    with sk.Mesh(2, dry_run=True):
+        pool = ThreadPoolExecutor(1, initializer=remove_slowly, initargs=["old.txt"])
+    with pool:
+        pool.submit(int).result()
+    assert not os.path.exists("old.txt")
+
+
+def test_a_refusal_in_a_pools_callback_does_not_hang_it(unchanged, caplog):
+    with sk.Mesh(2, dry_run=True), multiprocessing.pool.ThreadPool(1) as pool:
+        task = pool.apply_async(str, ["old.txt"], callback=lambda path: os.truncate(path, 0))
+        assert task.get(30) == "old.txt"
+    assert "would really change" in caplog.text
+
+
+def test_zeros_are_refused_while_an_old_array_is_open_for_writing_but_not_a_log(mesh, folder):
+    with open("old.txt", "a"), netCDF4.Dataset("old.nc", "a") as file:
+        job = lambda: file["sst"].__setitem__(..., sk.ones(4).to_numpy())  # noqa: E731
+        assert "old.nc is open for writing" in str(sk.explain(job, past_reads=True, show=False))
+    assert xr.load_dataset("old.nc").equals(DATASET)
+
+    def with_its_own():
+        with netCDF4.Dataset("old.nc", "a"), netCDF4.Dataset("new.nc", "w"):
+            total()
+
+    with open("old.txt", "a"):
+        explained(with_its_own)
+
+
+def test_a_look_closes_no_part_of_a_real_hdf5_file(folder):
+    for name in "a.h5", "b.h5":
+        with h5py.File(name, "w") as file:
+            file["ocean/sst"] = np.zeros(4)
+    real = h5py.File("a.h5", "a")["ocean/sst"]
+    with sk.Mesh(2, dry_run=True):
+        group = h5py.File("b.h5", "a")["ocean"]
+    assert real and not group
+    real.file.close()
+
+
+def test_a_block_that_has_ended_keeps_no_array_alive_in_an_explanation(mesh):
+    def sized():
+        with sk.Mesh(2, dry_run=True):
+            x = sk.ones(4)
+            references.append(weakref.ref(x))
+
+    def job():
+        sized()
+        assert references[0]() is None
+
+    references = []
+    explained(job)
+
+
+def test_the_command_lets_a_script_that_hides_its_memory_change_nothing(
+    unchanged, tmp_path_factory
+):
+    (script := tmp_path_factory.mktemp("job") / "job.py").write_text(
+        "import ctypes\n"
+        "(libc := ctypes.CDLL(None)).prctl(4, 0, 0, 0, 0)\n"  # PR_SET_DUMPABLE
+        "libc.unlink(b'old.txt')\n"
+    )
+    # Root could read its memory all the same.
+    prefix = [] if os.geteuid() else ["setpriv", "--bounding-set=-sys_ptrace"]
+    command = [*prefix, sys.executable, "-m", "skerry", "explain", "--mesh", "2", script]
+    subprocess.run(command, check=True)

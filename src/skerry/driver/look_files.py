@@ -11,6 +11,7 @@ import contextlib
 import ctypes
 import errno
 import functools
+import io
 import itertools
 import logging
 import os
@@ -42,6 +43,7 @@ _NO_REPLACE, _EXCHANGE = 1, 2  # flags of `renameat2`
 _DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
 _SETTINGS = "/__pycache__/", "/.config/", "/.ipython/"
 _ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
+_OF_ARRAYS = ".npy", ".nc", ".nc4", ".cdf", ".h5", ".hdf5"
 _CALLERS: dict[str, _Caller] = {"logging": "log", "tempfile": "exempt"}
 # These call the job's own functions, which may be the standard library's.
 _RUN_JOBS = "skerry.driver.looks", "skerry.tools.", "skerry.api.adapters."
@@ -63,6 +65,7 @@ _EVENTS: dict[str, list[tuple[int, int | None]]] = {
 _LOSSES = "open", "os.remove", "os.rename", "os.rmdir", "os.truncate"
 _log = logging.getLogger("skerry")
 _is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own work is not guarded.
+_heres: list["_Here"] = []  # what gives the record of the calling code's look
 _vouchers: list[Function] = []  # libc's `open`, if another process is judging this one
 
 
@@ -76,6 +79,7 @@ class Files:
         self.unwanted: set[str] = set()  # of those, what even a block removes as it ends
         self.removed: set[str] = set()  # in pretence
         self.has_pretended = False  # to write or read an array. What came before that is true.
+        self.is_measured = False  # A block has asked for `stats()` since it last planned a write.
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
         self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
@@ -165,7 +169,7 @@ class Files:
         """Returns what is to be called once the look has changed this file. It stays the look's to
         remove only if it is new, or if nobody else has changed or replaced it."""
         if not os.path.lexists(path):
-            self.made[path] = None if _is_importing() else _EMPTY
+            self.made[path] = None if is_importing() else _EMPTY
             if self.has_pretended:
                 self._late.add(path)
         elif path in self.made and not self._is_as_left(path):
@@ -186,6 +190,16 @@ class Files:
             self._warned.add(str(place))
             more = ". Later ones will not be named" * (len(self._warned) > _MOST_WARNINGS)
             _log.warning("skerry: %s was left as it is, since this %s%s", place, self.why, more)
+
+    def check_zeros(self) -> None:
+        """A write to a file that was opened before the look cannot be stopped. Only the names of
+        arrays' files are looked for, since most scripts have a log or a database open."""
+        for path in sorted(_being_written()):
+            if path.endswith(_OF_ARRAYS) and os.path.isfile(path) and self.is_spared(path):
+                raise PlanError(
+                    f"{path} is open for writing, so made-up zeros could really reach it. Open it "
+                    f"inside the job or only for reading, or leave out past_reads"
+                )
 
     def forget_own(self) -> None:
         """A real job may now put its output there, and must not take an empty folder for that."""
@@ -214,6 +228,8 @@ class Files:
         self.blocks.clear()
         with _unguarded():
             self._close_handles(going)
+            if self._folder and "h5py" in sys.modules:
+                _close_hdf5_parts(self._folder)
             for path in _being_written() if going else ():
                 going.difference_update(_upwards(path))
             for root in sorted(going):
@@ -322,8 +338,10 @@ class Files:
     def _copy_for_program(self, path: str, flags: int) -> str | None:
         """None if it may open the file itself."""
         writes = flags & (os.O_ACCMODE | os.O_TRUNC)
-        adds = flags & os.O_APPEND and writes == os.O_WRONLY and self._may_add_to(path)
-        if (os.path.lexists(path) and (adds or not writes)) or self._may_write(path):
+        appends = bool(flags & os.O_APPEND)
+        adds = appends and writes == os.O_WRONLY and self._may_add_to(path)
+        adds = adds and (self.is_measured or not self.has_pretended)
+        if (os.path.lexists(path) and (adds or not writes)) or self._may_write(path, appends):
             return None
         self._check_pretends(path)
         mode = "w" if flags & os.O_TRUNC else "a" if flags & os.O_CREAT else "r"
@@ -333,6 +351,26 @@ class Files:
         """A block makes up no values, and this may be its table of sizes. But what follows a
         pretended write or removal does not belong after the old lines."""
         return not (self.explains or path in self._copies or self.is_removed(path))
+
+    def _follows_a_plan(self) -> bool:
+        """Whether what is now added to a file may say that work is done which was only planned."""
+        return self.has_pretended and not (self.is_measured and users_frame() in self.blocks)
+
+    def _adding(self, handle: Any, path: str, args: Sequence[Any], kw: dict[str, Any]) -> Any:
+        """`args` and `kw` are what `open` was given after the mode."""
+        newline = args[3] if len(args) > 3 else kw.get("newline")
+        is_temporary = not self._temporary.isdisjoint(_upwards(path))
+        if type(handle) is not io.TextIOWrapper or is_temporary or not os.path.isfile(path):
+            return handle
+        return _Appender(handle, newline, functools.partial(self._copy_to_add_to, path))
+
+    def _copy_to_add_to(self, path: str) -> str | None:
+        """None if the calling code may really add to it."""
+        is_jobs = self.pretends and any(here() is self for here in _heres) and _caller() == "job"
+        if not (is_jobs and (path in self._copies or self._follows_a_plan())):
+            return None
+        with _unguarded():
+            return self._copy_for(path, path, "a")
 
     def _check_pretends(self, path: str) -> None:
         if not self.pretends:
@@ -370,7 +408,7 @@ class Files:
         stamp = _stamp(path)
         return self.made.get(path) is not None and stamp in (self.made[path], _EMPTY)
 
-    def _may_write(self, path: str) -> bool:
+    def _may_write(self, path: str, appends: bool = False) -> bool:
         if not self.is_spared(path):
             if self._linked and os.path.isfile(path) and _inode(path) in self._linked:
                 _separate(path)
@@ -379,6 +417,8 @@ class Files:
             return False
         if not os.path.isfile(path):  # a device or a pipe
             return True
+        if appends and self.pretends and (self.explains or self.has_pretended):
+            return False  # A list of finished work begins empty.
         if is_empty := not os.path.getsize(path):  # as `tempfile` makes them
             self._emptied.add(path)
         return is_empty
@@ -412,15 +452,18 @@ class Files:
                 raise _error(errno.ENOENT, file)
             self._note_read(path)
             return call()
-        if "a" in mode and "+" not in mode and self._may_add_to(path) and os.path.isfile(path):
+        adds = "a" in mode and "+" not in mode and self._may_add_to(path)
+        if adds and os.path.isfile(path) and not ("b" in mode and self._follows_a_plan()):
             with _unguarded():
                 handle = call()
+            handle = self._adding(handle, path, args, kw)
             if self.is_spared(path):
                 handle.truncate = functools.partial(_refuse, path)
             return handle
-        if not is_read and self._may_write(path):
+        if not is_read and self._may_write(path, "a" in mode):
             end_change = self.begin_change(path)
-            return self._watched(call(), path, end_change)
+            handle = self._adding(call(), path, args, kw) if adds else call()
+            return self._watched(handle, path, end_change)
         if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
             raise refusal(path)
         with _unguarded():
@@ -491,7 +534,9 @@ class Files:
                 if _stamp(path) == (status.st_ino, written, status.st_mtime_ns):
                     end_change()
 
-        handle.close, self._handles[handle] = close, path
+        handle.close = close
+        if not isinstance(handle, _Appender):  # which may go on after the block
+            self._handles[handle] = path
         return handle
 
     def remove(self, original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:
@@ -649,6 +694,23 @@ def _refuse(path: str, *_: object) -> None:
     raise refusal(path)
 
 
+class _Appender(io.TextIOWrapper):
+    """Text that a block appends is judged as it is written, since its file may be opened before the
+    job or `stats()`. It stays the real file, for a log and for whatever follows the block."""
+
+    def __init__(self, handle: Any, newline: str | None, copy: Callable[[], str | None]) -> None:
+        options = handle.encoding, handle.errors, newline, handle.line_buffering
+        vars(self).update(vars(handle))
+        self._copy = copy
+        super().__init__(handle.detach(), *options)
+
+    def write(self, text: str, /) -> int:
+        if self.closed or not (name := self._copy()):
+            return super().write(text)
+        with _unguarded(), open(name, "a", encoding=self.encoding, errors=self.errors) as copy:
+            return copy.write(text)
+
+
 class Wrapper:
     """It stands for a class or a built-in function, neither of which can become a method."""
 
@@ -767,6 +829,7 @@ def listen(here: _Here) -> None:
                     _vouch(arguments[name], None if folder is None else arguments[folder], event)
 
     sys.addaudithook(hook)
+    _heres.append(here)
     _io.open.__module__ = "_io"  # as in newer Pythons, so that it pickles while it is wrapped
 
 
@@ -842,6 +905,17 @@ def _go_on_in(path: str, handle: Any) -> None:
         os.dup2(real.fileno(), handle.fileno(), os.get_inheritable(handle.fileno()))
 
 
+def _close_hdf5_parts(folder: str) -> None:
+    """A dataset keeps its private copy open for writing, though its `File` has been dropped."""
+    h5py = sys.modules["h5py"]
+    for part in h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_DATASET | h5py.h5f.OBJ_GROUP):
+        with contextlib.suppress(Exception):  # It may have been closed since.
+            if os.path.dirname(os.fsdecode(h5py.h5f.get_name(part))) == folder:
+                file = h5py.File(h5py.h5i.get_file_id(part))
+                if file.mode == "r+":
+                    file.close()
+
+
 def _forget_numbers(group: Any) -> None:
     """netCDF4 would go on using a closed file's number, which the next file to be opened gets."""
     if hasattr(type(group), "_grpid"):
@@ -851,7 +925,7 @@ def _forget_numbers(group: Any) -> None:
             _forget_numbers(inner)
 
 
-def _is_importing() -> bool:
+def is_importing() -> bool:
     """A module is run only once, and so may go on needing what it has made."""
     frames = traceback.walk_stack(sys._getframe())
     own = itertools.takewhile(lambda x: x[0].f_globals.get("__name__") != _EXPLAINER, frames)

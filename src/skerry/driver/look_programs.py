@@ -196,7 +196,20 @@ def judge_apart(channel: int, record: dict[str, Any], explainer: int) -> None:
             files.pretends = False
             os.dup2(sys.stdout.fileno(), sys.stderr.fileno())  # Its reader awaits its end.
         if listener in events:
-            rehearsals.answer_change(listener, functools.partial(_judge, files))
+            judge = _judge_script if explainer else _judge
+            rehearsals.answer_change(listener, functools.partial(judge, files))
+
+
+def _judge_script(files: Files, thread: int, act: str, paths: list[str], flags: int) -> str | bool:
+    """A process that has made itself undumpable hides its calls' files, and so may change none.
+    Where Yama hides them, as it may for every forked process, the folder can still be seen."""
+    if not paths and act != "connect":
+        try:
+            os.readlink(f"/proc/{thread}/cwd")
+        except PermissionError:
+            files.warn("each file of a process that hides its memory")
+            raise OSError(errno.EROFS, "refused") from None
+    return _judge(files, thread, act, paths, flags)
 
 
 def _judge(files: Files, thread: int, act: str, paths: list[str], flags: int) -> str | bool:

@@ -11,6 +11,7 @@ import contextlib
 import functools
 import inspect
 import io
+import logging
 import mmap
 import os
 import subprocess
@@ -18,12 +19,12 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from importlib import import_module
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import TYPE_CHECKING, Any, Literal
 
 from skerry import linux
@@ -80,6 +81,7 @@ class Look:
         self.launcher: Launcher = (
             outer.launcher if outer and not self.owns_files else Launcher(self.files)
         )
+        self.frame: FrameType | None = None  # that has a block's `with`, until that ends
         self.is_inherited = False  # from a parent process, in which it may still be open
         self.began = next_serial()
         self._ended = mmap.mmap(-1, 1)  # which forked processes share
@@ -171,7 +173,8 @@ def enter(mesh: "Mesh") -> None:
         except BaseException:  # such as Ctrl-C
             _finish(look)
             raise
-        look.files.blocks += filter(None, [look_files.users_frame()])
+        look.frame = look_files.users_frame()
+        look.files.blocks += filter(None, [look.frame])
     elif not look and (outer := here()):
         outer.made.clear()  # A real job may now put its output there.
         outer.files.forget_own()
@@ -221,9 +224,15 @@ def check_write(program: "Program") -> None:
             )
         return
     check_is_open(look)
-    look.files.has_pretended = True
+    look.files.has_pretended, look.files.is_measured = True, False
     if program.session is not None:
         raise _refusal(look, "write")
+
+
+def note_stats() -> None:
+    """What a block's own lines add to a file from now on is its table of sizes."""
+    if look := here():
+        look.files.is_measured = True
 
 
 def check_is_open(look: Look) -> None:
@@ -276,11 +285,13 @@ def _begin(look: Look) -> None:
         _tell_children()
         _wrap(threading.Thread, "start", _start)
         _wrap(Future, "add_done_callback", _calling_back)
+        _wrap(atexit, "register", _at_exit)
         for module, _, _ in _POOLS:
             if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
         _guard_files_and_programs()
-        _wrap(sys.modules["multiprocessing.pool"].Pool, "__init__", _starting_workers)
+        _wrap(sys.modules["multiprocessing.pool"].Pool, "__init__", _making_pool)
+        _wrap(ThreadPoolExecutor, "__init__", _making_pool)
         _wrap(import_module("multiprocessing.popen_forkserver").Popen, "__init__", _from_server)
 
 
@@ -398,6 +409,9 @@ class _Latecomers:
 def _finish(look: Look, keeps_files: bool = False) -> None:
     with _lock:
         look.end()
+        frame, look.frame = look.frame, None
+        if frame and frame in look.files.blocks:  # It would keep its function's arrays alive.
+            look.files.blocks.remove(frame)
         if look in _open:
             _open.remove(look)
         _tell_children()
@@ -510,7 +524,7 @@ def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: An
             call = inspect.signature(original).bind(pool, *args, **kwargs)
             for name, given in call.arguments.items():
                 if name.endswith("callback") and given:
-                    call.arguments[name] = functools.partial(_run, look, [], given)
+                    call.arguments[name] = functools.partial(_call_back, look, given)
                 elif name == "iterable" and isinstance(given, Iterator):
                     call.arguments[name] = _drawn_within(look, given)
             args, kwargs = call.args[1:], call.kwargs
@@ -522,10 +536,50 @@ def _calling_back(original: Callable[..., None], future: Any, fn: Callable[..., 
     original(future, functools.partial(_run, look, [], fn) if (look := here()) else fn)
 
 
+def _call_back(look: Look, callback: Callable[..., Any], outcome: Any) -> None:
+    """An error would end the thread that gathers the pool's results, and so hang its owner."""
+    try:
+        _run(look, [], callback, outcome)
+    except PlanError as refusal:
+        logging.getLogger("skerry").error("skerry: a pool's callback was stopped: %s", refusal)
+
+
+class _ExitFunction(functools.partial[Any]):
+    """`atexit.unregister` finds it by the function that it runs, which follows `_run`'s own two."""
+
+    def __eq__(self, other: object) -> bool:
+        return bool(self.args[2] == other)
+
+
+def _at_exit(original: Callable[..., Any], function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """The job's own is work that its look has left unfinished. A package's, or that of a module
+    which is being imported, is registered only once, and so must serve real jobs too."""
+    look = here()
+    is_jobs = sys._getframe(2) is look_files.users_frame() and not look_files.is_importing()
+    if not (look and look.is_open and is_jobs) or look.kind == "script":  # See `guard_exit`.
+        return original(function, *args, **kwargs)
+    original(_ExitFunction(_run, look, [], function), *args, **kwargs)
+    return function
+
+
 def _drawn_within(look: Look, items: Iterator[Any]) -> Iterator[Any]:
     end = object()
     while (item := _run(look, [], next, items, end)) is not end:
         yield item
+
+
+def _making_pool(original: Callable[..., None], pool: Any, /, *args: Any, **kwargs: Any) -> None:
+    """The initialiser of a pool of threads is within the look, for as long as that is open."""
+    if (look := here()) and _is_of_threads(pool):
+        call = inspect.signature(original).bind(pool, *args, **kwargs)
+        if callable(given := call.arguments.get("initializer")):
+            call.arguments["initializer"] = functools.partial(_initialise, look, given)
+            args, kwargs = call.args[1:], call.kwargs
+    _starting_workers(original, pool, *args, **kwargs)
+
+
+def _initialise(look: Look, initialiser: Callable[..., Any], /, *args: Any) -> Any:
+    return _run(look, [], initialiser, *args) if look.is_open else initialiser(*args)
 
 
 def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:

@@ -303,6 +303,7 @@ class Mesh:
             program.begin(sites.site_of(sys._getframe()))
             program.compute_all()
             if self.dry_run:
+                looks.note_stats()
                 ledger, nbytes = program.ledger, program.graph.nbytes
                 traffic = ledger.decoded, ledger.spilled
                 return Stats(ledger.moved, ledger.peak, nbytes, *traffic, ledger.bounds > 0)

@@ -135,6 +135,8 @@ class _Run:
 
     def _note_zeros(self) -> None:
         """They must reach neither a file nor, by xarray's `load`, one of the user's datasets."""
+        if not self.reads:
+            self.look.files.check_zeros()
         self.reads += 1
         self.look.made_up[:] = [True]
         self.look.files.has_pretended = True
