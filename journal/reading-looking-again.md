@@ -48,3 +48,5 @@ one pool of threads and one Dask client for all six. It also used Dask's threads
 has grown by 4%, which is [the cost of an exact spread](bug-spread-by-group.md).
 
 `test_a_block_keeps_its_table_of_sizes_but_not_the_jobs_template` now asks for `stats()` before it adds its line. Without that, its calls are those of a list of finished years.
+
+The judge needs nothing but the standard library and ours, so it starts even where NumPy is only on `PYTHONPATH`. A test now keeps that so, and fails if the judge imports NumPy.

@@ -18,6 +18,7 @@ import tempfile
 import textwrap
 import threading
 import time
+import venv
 import weakref
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from os import remove, system
@@ -1395,3 +1396,14 @@ def test_the_command_lets_a_script_that_hides_its_memory_change_nothing(
     prefix = [] if os.geteuid() else ["setpriv", "--bounding-set=-sys_ptrace"]
     command = [*prefix, sys.executable, "-m", "skerry", "explain", "--mesh", "2", script]
     subprocess.run(command, check=True)
+
+
+def test_the_command_stops_c_libraries_though_numpy_is_only_on_the_path(
+    unchanged, tmp_path_factory
+):
+    """As it is with Spack and environment modules."""
+    venv.create(bare := tmp_path_factory.mktemp("bare"), symlinks=True)
+    (script := bare / "job.py").write_text("import ctypes; ctypes.CDLL(None).unlink(b'old.txt')")
+    command = [bare / "bin/python", "-m", "skerry", "explain", "--mesh", "2", script]
+    path = os.pathsep.join([str(Path(sk.__file__).parents[1]), *filter(os.path.isabs, sys.path)])
+    subprocess.run(command, env={**os.environ, "PYTHONPATH": path}, check=True)
