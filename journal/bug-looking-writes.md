@@ -118,6 +118,8 @@ An eighth reading mended these:
   An explanation added to such a list too, if it was still empty, since that was taken for a temporary file.
 - The job's `atexit` function ran for real, and after the real run's, so it could write made-up zeros over the result. It is now refused old files, as other unfinished work is.
   The initialiser of a pool of threads is within the look while that is open.
+- A task or a thread that a look had left unfinished could still change old files by a program, netCDF4, h5py or xarray, as the wrappers went with the look. They now stay
+  while such work runs, and its programs are watched. A daemon's real tasks were taken for its old look's while any other was open, and no longer are.
 - `past_reads` wrote zeros to an array's file that had been opened before the look. It is now refused while one is open for writing. They are known by their names, since reading
   the first bytes of each open file would drop SQLite's locks.
 - An h5py dataset or group whose `File` had been dropped went on writing to the private copy. HDF5 is now asked for those as the look ends, and their file is closed.
@@ -145,7 +147,7 @@ Still open:
   Making that folder only when a program tries to change it was tried, and `rm -r stage.zarr` then failed, as it first asks what is there. Making it only if the command names it
   passed the tests, but `mv *.zarr final` failed. Neither does anything for new files.
 - **A daemon thread** that a look has started may be a server for real jobs, and so can change old files afterwards, unless the look made up zeros. So can
-  an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as are the `atexit` functions of packages and of modules that it imports, outside `skerry explain`.
+  an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as is what a late callback does by a program or a C library, as are the `atexit` functions of packages and of modules that it imports, outside `skerry explain`.
   Refusing old files to every daemon was tried. A job that keeps one thread to write its results then hung in its real run, as that thread died of the refusal.
 - **The initialiser of a pool of processes** runs for real, outside `skerry explain`. Giving it a look of its own, as a task has, was tried: the log that it had opened was closed
   as that look ended, and every task failed.

@@ -1407,3 +1407,55 @@ def test_the_command_stops_c_libraries_though_numpy_is_only_on_the_path(
     command = [bare / "bin/python", "-m", "skerry", "explain", "--mesh", "2", script]
     path = os.pathsep.join([str(Path(sk.__file__).parents[1]), *filter(os.path.isabs, sys.path)])
     subprocess.run(command, env={**os.environ, "PYTHONPATH": path}, check=True)
+
+
+LATE_WRITERS = {
+    "shell": lambda: os.system("rm old.nc"),
+    "program": lambda: subprocess.run(["rm", "old.nc"]),
+    "netCDF4": lambda: netCDF4.Dataset("old.nc", "w").close(),
+    "h5py": lambda: h5py.File("old.nc", "w").close(),
+    "xarray": lambda: (2 * DATASET).to_netcdf("old.nc"),
+}
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("way", ["running task", "waiting task", "thread"])
+def test_unfinished_work_changes_no_old_file_by_a_program_or_a_library(mesh, unchanged, look, way):
+    has_ended, waits, tried = threading.Event(), [], []
+
+    def write():
+        has_ended.wait(60)
+        for writer in LATE_WRITERS.values():
+            with contextlib.suppress(sk.PlanError):
+                writer()
+        tried.append(subprocess.check_output(["echo", "harmless"]))
+
+    def job():
+        if way != "thread":
+            return waits.append(pool.submit(write).result)
+        (thread := threading.Thread(target=write)).start()
+        return waits.append(thread.join)
+
+    with ThreadPoolExecutor(1) as pool:
+        if way == "waiting task":
+            pool.submit(has_ended.wait, 60)
+        look(job)
+        has_ended.set()
+        waits[0]()
+    assert tried == [b"harmless\n"] and os.system is system
+
+
+def test_a_daemons_real_tasks_stay_real_while_another_look_is_open(folder):
+    has_ended = threading.Event()
+
+    def serve():
+        has_ended.wait(60)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(Path("old.txt").write_text, "real")
+
+    with sk.Mesh(2, dry_run=True):
+        (thread := threading.Thread(target=serve, daemon=True)).start()
+    with sk.Mesh(2, dry_run=True):
+        has_ended.set()
+        thread.join()
+    assert Path("old.txt").read_text() == "real"

@@ -81,7 +81,12 @@ class Launcher:
                 if not self._idle.acquire(blocking=False):  # `os.system` keeps its thread.
                     self._add_thread()
                 self._starts.put((start, started := Future[Any]()))
-        return started.result() if is_open else start()
+        if is_open or self._files.pretends:
+            return started.result() if is_open else start()
+        try:  # This is work that the look has left unfinished.
+            return (late := Launcher(self._files)).run(start)
+        finally:
+            late.end()
 
     def end(self) -> None:
         if self._pid == os.getpid():

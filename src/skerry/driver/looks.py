@@ -136,7 +136,10 @@ _entered: ContextVar[tuple[Look | None, ...]] = ContextVar("looks", default=())
 _is_errand: ContextVar[bool] = ContextVar("is_errand", default=False)
 _of_process = _from_parent()
 _open: list[Look] = []
-_originals: dict[tuple[Any, str], Any] = {}  # of the methods that are wrapped while any is open
+_errands: list[None] = []  # an item for each thread or task of a look's that is running
+_originals: dict[
+    tuple[Any, str], Any
+] = {}  # of the methods that are wrapped while any of those is there
 _lock = threading.RLock()
 # Called as each look begins, to guard other packages' writers, which need none of our arrays.
 # They are pickled for another process, which may not have imported their modules.
@@ -157,6 +160,11 @@ def _files_here() -> look_files.Files | None:
     if look.is_open or look.owns_files:  # or else an outer look shares them, and may be open
         look.files.pretends = look.is_open
     return look.files
+
+
+def binding() -> Look | None:
+    """As `here`, but for a daemon that its look has left to serve real jobs."""
+    return here() if _files_here() else None
 
 
 def explanation() -> Look | None:
@@ -399,7 +407,7 @@ class _Latecomers:
                 del loader.exec_module
                 loader.exec_module(module)
                 with _lock:
-                    if _open or _of_process:
+                    if _open or _errands or _of_process:
                         _guard_files_and_programs()
 
             loader.exec_module = and_wrap  # type: ignore[method-assign]
@@ -415,18 +423,38 @@ def _finish(look: Look, keeps_files: bool = False) -> None:
         if look in _open:
             _open.remove(look)
         _tell_children()
-        if _Latecomers in sys.meta_path and not (_open or _of_process):
-            sys.meta_path.remove(_Latecomers)
-        while _originals and not (_open or _of_process):
-            (owner, name), original = _originals.popitem()
-            if getattr(vars(owner).get(name), "__wrapped__", None) is original:
-                setattr(owner, name, original)
+        _unwrap_if_idle()
     if look.owns_files:
         look.launcher.end()
         look.files.pretends = False
         if look.kind == "script":  # Nothing will remember them.
             look.files.has_input = False
         look.files.end(keeps_files)
+
+
+def _unwrap_if_idle() -> None:
+    if _open or _errands or _of_process:
+        return
+    if _Latecomers in sys.meta_path:
+        sys.meta_path.remove(_Latecomers)
+    while _originals:
+        (owner, name), original = _originals.popitem()
+        if getattr(vars(owner).get(name), "__wrapped__", None) is original:
+            setattr(owner, name, original)
+
+
+def _errand(run: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """It may outlast its look, and no audit event would then stop a program or a C library."""
+    _errands.append(None)
+    try:
+        with _lock:
+            if not _originals:
+                _guard_files_and_programs()
+        return run(*args, **kwargs)
+    finally:
+        with _lock:
+            _errands.pop()
+            _unwrap_if_idle()
 
 
 def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
@@ -454,7 +482,7 @@ def _start(original: Callable[..., None], thread: threading.Thread) -> None:
     """The library's own threads serve real meshes, and so belong to no look. Nor do the event loops
     that serve a whole process, whose tasks each bring their caller's context."""
     starter = sys._getframe(2).f_globals.get("__name__", "")
-    if (look := here()) and not starter.startswith(("skerry.", "zarr.", "fsspec.")):
+    if (look := binding()) and not starter.startswith(("skerry.", "zarr.", "fsspec.")):
         thread.run = functools.partial(_run_thread, look, thread, thread.run)  # type: ignore[method-assign]
     original(thread)
 
@@ -463,7 +491,7 @@ def _run_thread(look: Look, thread: threading.Thread, run: Callable[[], None]) -
     del thread.run
     _entered.set((look,))
     _is_errand.set(not thread.daemon)
-    run()
+    run() if thread.daemon else _errand(run)
 
 
 def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) -> None:
@@ -514,8 +542,10 @@ def _marking(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
 
 def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
     """The look goes with the task."""
-    if look := here():
-        run = functools.partial(_run, look if _is_of_threads(pool) else look.kind, guards)
+    if look := binding():
+        run = functools.partial(_run, look.kind, guards)
+        if _is_of_threads(pool):
+            run = functools.partial(_errand, _run, look, guards)
         if args:
             args = functools.partial(run, args[0]), *args[1:]
         else:  # `multiprocessing` also takes it by name
@@ -533,7 +563,7 @@ def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: An
 
 def _calling_back(original: Callable[..., None], future: Any, fn: Callable[..., Any]) -> None:
     """The look goes with a callback too. joblib hands out all but its first tasks in one."""
-    original(future, functools.partial(_run, look, [], fn) if (look := here()) else fn)
+    original(future, functools.partial(_run, look, [], fn) if (look := binding()) else fn)
 
 
 def _call_back(look: Look, callback: Callable[..., Any], outcome: Any) -> None:
@@ -545,10 +575,10 @@ def _call_back(look: Look, callback: Callable[..., Any], outcome: Any) -> None:
 
 
 class _ExitFunction(functools.partial[Any]):
-    """`atexit.unregister` finds it by the function that it runs, which follows `_run`'s own two."""
+    """`atexit.unregister` finds it by the function that it runs, which is its last argument."""
 
     def __eq__(self, other: object) -> bool:
-        return bool(self.args[2] == other)
+        return bool(self.args[-1] == other)
 
 
 def _at_exit(original: Callable[..., Any], function: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -558,7 +588,7 @@ def _at_exit(original: Callable[..., Any], function: Any, /, *args: Any, **kwarg
     is_jobs = sys._getframe(2) is look_files.users_frame() and not look_files.is_importing()
     if not (look and look.is_open and is_jobs) or look.kind == "script":  # See `guard_exit`.
         return original(function, *args, **kwargs)
-    original(_ExitFunction(_run, look, [], function), *args, **kwargs)
+    original(_ExitFunction(_errand, _run, look, [], function), *args, **kwargs)
     return function
 
 
@@ -597,7 +627,7 @@ def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **
 
 def _from_server(original: Callable[..., None], handle: Any, process: Any) -> None:
     """A fork server's children get the environment that it started with, and not this one."""
-    if look := here():
+    if look := binding():
         process.run = functools.partial(_run_as_child, look.kind, guards, process.run)
     _starting_workers(original, handle, process)
 

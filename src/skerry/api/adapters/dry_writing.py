@@ -39,8 +39,8 @@ def unless_looking(wrapper: Function) -> Function:
         for x in {x.mesh: x for x in arrays}.values():
             check_write(x)
         look = looks.here()
-        # A thread that a dry run's block has left behind may write NumPy's data.
-        if not (look and (arrays or look.explains or look.is_open or look.is_inherited)):
+        # A daemon that a dry run's block has left behind may write NumPy's data.
+        if not (look and (arrays or look.explains or looks.binding())):
             return wrapper(original, *args, **kwargs)
         if arrays:
             looks.check_is_open(look)
