@@ -16,6 +16,9 @@ hang up on that after 30 s. Across a cut in one direction, the hang-up still arr
 
 A probe that has been hung up on keeps its last verdict, and calls again.
 
+That at first made a false alarm possible. A listener with over 512 callers drops each within a tick, so a probe could keep for good the verdict of its first look,
+which comes before any answer can. A hang-up on a call that was still unanswered at the last look now counts as an answer, as the call must have arrived.
+
 ## Cost
 
 One more connection every 30 s of such a wait.

@@ -3,6 +3,7 @@
 import socket
 import time
 
+from skerry.linux import is_readable
 from skerry.net import watchdog
 from tests.support import network
 
@@ -31,3 +32,17 @@ def test_a_hang_up_from_beyond_a_one_way_cut_is_no_answer():
 
 def test_a_hang_up_is_no_sign_of_a_cut():
     network.run_isolated(answers_after_a_hang_up, False)
+
+
+def test_nor_is_that_of_a_crowded_listener_which_drops_each_caller_before_our_next_look():
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as listener:
+        listener.settimeout(30)
+        with socket.create_connection(listener.getsockname()):  # which fills its queue
+            assert is_readable(listener, 30)
+            probe = watchdog.Probe(listener.getsockname())
+            assert not probe.is_answered()  # as at the first look, on any real network
+            listener.accept()[0].close()
+        for _ in range(3):
+            listener.accept()[0].close()
+            time.sleep(0.1)
+            assert probe.is_answered()

@@ -166,17 +166,19 @@ class Probe:
         error = self._error or self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         answered = error in (0, errno.ECONNREFUSED, errno.ECONNRESET)
         answered = answered and not is_unanswered(self._sock)
-        # A listener drops a silent caller in time. That shows only that it can reach us.
+        # A listener drops a silent caller in time. That shows only that it can reach us,
+        # unless it has also answered our call since the last look.
         (state,) = self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
-        if state != _CLOSE_WAIT:
+        if state != _CLOSE_WAIT or self._was_calling:
             self._was_answered = answered
+        self._was_calling = state == _SYN_SENT
         if error or state == _CLOSE_WAIT:
             self._sock.close()
             self._connect()
         return self._was_answered
 
     def _connect(self) -> None:
-        self._sock = socket.socket()
+        self._sock, self._was_calling = socket.socket(), True
         self._sock.setblocking(False)
         retry_often(self._sock)
         keep_alive(self._sock, on=True)
