@@ -16,6 +16,7 @@ from zarr.codecs import BloscCodec, BytesCodec, GzipCodec
 
 import skerry as sk
 from tests.support.logged_store import LoggedStore
+from tests.support.servers import Server
 
 DATA = np.random.default_rng(5).normal(size=(24, 10, 14)) * 100
 
@@ -458,6 +459,25 @@ def test_so_does_one_that_xarrays_own_layers_read(mesh, tmp_path, units, select)
     with xr.open_dataset(tmp_path / "short.nc") as ds:
         found = select(ds.u).chunk(chunked_array_type="skerry").values
     assert_array_equal(found, select(xr.load_dataset(tmp_path / "full.nc").u).values)
+
+
+@pytest.mark.parametrize("units", ["m", "days since 2000-01-01"])
+def test_an_empty_selection_of_a_transposed_variable_is_empty(mesh, tmp_path, units):
+    values = xr.DataArray(np.ones((3, 4)), dims=("y", "x"), name="u", attrs={"units": units})
+    values.to_netcdf(tmp_path / "u.nc")
+    with xr.open_dataset(tmp_path / "u.nc") as ds:
+        assert ds.u.transpose()[:0].chunk(chunked_array_type="skerry").values.shape == (0, 3)
+
+
+@pytest.mark.parametrize("kind", ["file", "bytes", "remote"])
+def test_netcdf_3_is_read_from_a_file_object(tmp_path, kind):
+    path, packing = tmp_path / "u.nc", {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -9}
+    values = xr.DataArray([[1.5, np.nan], [3, 4]], name="u")
+    values.to_netcdf(path, engine="scipy", encoding={"u": packing})
+    with sk.Mesh(2), path.open("rb") as file:  # whose workers have never opened such a file
+        given = {"file": file, "bytes": path.read_bytes(), "remote": Server().open(str(path))}[kind]
+        ds = xr.open_dataset(given, engine="scipy", chunks={}, chunked_array_type="skerry")
+        assert_array_equal(ds.u.data.to_numpy(), values)
 
 
 def test_a_missing_value_that_is_a_word_masks_nothing_as_in_xarray(mesh, tmp_path):

@@ -282,7 +282,7 @@ def _positions_below(
         return [p[next(sides)] if p.ndim else p[None] for p in chosen]
     if type(layer).__name__ == "LazilyVectorizedIndexedArray":
         return [
-            np.unique(k[np.ix_(*(p if n > 1 else [0] for p, n in zip(read, k.shape)))]) % size
+            np.unique(k[np.ix_(*([0] if n == 1 else p for p, n in zip(read, k.shape)))]) % size
             for size, k in zip(shape, layer.key.tuple, strict=True)
         ]
     keeps_positions = layer.shape == shape and not hasattr(layer, "key")
@@ -291,6 +291,12 @@ def _positions_below(
 
 def innermost(data: Any) -> Any:
     return _layers(data)[-1]
+
+
+def has_been_read_whole(data: Any) -> bool:
+    """SciPy reads all of a file object as it opens it, and workers cannot unpickle its handle."""
+    is_scipys = type(backend := innermost(data)).__name__ == "ScipyArrayWrapper"
+    return is_scipys and _opened_by_xarray(backend) is None
 
 
 def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:

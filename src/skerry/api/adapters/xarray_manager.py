@@ -67,7 +67,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if lazy and dask_client.opens_for_a_client():
             return dask_client.Selection(dask_client.File(data, chunks, kwargs))
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
-        if in_memory:
+        if in_memory or xarray_files.has_been_read_whole(data):
             return sk.asarray(np.asarray(data), device=mesh, placements=placements).rechunk(chunks)
         if not lazy and is_wrapper(type(data)):
             raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
