@@ -28,7 +28,8 @@ Calls that come from the very same lines, and differ only in their data, cannot 
 ## Cost
 
 A call's message has a few more bytes for each frame, and an operand that begins with a zero is searched for
-another value. Two groups of ranks that take turns at two lines, and send data from both, look just like a swap. So do two that take turns at lines with two collectives each, though one line sends only zeros. They are refused, with the remedy of calling from one line.
+another value. Two groups of ranks that take turns at two lines, and send data from both, look just like a swap. They are refused, with the remedy of calling from one line.
+So are [two that take turns at lines with two collectives each](bug-turns-at-two-collectives.md), though one line sends only zeros.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A trend through values near the largest float is NaN
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
@@ -14,13 +14,15 @@ The result is then not finite, so it cannot pass for a trend.
 
 ## Fix
 
-None is in the code. A fixed scale only moves the trouble to values near 1e-305, whose products would lose digits unseen. A scale for each series needs a pass of its own,
-and taking the sums at two scales doubles the maps that every trend holds and sends. Those were weighed, and not written.
+The weights of those two sums are scaled by powers of two, which follow from the number of steps, so that neither sum can pass the largest value.
+The scales cancel in the mean and in the slope. Thirty fits with gaps, of three dtypes and of values from 1e-200 to 1e200, gave the bits that they gave before.
 
 ## Cost
 
-None.
+No pass and no map is added. Products of values under about 1e-296 can now be subnormal. Trends through 1e-305 still agree with NumPy's to nine digits,
+but one through a few such values in a very long series keeps fewer.
 
 ## Tests
 
 tests/api/cases_values.py: `a_trend_through_values_near_the_largest_float_is_finite`.
+tests/api/adapters/test_trends.py: `test_values_may_be_near_the_ends_of_the_range_of_floats`.

@@ -47,7 +47,7 @@ A fourth reader tried them with real s3fs, an HTTP server, and references that K
 | A call at a debugger's breakpoint unbound the stopped function's variables | crash | Yes | [bug-errors-that-never-came](bug-errors-that-never-came.md) |
 | A handler that returns for some errors and raises the rest missed an unread one | wrong | No | The same |
 | The arms of a conditional expression were taken for swapped collectives | promise | Yes | [bug-like-collectives-swapped](bug-like-collectives-swapped.md) |
-| The trend through 1e305 | wrong | No | [bug-trend-overflows](bug-trend-overflows.md), open |
+| The trend through 1e305 | wrong | No | [bug-trend-overflows](bug-trend-overflows.md) |
 
 These held:
 

@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 
@@ -467,10 +467,9 @@ def interp_of_float32_has_xarrays_dtype():
     assert found == sst.interp(x=[0.5, 7.25]).dtype, found
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_trend_through_values_near_the_largest_float_is_finite():
-    """Cause: a split series is fitted by its sums, which overflow."""
+    """The sums by which a split series is fitted must not overflow."""
     values = 1e305 * (1 + np.random.default_rng(0).random((5000, 4)))
     series = xr.DataArray(values, {"time": np.arange(5000)}, ("time", "x"))
     by_time = {"placements": [sk.Shard(0)]}

@@ -22,7 +22,7 @@ import traceback
 from importlib.util import find_spec
 from pathlib import Path
 
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 SLURM = """\
 ClusterName=lab
@@ -202,6 +202,27 @@ def rank_that_swaps_two_like_collectives_is_refused():
     with sk.Mesh(4), contextlib.suppress(sk.MeshError):
         got = np.asarray(sk.local_map(mean, 100 * rows(sk, 8), placements=(sk.Shard(0),)))
         assert (got == 100).all(), f"the mean of hundreds is {got.round(2).tolist()}"
+
+
+@known_bug
+@case("promise", seconds=60)
+def ranks_may_take_turns_at_lines_with_two_collectives_each():
+    """Cause: the two calls with zeros have the same words, and so pass for one."""
+    import numpy as np
+
+    import skerry as sk
+
+    def mean(comm):
+        total, count, zeros = np.full(1, 6.0), np.full(1, 2.0), np.zeros(1)
+        for root in (0, 1):
+            if comm.rank == root:
+                found = comm.all_reduce(total) / comm.all_reduce(count)
+            else:
+                found = comm.all_reduce(zeros) / comm.all_reduce(zeros)
+        return found
+
+    with sk.Mesh(2):
+        assert sk.local_map(mean, placements=(sk.Shard(0),)).to_numpy().tolist() == [3, 3]
 
 
 @case("wrong", seconds=150)

@@ -56,14 +56,18 @@ def fit_with_gaps(design: np.ndarray, x: Array) -> tuple[Array, Array]:
     more = [] if is_even else [rest, rest * (2 * whole + rest)]
     count, sum_w, sum_ww, *others = sums([ones, whole, whole**2, *more], present)
     sum_rest, sum_rest_of_squares = others or (0, 0)
-    sum_x, sum_tx = sums([ones, whole + rest], sk.where(present, x, 0))
+    # Sums of values are scaled so as not to overflow. Powers of two change none of their digits.
+    per_row, per_span = (2.0 ** -int(n).bit_length() for n in (len(whole), 4 * np.ptp(whole)))
+    per_both = per_row * per_span
+    sum_x, sum_tx = sums([ones * per_row, (whole + rest) * per_both], sk.where(present, x, 0))
     # Each series' times are measured from the whole step that is nearest to their mean.
-    near, mean_x = sk.rint(sum_w / count), sum_x / count
+    near, mean_x = sk.rint(sum_w / count), sum_x / (count * per_row)
     sum_t = sum_w - count * near + sum_rest
     sum_tt = (
         sum_ww - near * (2 * sum_w - count * near) + (sum_rest_of_squares - 2 * near * sum_rest)
     )
-    per_step = (sum_tx - near * sum_x - sum_t * mean_x) / (sum_tt - sum_t * sum_t / count)
+    covariance = sum_tx - near * per_span * sum_x - sum_t * per_both * mean_x
+    per_step = covariance / ((sum_tt - sum_t * sum_t / count) * per_both)
     place = (near + sum_t / count) * unit + centre
     # Of the lines through a single value, NumPy gives the one with the smallest coefficients.
     is_single, least = count == 1, mean_x / (place**2 + level**2)

@@ -44,3 +44,13 @@ def test_a_short_record_at_the_end_of_a_long_series_is_fitted_as_well_as_by_nump
     ours = plain.copy(data=sk.asarray(data, device=meshes((3,)), placements=[sk.Shard(0)]))
     slopes = ours.polyfit("time", 1, skipna=True).polyfit_coefficients.sel(degree=1)
     np.testing.assert_allclose(slopes.values, 3, rtol=1e-9)
+
+
+@pytest.mark.parametrize("size", [1e-305, 1e-300, 1e300, 1e305])
+def test_values_may_be_near_the_ends_of_the_range_of_floats(meshes, size):
+    data = size * (1 + np.arange(5000)[:, None] / 5000 + np.random.default_rng(3).random((5000, 3)))
+    data[::3, 1] = data[:-500, 2] = np.nan
+    plain = xr.DataArray(data, {"time": np.arange(5000)}, ("time", "x"))
+    ours = plain.copy(data=sk.asarray(data, device=meshes((3,)), placements=[sk.Shard(0)]))
+    fitted, wanted = (x.polyfit("time", 1, skipna=True).polyfit_coefficients for x in (ours, plain))
+    np.testing.assert_allclose(fitted.values, wanted, rtol=1e-9)
