@@ -30,7 +30,7 @@ def wait_for_end(processes, seconds):
     """`psutil.wait_procs` raises for a process that is being reaped just then."""
     give_up = time.monotonic() + seconds
     for process in processes:
-        with contextlib.suppress(FileNotFoundError, psutil.TimeoutExpired):
+        with contextlib.suppress(OSError, psutil.NoSuchProcess, psutil.TimeoutExpired):
             process.wait(max(0, give_up - time.monotonic()))
 
 
