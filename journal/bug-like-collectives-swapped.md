@@ -22,6 +22,8 @@ infinities. A real swap passes for that only if it too meets all three.
 
 Two such calls on one line, as in `total, count = add(x), add(n)`, at first passed in either order. Each now goes by its own words.
 The two arms of `add(x) if is_red else add(y)` do not, as only one of them runs; ranks that took turns at those were at first refused.
+On Python 3.13, a swap within a line still passed if one call was in a comprehension or came straight after a variable, as in `weight * comm.all_reduce(x)`. Its bytecode has the
+comprehension's loop within the line, and joins two loads in one step. Both are now allowed for.
 
 Calls that come from the very same lines, and differ only in their data, cannot be told apart by any check.
 

@@ -47,9 +47,34 @@ def within_a_line_that_also_chooses(comm):
     return total / count
 
 
+def behind_a_factor(comm):
+    weight, ones, tens = 2, np.ones(1), np.full(1, 10.0)
+    if comm.rank == 2:
+        count, total = comm.all_reduce(ones), weight * comm.all_reduce(tens)
+    else:
+        total, count = weight * comm.all_reduce(tens), comm.all_reduce(ones)
+    return total / count
+
+
+def beside_a_comprehension(comm):
+    add, ones, tens = comm.all_reduce, np.ones(1), np.full(1, 10.0)
+    if comm.rank == 2:
+        count, totals = add(ones), [add(x) for x in [tens]]
+    else:
+        totals, count = [add(x) for x in [tens]], add(ones)
+    return totals[0] / count
+
+
 @pytest.mark.parametrize(
     "function",
-    [in_two_branches, rotated_behind_a_helper, within_a_line, within_a_line_that_also_chooses],
+    [
+        in_two_branches,
+        rotated_behind_a_helper,
+        within_a_line,
+        within_a_line_that_also_chooses,
+        behind_a_factor,
+        beside_a_comprehension,
+    ],
 )
 def test_like_collectives_in_another_order_are_refused(function):
     with sk.Mesh(3), pytest.raises(sk.MeshError, match="the order of their collectives"):

@@ -204,7 +204,7 @@ def _words_if_among_others(code: CodeType, offset: int) -> list[object]:
         return []
     steps = [
         (at.col_offset or 0, at.end_col_offset or 0, step)
-        for step in dis.get_instructions(code)
+        for step in _unfused(code)
         if (at := step.positions) and at.lineno == at.end_lineno == line
     ]
 
@@ -223,12 +223,26 @@ def _words_if_among_others(code: CodeType, offset: int) -> list[object]:
     return own if any(other[:1] == own[:1] for other in beside) else []
 
 
+def _unfused(code: CodeType) -> Iterator[dis.Instruction]:
+    """Python 3.13 joins the load of a name to the step before, and so loses its position."""
+    for step, following in itertools.pairwise(dis.get_instructions(code)):
+        if "_LOAD_FAST" in step.opname:
+            yield step._replace(argval=step.argval[0])
+            yield step._replace(argval=step.argval[1], positions=following.positions)
+        else:
+            yield step
+
+
 def _may_both_run(code: CodeType, first: int, last: int) -> bool:
     """The two calls of `add(x) if is_root else add(zeros)` are one, with a choice of operands."""
+    steps = list(dis.get_instructions(code))
+    # From Python 3.12 a comprehension is a loop within its line, which goes on at the loop's end.
+    loops = ((step.offset, step.argval) for step in steps if step.opname == "FOR_ITER")
+    first = max((end for start, end in loops if start < first < end <= last), default=first)
     return not any(
         step.opname.startswith("RETURN")
         or (step.opname in ("JUMP_FORWARD", "JUMP_BACKWARD") and not first < step.argval <= last)
-        for step in dis.get_instructions(code)
+        for step in steps
         if first < step.offset < last
     )
 
