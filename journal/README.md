@@ -170,11 +170,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md). **Partly fixed.**
-- [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md). **Partly fixed.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
+- [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
@@ -182,6 +181,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
 - [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
+- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md)
+- [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
@@ -205,9 +206,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [Damage to a tile of spill that is still being written gives wrong numbers](bug-damaged-tile-goes-unnoticed.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
+- [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
+- [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md). **Open.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
@@ -217,6 +222,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A chunk that is missing for a moment reads as the fill value](bug-chunk-away-for-a-moment.md)
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
+- [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
@@ -248,7 +254,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Small differences from NumPy and xarray](bug-small-differences.md)
 - [Sparse weights for each depth give NaN everywhere](bug-sparse-weights-made-dense.md)
 - [`x = sin(x)` on damaged spill gives NaN](bug-spill-damaged-beneath-a-buffer.md)
-- [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md)
 - [The spread of a large group of singles is wrong near zero](bug-spread-by-group.md)
 - [A file that was replaced after opening is decoded with the old scale](bug-stale-description.md)
 - [A function runs with other code or settings than the script has](bug-stale-settings.md)
@@ -261,6 +266,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Security
 
 - [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Partly fixed.**
+- [A colleague who is quick can still lead two kinds of NetCDF write to another of my files](bug-netcdf-opened-by-name.md). **Open.**
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bug-endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bug-imports-from-current-folder.md)
 - [Idle connections locked the live page](bug-live-page-locked.md)
@@ -289,6 +295,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A forked child could hang on a lock that another thread had held](bug-fork-inherits-a-held-lock.md)
 - [A function that holds a large table hangs the driver](bug-large-table-hung-the-driver.md)
 - [A one-way cut went unreported for as long as the other worker computed](bug-probe-dropped-by-its-listener.md)
+- [A second order to start was obeyed](bug-second-start.md)
 - [Ctrl-C during `to_netcdf` on a busy machine hangs the script](bug-signal-leaves-netcdf-lock-held.md)
 - [Ctrl-C or a handler's `close()` hangs a later call](bug-signals-left-locks-held.md)
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)
@@ -301,6 +308,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
+- [An index that is damaged in spill while it is being used fails the whole mesh](bug-damaged-index-fails-the-mesh.md)
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
 - [Writes that had worked failed once they went through drafts](bug-drafts-refused-sound-writes.md)
 - [An empty piece under a stencil ended the mesh](bug-empty-piece-under-a-stencil.md)
@@ -316,6 +324,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A very large save could fail on the limits that `disks://` sets for one person](bug-one-persons-limits-fail-a-large-save.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
 - [`to_zarr` of an array and a scalar from one file raises `IndexError`](bug-scalar-beside-an-array.md)
+- [Work on a sound spill disk fails, or passes the limit](bug-shield-failed-sound-work.md)
 - [Before Linux 6.15, a cut that heals in time can still end a job](bug-short-cut-on-an-older-kernel.md)
 - [A short suspension of a Slurm job ends the mesh](bug-short-suspension-ended-the-job.md)
 - [A signal's handler ends the mesh, or Ctrl-C is lost](bug-signal-taken-for-a-fault.md)
@@ -334,6 +343,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
+- [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)

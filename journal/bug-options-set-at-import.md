@@ -24,7 +24,8 @@ thrown away would stop scripts that save a file or warm a cache. Comparing the l
 and counts.
 
 So a function that may call compiled code which we do not know is also tried on made-up data, by the driver and by each worker, and is refused if the results
-differ by more than 1e-4 of the largest, plus 1e-6 (`ops/shipping/samples.py`). The data come at eight scales, from -2,000 to 20,000, and each is compared if it works. A difference is let pass if a file that the function read has changed since. Each try is in a fork that can write no file, run no program and reach no server, and
+differ by more than 1e-4 of the largest, plus 1e-6 (`ops/shipping/samples.py`). The data come at eight scales, from -2,000 to 20,000, and each is compared if it works. A difference is let pass if a file that the function read has changed since. So is one that goes away in any of 20 more tries, within 5 s: a bootstrap's yes or no
+could repeat itself on the driver by chance, and one was refused in 10 runs of 12. Each try is in a fork that can write no file, run no program and reach no server, and
 has 5 s and 1 GiB. Nothing is compared if the function fails there, does not repeat itself in one fork and in another, or magnifies a change in the last bits.
 Nor is it in a dry run, or while another of the script's threads may be computing, since a fork hangs if one is inside OpenBLAS.
 
@@ -32,7 +33,10 @@ That leaves those functions, `local_map` and registered kernels, and a setting t
 cannot be read, and only the driver's process has it, so the driver would have to compute every block. Refusing all unknown compiled code would stop work that is right.
 
 An object that a package makes when first needed is changed on a worker as soon as it has been made. The maker's lines are traced, so that holds even if it goes straight on to use the object.
-It may be kept by a module, a class, another object or a closure. A number that a package's code only ever resets to another constant is a setting, and no longer taken for a flag.
+It may be kept by a module, a class, another object or a closure. A maker is a function that tests or returns it. One that makes it from its arguments counts only if a module or a class hands it out. The change waits for the end of its `if`, or for a `return`.
+At first any function that assigned to it counted, and the change came on the next line. Defaults that were loaded after that line then undid the script's setting, and an object that the
+user's function had set up for itself was given the driver's old values. Both had been right before.
+A number that a package's code only ever resets to another constant is a setting, and no longer taken for a flag.
 
 These rules go by the shape of code, and will miss some. So a function is also tried on made-up data if it reaches a package that is not well known, and any of that package's numbers, strings
 or objects stay behind. A setting in a singleton that a metaclass keeps in a dict is refused in that way, though it ran at 212931b if a module made it. A copy of the object would skip its constructor.
@@ -49,7 +53,9 @@ See [the design](state-not-lines.md). Applying a function that calls Arrow took 
 A slow function can hold its application up for 10 s. Such a function is refused if it is meant to differ on a worker, as by the machine's name.
 That cannot be told from a lost setting, and the message points to `local_map`. The further scales take up to 0.5 s of the processor and one more call in each try.
 With them, applying a function that holds a DataFrame took 0.3 s where it took 0.15, and its first read 0.13 s where it took 0.06. One of a package that is newly tried gains 0.3 to 0.5 s.
-Functions of NumPy, SciPy, gsw and the other known packages are not tried.
+That is paid at each application, so 200 in a loop take some 100 s more. On a busy machine, a fitted model of scikit-learn's went from 0.14 to 0.6 s, a fit by statsmodels from 0.13 to 0.7 s,
+and a compiled Numba function that uses a module's constant, or a dict of a class with its own `__setattr__`, from 0.03 to 0.5 s. A refusal comes up to 5 s later for the further tries.
+Functions of NumPy, SciPy, gsw and xarray alone are not tried.
 
 ## Tests
 

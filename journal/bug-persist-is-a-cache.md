@@ -36,12 +36,16 @@ even if nothing of the object is on the mesh.
 Those files were at first held to 16 GiB, and could not be made where the temporary folder is in memory. They may now take a quarter of
 the free room, up to 1 TiB, or 1 GiB in memory. If that is too little, a mesh with `on_failure="recover"` uses a store that has room for the array only once,
 and failing that `persist` raises `PlanError`, while the file is still there.
+That at first refused an empty array, once the driver's memory had its fill of small ones. And nothing looked for a dead worker or a cancellation while
+so large a copy was checked, or an upload's was written. `tests/driver/recovery/test_kept_arrays.py` has the test for that.
 
 Still open: any other mesh only logs that no copy was kept, and `recover()`, or a cancelled step that had consumed the array, then needs the file.
 With no room for a second copy, the only cure is to refuse. That would end every job on the default settings that persists terabytes only for speed,
 and such jobs run rightly today. A second copy on another
 machine's spill disk would not do, since a recovery ends every worker, and spill ends with its worker.
 Nor would hard links to the source's files: they change the times in our own stamps, and do not outlast a write in place.
+Ctrl-C alone could be covered by keeping each operand until its last reader has finished. But the results have no copy either, so every step of such a job would hold both its operand and its result,
+and jobs that only just fit would spill or be refused. An array that the script still has a name for is not consumed, and outlasts Ctrl-C as it is.
 
 ## Cost
 

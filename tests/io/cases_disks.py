@@ -8,6 +8,7 @@ import fcntl
 import gc
 import itertools
 import os
+import resource
 import signal
 import struct
 import subprocess
@@ -27,7 +28,13 @@ import zarr
 import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.io.formats import errands
-from tests.support.cases import Skipped, case, main
+from skerry.plan.steps import Task
+from skerry.worker import shields
+from skerry.worker.spill import Spill, pages_of
+from skerry.worker.stages.guarding import Guard
+from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the_descriptors
+from tests.support import workloads
+from tests.support.cases import Skipped, case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -662,6 +669,76 @@ def ctrl_c_ends_a_netcdf_write_to_a_frozen_file_system():
             assert float(sk.ones(3).sum()) == 3
             assert (seconds := time.monotonic() - pressed[0]) < 15, f"it took {seconds:.0f} s"
         assert xr.load_dataset("drive/a.nc").equals(holding(1))
+
+
+@case("lost", seconds=60)
+def spill_keeps_what_a_step_has_written_though_no_descriptor_is_free():
+    """A user's function may have taken the last."""
+    (disk := Spill()).open("spill")
+    line = np.ndarray(2**17, float, disk.allocate(2**20))
+    allowed = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with disk.shielding([line]):
+        line[:] = 1
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, allowed[1]))
+    resource.setrlimit(resource.RLIMIT_NOFILE, allowed)
+    assert disk.error is None, disk.error
+    assert line.all()
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_is_noticed_without_a_page_table():
+    """As in some sandboxes. A machine that never overcommits has no shield either."""
+
+    def hide(*_):
+        shields._page_table = lambda _: -1
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        workloads.stop_the_pager(mesh)
+        mesh._program.tell(Task(hide))
+        assert_noticed(mesh, workloads.noise(2**21).persist(), Path.cwd(), "gather")
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_in_place_is_noticed_with_few_descriptors():
+    """The second of two scans writes over the result of the first, which has kept no descriptor."""
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        take_half_of_the_descriptors(mesh)
+        assert_noticed(mesh, workloads.noise(2**21).persist(), Path.cwd(), "scan")
+
+
+@case("wrong", seconds=120)
+def spill_that_is_damaged_between_two_tiles_is_noticed():
+    """The last number that a tile has written changes, while the next has yet to end its run."""
+    damage_the_first_tile(is_within=False)
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_within_a_tile_is_noticed():
+    """The same, after the number is written and before its tile has been added up."""
+    damage_the_first_tile(is_within=True)
+
+
+def damage_the_first_tile(is_within):
+    def arm(*_):
+        def damaging(self, cell, after=Guard.after):
+            if not is_within:
+                after(self, cell)
+            if not is_done:
+                is_done.append(True)
+                os.pwrite(pages_of(cell).descriptor, bytes(8), cell.nbytes - 8)
+            if is_within:
+                after(self, cell)
+
+        is_done, Guard.after = [], damaging
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        x = sk.ones((2000, 1031)).persist()
+        mesh._program.tell(Task(arm))
+        with contextlib.suppress(sk.StoreError):
+            assert (x + 1).persist().to_numpy().min() == 2, "the damage became a value"
 
 
 if __name__ == "__main__":

@@ -5,14 +5,19 @@ C. Each is tried the first time that the work reaches it. The quick cases try a 
 spread, and the long ones try them all.
 """
 
+import asyncio
 import contextlib
 import functools
+import itertools
+import re
 import signal
 import sys
 import threading
 import time
 import traceback
 from concurrent.futures import CancelledError
+from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -234,6 +239,7 @@ def error_of_a_handler_reaches_the_script():
         ("recover", "first_word"),
         ("wait", "users_modules"),
         ("start", "first_word"),
+        ("start", "unless_hung"),
     ]:
         scene.mesh.wait()
         scene.prepare(work)
@@ -253,6 +259,19 @@ def error_of_a_handler_reaches_the_script():
 
 
 @case("promise", seconds=120)
+def error_of_a_handler_is_not_taken_for_a_broken_link_as_a_mesh_closes():
+    def handle(*_):
+        raise TimeIsUp
+
+    def is_sending(frame, _):
+        return frame.f_code.co_qualname == "Channel.send"
+
+    signal.signal(signal.SIGALRM, handle)
+    with sk.Mesh(1) as mesh, pytest.raises(TimeIsUp), signal_at(is_sending, number=signal.SIGALRM):
+        mesh.close()
+
+
+@case("promise", seconds=120)
 def exit_of_a_handler_is_not_lost_in_a_finaliser():
     class Litter:
         def __del__(self):
@@ -267,6 +286,91 @@ def exit_of_a_handler_is_not_lost_in_a_finaliser():
     with sk.Mesh(1), pytest.raises(SystemExit):
         sk.asarray(Argument())
         time.sleep(20)
+
+
+@case("crash", seconds=120)
+def alarm_that_was_lost_in_a_finaliser_is_not_sent_again_once_its_handler_has_gone():
+    """It would end the process."""
+
+    class Litter:
+        def __del__(self):
+            signal.raise_signal(signal.SIGALRM)
+
+    class Argument:
+        def __array__(self, dtype=None, copy=None):
+            Litter()
+            return DATA
+
+    def handle(*_):
+        raise TimeIsUp
+
+    with sk.Mesh(1), mock.patch("skerry.net.signals._PAUSE", 1.0):
+        signal.signal(signal.SIGALRM, handle)
+        with contextlib.suppress(TimeIsUp):
+            sk.asarray(Argument())
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        time.sleep(2)
+
+
+def _at_each_moment_of_wrapping(handler, x):
+    """Yields after each operation in which an alarm has come, as handlers were being changed."""
+
+    def is_moment(frame, _):
+        return frame.f_code.co_filename.endswith("net/signals.py")
+
+    for skip in itertools.count():
+        signal.signal(signal.SIGALRM, handler)
+        with contextlib.suppress(TimeIsUp), signal_at(is_moment, skip, signal.SIGALRM) as struck:
+            x.sum().item()
+        if not struck:
+            return
+        yield
+
+
+@case("promise", seconds=120)
+def handler_that_a_handler_has_set_stays():
+    """A first Ctrl-C often asks for a clean stop, and leaves the second to its default."""
+
+    def step_aside(number, _):
+        signal.signal(number, signal.SIG_IGN)
+
+    with sk.Mesh(1):
+        for _ in _at_each_moment_of_wrapping(step_aside, sk.ones(3)):
+            assert signal.getsignal(signal.SIGALRM) is signal.SIG_IGN
+            ignored = re.search(r"SigIgn:\s*(\w+)", Path("/proc/self/status").read_text())[1]
+            assert int(ignored, 16) >> (signal.SIGALRM - 1) & 1
+
+
+@case("crash", seconds=120)
+def wrappers_of_a_handler_that_raises_do_not_pile_up():
+    """After some thousands of alarms, it could no longer be called."""
+
+    def handle(*_):
+        raise TimeIsUp
+
+    with sk.Mesh(1):
+        for _ in _at_each_moment_of_wrapping(handle, x := sk.ones(3)):
+            x + 1
+            assert signal.getsignal(signal.SIGALRM) is handle
+            assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+
+
+@case("promise", seconds=120)
+def asyncio_hears_once_of_a_signal_that_was_held_back():
+    """Many a program takes a second one for an order to stop at once."""
+
+    async def work():
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, heard.append, True)
+        with sk.Mesh(1), signal_at(is_sending, number=signal.SIGTERM):
+            assert sk.ones(3).sum().item() == 3
+        await asyncio.sleep(0.5)
+
+    def is_sending(frame, _):
+        return frame.f_code.co_qualname == "Program._send"
+
+    heard = []
+    asyncio.run(work())
+    assert heard == [True]
 
 
 @case("hang", seconds=7200, long=True)

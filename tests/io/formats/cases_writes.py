@@ -58,10 +58,9 @@ def the_old_file_comes_back_if_a_dask_clients_part_of_a_template_fails():
     assert xr.load_dataset("ocean.nc").equals(old), "the old file has gone"
 
 
-@known_bug
 @case("promise", seconds=60)
 def ctrl_c_stops_a_netcdf_write_between_numpy_variables():
-    """Cause: xarray writes them one after another on our thread, and calls nothing of ours."""
+    """xarray writes them one after another, on a thread where no signal lands."""
     wrapper, written = xr.backends.netCDF4_.NetCDF4ArrayWrapper, []
     put = wrapper.__setitem__
 
@@ -78,6 +77,19 @@ def ctrl_c_stops_a_netcdf_write_between_numpy_variables():
         with contextlib.suppress(KeyboardInterrupt):
             whole.to_netcdf("ocean.nc", engine="netcdf4")
     assert len(written) == 1, f"it went on to write {written[1:]}"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_template():
+    """Cause: xarray's own writer empties the file and writes in it, which keeps its inode."""
+    options = {"engine": "netcdf4", "format": "NETCDF3_64BIT"}
+    with sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False, **options)
+        dataset(sst=np.zeros((4, 5))).to_netcdf("ocean.nc", **options)
+        with contextlib.suppress(sk.StoreError):
+            later.compute()
+    assert (xr.load_dataset("ocean.nc").sst == 0).all(), "the later write is lost"
 
 
 @known_bug

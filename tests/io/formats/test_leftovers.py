@@ -1,12 +1,18 @@
 """What is left of a write that went wrong, such as a worker or a template, does no harm later."""
 
+# ruff: noqa: F811
+
 import contextlib
+import json
 import os
+import secrets
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import threading
+from pathlib import Path
 
 import dask.array
 import netCDF4
@@ -18,7 +24,8 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.driver.data import sinks
-from skerry.io.formats import folders, trees
+from skerry.io.formats import folders, identity, trees
+from tests.io.formats import sweep
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
@@ -85,6 +92,24 @@ def test_a_new_template_is_synced_once_it_is_filled(mesh, tmp_path, monkeypatch)
 def test_a_new_template_that_has_been_replaced_is_not_said_to_be_filled(mesh, tmp_path):
     later = ours(OLD).to_netcdf(path := tmp_path / "new.nc", compute=False)
     ours(-OLD).to_netcdf(path)
+    with pytest.raises(sk.StoreError, match="has been replaced"):
+        later.compute()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(-OLD))
+
+
+def test_a_file_is_not_taken_for_the_template_whose_number_it_has_been_given(mesh, tmp_path):
+    """xarray closes a template under a Dask `Client`, or when it has many files open."""
+    dataset(OLD).to_netcdf(other := tmp_path / "other.nc")
+    later = ours(OLD).to_netcdf(path := tmp_path / "new.nc", compute=False)
+    with xr.set_options(file_cache_maxsize=1):
+        xr.load_dataset(other)
+    number = path.stat().st_ino
+    path.unlink()
+    for k in range(100):  # the file system gives out the lowest that is free
+        (fresh := tmp_path / str(k)).touch()
+        if fresh.stat().st_ino == number:
+            break
+    dataset(-OLD).to_netcdf(fresh.rename(path))
     with pytest.raises(sk.StoreError, match="has been replaced"):
         later.compute()
     xr.testing.assert_identical(xr.load_dataset(path), dataset(-OLD))
@@ -168,12 +193,89 @@ def test_a_delayed_write_does_not_fill_a_store_for_other_dates(mesh, anywhere, o
 
 
 @pytest.mark.parametrize("other", [ours, dataset])
-def test_a_delayed_write_does_not_fill_a_new_folder_with_the_same_dates(mesh, tmp_path, other):
-    later = ours(OLD + 20).to_zarr(target := tmp_path / "out", mode="w", compute=False)
+@pytest.mark.parametrize("how", [{"mode": "w"}, {"region": {"time": slice(0, 5)}}])
+def test_a_delayed_write_does_not_fill_a_new_store_with_the_same_dates(mesh, anywhere, other, how):
+    later = ours(OLD + 20).to_zarr(target := archive(anywhere), compute=False, **how)
     other(OLD + 21).to_zarr(target, mode="w", **CHUNKS)
     with pytest.raises(sk.StoreError, match="replaced the template"):
         later.compute()
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
+
+
+def test_a_delayed_write_does_not_fill_a_store_whose_replacement_was_under_way(
+    mesh, objects, monkeypatch
+):
+    """That has listed what to delete before our drafts were begun, so they are still there."""
+    later = ours(OLD + 20).to_zarr(objects, mode="w", compute=False)
+    tree, write = trees.tree_of(objects), sinks.write
+    old = [key for key in tree.keys("") if "skerry" in key]
+
+    def replace_and_write(*jobs):
+        tree.delete("", old)
+        zarr.open_array(objects, path="sst")[...] = OLD + 21
+        return write(*jobs)
+
+    monkeypatch.setattr(sinks, "write", replace_and_write)
+    with pytest.raises(sk.StoreError, match="replaced the template"):
+        later.compute()
+    assert_array_equal(zarr.open_array(objects, path="sst")[...], OLD + 21)
+
+
+def test_a_delayed_write_does_not_fill_a_new_folder_with_the_old_ones_number(
+    mesh, tmp_path, monkeypatch
+):
+    """To empty a folder is the sure way to have that."""
+    monkeypatch.setattr(identity, "_FS_IOC_GETVERSION", 0)  # as on NFS, there are no generations
+    later = ours(OLD + 20).to_zarr(target := tmp_path / "out", mode="w", compute=False)
+    for inner in filter(Path.is_dir, list(target.glob("s*/*"))):
+        shutil.rmtree(inner)
+    dataset(OLD + 21).to_zarr(target, mode="r+")
+    with pytest.raises(sk.StoreError, match="replaced the template"):
+        later.compute()
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD + 21))
+
+
+def test_the_marks_of_a_template_go_once_it_is_filled(mesh, anywhere, monkeypatch):
+    monkeypatch.setattr(identity, "_FS_IOC_GETVERSION", 0)
+    later = ours(OLD).to_zarr(anywhere, mode="w", compute=False)
+    tree = trees.tree_of(zarr.open_group(anywhere).store)
+    assert any(map(trees.is_ours, tree.names("sst")))
+    for _ in range(2):
+        later.compute()
+        assert not any(map(trees.is_ours, tree.names("sst") + tree.names("salt")))
+    xr.testing.assert_identical(xr.open_zarr(anywhere, chunks=None), dataset(OLD))
+
+
+def test_the_marks_of_a_template_go_when_its_script_ends(s3):
+    script = (
+        "import sys, json, skerry as sk\n"
+        "from tests.io.formats import sweep\n"
+        "from skerry.io.formats import identity\n"
+        "identity._AT_EXIT = 60\n"
+        "with sk.Mesh(1):\n"
+        "    store = sweep.store_at('s3', sys.argv[1], json.loads(sys.argv[2]))\n"
+        "    sweep.template(sk, store)\n"
+        "assert any('skerry' in key for key in sweep.trees.tree_of(store).keys(''))\n"
+    )
+    command = [sys.executable, "-c", script, path := secrets.token_hex(4), json.dumps(s3)]
+    subprocess.run(command, cwd=Path(__file__).parents[3], check=True)
+    keys = trees.tree_of(sweep.store_at("s3", path, s3)).keys("")
+    assert "sst/zarr.json" in keys and not [key for key in keys if "skerry" in key]
+
+
+@pytest.mark.parametrize("is_fused", [False, True])
+@pytest.mark.parametrize("options", [{}, {"callbacks": []}])
+def test_a_delayed_write_is_made_where_a_signal_can_stop_it(
+    mesh, tmp_path, monkeypatch, is_fused, options
+):
+    later, write, threads = ours(OLD).to_zarr(tmp_path / "out", compute=False), sinks.write, []
+    monkeypatch.setattr(
+        sinks, "write", lambda *jobs: threads.append(threading.get_ident()) or write(*jobs)
+    )
+    with dask.config.set({"optimization.fuse.delayed": is_fused}):
+        later.compute(**options)
+    assert threads == [threading.get_ident()]
+    xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), dataset(OLD))
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -196,6 +298,20 @@ def test_a_temporary_file_that_is_still_open_shows_what_was_written(mesh, tmp_pa
         (tmp_path / "second.nc").write_bytes(file.read())
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "first.nc"), dataset(OLD)[["sst"]])
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "second.nc"), dataset(OLD))
+
+
+def test_a_temporary_file_that_has_been_closed_leaves_its_number_alone(mesh, tmp_path, monkeypatch):
+    """As when a write is given up as it publishes, and finishes at the thaw."""
+    (holder, path), replace = tempfile.mkstemp(".nc", dir=tmp_path), os.replace
+    with folders.closing(holder), open(tmp_path / "log", "wb") as log:
+
+        def reuse_and_replace(*arguments, **options):
+            os.dup2(log.fileno(), holder)
+            replace(*arguments, **options)
+
+        monkeypatch.setattr(os, "replace", reuse_and_replace)
+        ours(OLD).to_netcdf(path)
+        assert os.path.sameopenfile(holder, log.fileno())
 
 
 @pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT"])

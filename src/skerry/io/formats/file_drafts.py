@@ -80,8 +80,8 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
             folders.check_claims()
             holders = _held_by_tempfile(final)
             os.replace(own, name, src_dir_fd=folder, dst_dir_fd=parent)
-            for holder in holders:
-                _reopen(holder, parent, name, new)
+            for holder, held in holders.items():
+                _reopen(holder, held, parent, name, new)
         with contextlib.suppress(PermissionError):  # a folder that we may write in, but not list
             folders.sync_path(".", parent)
 
@@ -107,14 +107,16 @@ class Template:
             self._keep_old_file(_closed_folder(self._kept, self._parent, aside), copy)
 
     def _keep_old_file(self, folder: int, copy: bool) -> None:
-        self._folder = folder
+        self._folder, parent, name = folder, self._parent, self._name
         try:
-            os.link(self._name, self._name, src_dir_fd=self._parent, dst_dir_fd=folder)
+            os.link(name, name, src_dir_fd=parent, dst_dir_fd=folder, follow_symlinks=False)
         except OSError:  # some file systems have no links, or allow none to another person's file
-            kept = shutil.copyfile(self._final, folders.path_of(folder, self._name))
-            with closing(os.open(kept, os.O_RDONLY)) as file:
-                _copy_permissions(self._parent, self._name, file)
-                folders.sync(file)
+            flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+            with closing(os.open(name, flags, dir_fd=parent)) as old:
+                kept = shutil.copyfile(f"/proc/self/fd/{old}", folders.path_of(folder, name))
+                with closing(os.open(kept, os.O_RDONLY)) as file:
+                    _make_like(old, file)
+                    folders.sync(file)
         folders.sync(folder)
         try:
             with draft_of_file(self._final, copy) as draft:  # so that the two are different files
@@ -129,8 +131,12 @@ class Template:
         return self._release.alive
 
     def note_version(self) -> None:
+        """It holds the file, or a new one could be given its inode's number."""
         if self.is_unfilled:
-            self._version = _version(self._parent, self._name)
+            before, self._version = self._version, _version(self._parent, self._name)
+            if self._version and not before:
+                held = os.open(self._name, os.O_PATH | os.O_NOFOLLOW, dir_fd=self._parent)
+                self._kept.enter_context(closing(held))
 
     def _is_untouched(self) -> bool:
         return self.is_unfilled and _version(self._parent, self._name) == self._version
@@ -250,20 +256,21 @@ def _is_tempfiles(descriptor: str) -> bool:
     return False
 
 
-def _held_by_tempfile(final: str) -> list[int]:
+def _held_by_tempfile(final: str) -> dict[int, os.stat_result]:
     """This process's descriptors of that kind. Such a file is private, so few need the search."""
     with contextlib.suppress(OSError):
-        if stat.S_IMODE(os.stat(final).st_mode) == 0o600:
+        if stat.S_IMODE((held := os.stat(final)).st_mode) == 0o600:
             found = filter(_is_tempfiles, _writers_in("self", final))
-            return [int(os.path.basename(descriptor)) for descriptor in found]
-    return []
+            return {int(os.path.basename(descriptor)): held for descriptor in found}
+    return {}
 
 
-def _reopen(holder: int, parent: int, name: str, new: int) -> None:
-    """Or the script would read the empty file that has been replaced, and perhaps upload that."""
+def _reopen(holder: int, held: os.stat_result, parent: int, name: str, new: int) -> None:
+    """Or the script would read the empty file that has been replaced, and perhaps upload that.
+    If it has closed that meanwhile, the number may be another file's."""
     flags = os.O_RDWR | os.O_NOFOLLOW
     with contextlib.suppress(OSError), closing(os.open(name, flags, dir_fd=parent)) as file:
-        if os.path.sameopenfile(file, new):
+        if os.path.sameopenfile(file, new) and os.path.samestat(os.fstat(holder), held):
             os.lseek(file, os.lseek(holder, 0, os.SEEK_CUR), os.SEEK_SET)
             os.dup2(file, holder, inheritable=False)
 
@@ -335,6 +342,9 @@ def _closed_folder(stack: contextlib.ExitStack, parent: int, name: str) -> int:
     stack.callback(remove)
     flags = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
     folder = stack.enter_context(closing(os.open(name, flags, dir_fd=parent)))
+    with contextlib.suppress(OSError):  # a colleague may have put an open one of ours in its place
+        if (mode := stat.S_IMODE(os.fstat(folder).st_mode)) & 0o077:
+            os.fchmod(folder, mode & ~0o077)
     # A file system may give our files another owner, so one of them is the yardstick.
     with closing(os.open(name, os.O_CREAT | os.O_EXCL, dir_fd=folder)) as file:
         is_ours = os.fstat(file).st_uid == os.fstat(folder).st_uid

@@ -35,6 +35,7 @@ class _Writes(NamedTuple):
     returned: frozenset[str]  # and those that it hands to its caller
     given: frozenset[str]  # those that it assigns an argument to
     emptied: frozenset[str]  # and those that it clears, or sets to None
+    tested: frozenset[str]  # and those that it tests before it writes to them
     is_setter: bool
     is_guarded: bool  # It is no setter, and tests one of `names` first.
     is_keyed: bool  # It assigns an argument to one, and something else to another.
@@ -123,10 +124,13 @@ def changes_globals(function: FunctionType) -> bool:
 
 
 def makers_of(holder: Any, name: str) -> list[FunctionType]:
-    """The functions of a module, a class or an object that fill one of its attributes, or that
-    hand it out and call a function that fills it. A function makes what is in its own closure."""
+    """The functions of a module, a class or an object that test one of its attributes or hand it
+    out, and fill it or call a function that does. A function makes what is in its own closure.
+    What is filled from arguments, as by `setup(grid)`, may be another object than the driver's. It
+    counts only if a module or a class hands it out."""
     if type(holder) is FunctionType:
-        return [holder] if name in holder.__code__.co_freevars else []
+        is_its_own = name in holder.__code__.co_freevars
+        return [holder] if is_its_own and not _fills_from_a_local(holder.__code__, name) else []
     if isinstance(holder, ModuleType):
         own = list(functions_in(holder.__name__))
     else:
@@ -135,13 +139,29 @@ def makers_of(holder: Any, name: str) -> list[FunctionType]:
         getters = [x.fget for x in attributes if type(x) is property] + [cls.__new__]
         own = [*functions_among(attributes), *(x for x in getters if type(x) is FunctionType)]
     users = {x: _writes_of(x.__code__) for x in own if name in x.__code__.co_names}
-    fillers = {x.__name__ for x, writes in users.items() if name in writes.names}
-    return [
-        x
-        for x, writes in users.items()
-        if name in writes.names - writes.emptied
-        or (name in writes.returned and not fillers.isdisjoint(x.__code__.co_names))
-    ]
+    fillers = [x for x, writes in users.items() if name in writes.names]
+    plain = [x for x in fillers if not _fills_from_a_local(x.__code__, name)]
+
+    def is_maker(function: FunctionType, writes: _Writes) -> bool:
+        is_getter = name in writes.returned and isinstance(holder, ModuleType | type)
+        names = function.__code__.co_names
+        fills = any(x is function or x.__name__ in names for x in (fillers if is_getter else plain))
+        return fills and name in writes.returned | writes.tested
+
+    return [x for x, writes in users.items() if is_maker(x, writes)]
+
+
+def _fills_from_a_local(code: CodeType, name: str) -> bool:
+    loaded: list[Any] = []  # since the last statement or test
+    for step in dis.get_instructions(code):
+        owner = loaded[-1:] if step.opname == "STORE_ATTR" else []
+        if step.opname.startswith("STORE") and step.argval == name and {*loaded} - {*owner}:
+            return True
+        if step.opname.startswith("LOAD_FAST"):
+            loaded += [step.argval] if type(step.argval) is str else step.argval
+        elif step.opname.startswith(("STORE", "POP", "RETURN")):
+            loaded.clear()
+    return False
 
 
 def emptied_with(module: str, changed: Collection[str]) -> set[str]:
@@ -246,4 +266,4 @@ def _writes_of(code: CodeType) -> _Writes:
     is_setter = _is_setter(code.co_name, returns, bool(given), is_keyed)
     is_guarded = not is_setter and not tested.isdisjoint(names)
     sets = frozenset(names), frozenset(returned), frozenset(given), frozenset(emptied)
-    return _Writes(*sets, is_setter, is_guarded, is_keyed)
+    return _Writes(*sets, frozenset(tested), is_setter, is_guarded, is_keyed)
