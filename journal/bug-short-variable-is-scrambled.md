@@ -20,6 +20,7 @@ Dates, and a variable that was selected from or transposed before it was chunked
 through a copy of those, with the same reader at the bottom. What xarray has loaded before it calls us is its own.
 
 An empty selection of transposed dates raised, as we worked out which parts of the file to check. It is now empty.
+Names that are stored as characters, and were picked point by point before chunking, raised since we began to watch them. A read by slices now stays one.
 A `missing_value` that is a word, such as "none", raised. It now masks nothing, as in xarray.
 
 ## Cost
@@ -30,4 +31,5 @@ A variable with two unlimited dimensions takes a read for each step along the fi
 ## Tests
 
 tests/io/formats/test_files.py: `test_a_variable_that_ends_before_its_unlimited_dimension_keeps_its_rows`, `test_so_does_one_that_xarrays_own_layers_read`,
+`test_names_in_characters_may_be_picked_point_by_point_before_chunking`,
 `test_an_empty_selection_of_a_transposed_variable_is_empty`, `test_a_missing_value_that_is_a_word_masks_nothing_as_in_xarray`.

@@ -58,3 +58,28 @@ These held:
 
 `np.errstate(all="raise")` breaks no promise: docs/accuracy.md said at 212931b that it has no effect on the workers, and issue 41 asks only that a function's own `np.seterr` costs no mesh.
 The changed test of the guard is as strict as before, but for the one assertion that was the bug.
+
+## A last reading
+
+A fifth reader tried those fixes in turn, and the fix to probes. No data was lost.
+
+| What | Kind | New? | Where it is told |
+|---|---|---|---|
+| On Python 3.13, collectives could still be swapped within some lines | wrong | No | [bug-like-collectives-swapped](bug-like-collectives-swapped.md) |
+| A crowded listener could pass for a cut link | promise | Yes | [bug-probe-dropped-by-its-listener](bug-probe-dropped-by-its-listener.md) |
+| Names that were picked point by point, and an empty selection of transposed dates, raised | crash | The first, at least | [bug-short-variable-is-scrambled](bug-short-variable-is-scrambled.md) |
+| NetCDF 3 could not be read from a file object | crash | No | [bug-netcdf3-file-object](bug-netcdf3-file-object.md) |
+| Turns at lines with two collectives each are refused | promise | Yes | [bug-turns-at-two-collectives](bug-turns-at-two-collectives.md), open |
+
+These held:
+
+- About 9,500 random selections through `_Unscrambled`, and 6,000 through a mesh, against xarray: packed, unsigned, boolean, big-endian, enumerated and complex variables,
+  dates, characters and strings, in groups, with none to two unlimited dimensions, and cached or changed in memory. A variable of ragged arrays raises.
+  An empty slice with a negative step, of names or dates that stay on the driver, goes wrong as it does for any of xarray's lazy variables.
+- `_packing_in_hand` compares only dtypes and Python's own numbers and strings, which print alike in every process.
+- A wait of 78 s for a rank that computed raised no alarm. Cuts at 28 s and at 33 s, either side of the listener's hang-up, were each reported 17 s later.
+  No other caller stays silent within a handshake, and in each the listener speaks last, so one that is dropped calls again.
+
+The new assertion of `test_a_damaged_message_is_never_believed` is stricter than the old, but for a whole copy of a message: it also looks at what was heard.
+Without the body's checksum it failed in 5,254 of 20,000 trials, and with it in none. `wait_for_end` let through the `NoSuchProcess` into which psutil turns the error
+once the process has gone, and now does not.

@@ -165,6 +165,9 @@ def is_unanswered(sock: socket.socket) -> bool:
 class Probe:
     """A connection that carries nothing, to learn whether a machine can still be reached."""
 
+    _error: int
+    _was_calling: bool  # at the last look, or since
+
     def __init__(self, address: tuple[str, int]) -> None:
         self._address, self._was_answered = address, True
         self._connect()

@@ -469,6 +469,15 @@ def test_an_empty_selection_of_a_transposed_variable_is_empty(mesh, tmp_path, un
         assert ds.u.transpose()[:0].chunk(chunked_array_type="skerry").values.shape == (0, 3)
 
 
+def test_names_in_characters_may_be_picked_point_by_point_before_chunking(mesh, tmp_path):
+    names = xr.DataArray(np.array([[b"TEMP", b"PSAL"], [b"DOXY", b"PRES"]]), name="names")
+    names.to_netcdf(tmp_path / "argo.nc", format="NETCDF3_64BIT")
+    with xr.open_dataset(tmp_path / "argo.nc") as ds:
+        picked = ds.isel(dim_0=xr.Variable("p", [1, 0]), dim_1=xr.Variable("p", [0, 1]))
+        found = picked.chunk(chunked_array_type="skerry").names.values
+    assert found.tolist() == [b"DOXY", b"PSAL"]
+
+
 @pytest.mark.parametrize("kind", ["file", "bytes", "remote"])
 def test_netcdf_3_is_read_from_a_file_object(tmp_path, kind):
     path, packing = tmp_path / "u.nc", {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -9}

@@ -246,7 +246,11 @@ class OnDriver(BackendArray):
             if self._untried:
                 self._untried.rehearse()
                 self._untried = None
-            return np.asarray(_unscrambled(self._file.array)[key])
+            lazy = _unscrambled(self._file.array)
+            # xarray cannot give an outer index to characters that were picked point by point.
+            if not any(isinstance(side, np.ndarray) for side in key):
+                lazy = type(lazy)(lazy.array, indexing.BasicIndexer)
+            return np.asarray(lazy[key])
         finally:
             self._file.verify(positions)
 
