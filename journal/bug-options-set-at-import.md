@@ -33,7 +33,7 @@ That leaves those functions, `local_map` and registered kernels, and a setting t
 cannot be read, and only the driver's process has it, so the driver would have to compute every block. Refusing all unknown compiled code would stop work that is right.
 
 An object that a package makes when first needed is changed on a worker as soon as it has been made. The maker's lines are traced, so that holds even if it goes straight on to use the object.
-It may be kept by a module, a class, another object or a closure. A maker is a function that tests or returns it. One that makes it from its arguments counts only if a module or a class hands it out. The change waits for the end of its `if`, or for a `return`.
+It may be kept by a module, a class, another object or a closure. A maker is a function that tests or returns it. One that makes it from its arguments counts only if a module or a class hands it out. A function that has arguments is taken to do so if it assigns from any local variable, so the setting of a singleton behind `get(*args)` may be refused as the metaclass's below is. The change waits for the end of its `if`, or for a `return`.
 At first any function that assigned to it counted, and the change came on the next line. Defaults that were loaded after that line then undid the script's setting, and an object that the
 user's function had set up for itself was given the driver's old values. Both had been right before.
 A number that a package's code only ever resets to another constant is a setting, and no longer taken for a flag.

@@ -123,6 +123,10 @@ MISSING = float("nan")
 FLAGS = [MISSING, 1.0]
 def f(a): return a * (1 + (MISSING in FLAGS))
 """,
+    "NaNs that are not one another": """
+MISSING, FLAGS = float("nan"), [float("nan"), -float("nan")]
+def f(a): return a * (1 + (MISSING in FLAGS) + 2 * len({*FLAGS})) + np.copysign(1, FLAGS[1])
+""",
     "a word": """
 import sys
 MODE, MADE = "linear", "".join(["line", "ar"])
@@ -142,6 +146,10 @@ def grid(): return np.arange(120.0).reshape(4, 5, 6)
 parts = grid()[0].T[::2], grid()[1:].transpose(2, 0, 1), grid().T[:, ::-2, None, 0]
 def f(a): return a + sum(x.ravel(order)[:4] for x in parts for order in "KAC")
 """,
+    "order of a flipped array": """
+flipped = np.arange(24.0).reshape(4, 6).T[::-1]
+def f(a): return a + sum(flipped.ravel(order)[:4] for order in "KAC")
+""",
     "a broadcast grid": """
 x, y = np.meshgrid(np.arange(4.0), np.arange(3.0), copy=False)
 row = x[0]
@@ -157,6 +165,14 @@ class NoGrid(FileNotFoundError):
     def __init__(self, name): super().__init__(2, "no grid", f"{name}.nc")
 errors = TooDeep(3), NoGrid("a")
 def f(a): return a * len(f"{errors[0]} {errors[1]}") + errors[0].depth + errors[1].errno
+""",
+    "the number of an error": """
+class Failed(OSError):
+    def __init__(self, number):
+        super().__init__(number)
+        self.errno = number
+error = Failed(5)
+def f(a): return a * error.errno
 """,
     "items as attributes": """
 class Options(dict):

@@ -12,6 +12,8 @@ import socket
 import subprocess
 import sys
 import textwrap
+import time
+import timeit
 import warnings
 
 import numpy as np
@@ -19,7 +21,7 @@ import pytest
 
 import skerry as sk
 from skerry.linux import is_readable
-from skerry.ops.shipping import surroundings
+from skerry.ops.shipping import pickling, surroundings
 
 
 @pytest.fixture
@@ -655,6 +657,18 @@ def test_a_function_that_a_module_has_made_by_exec_is_sent(mesh, module, factor)
     twice = physics.twice
     assert mapped(lambda a: twice(a) * physics.factor()) == 4
     physics.source.close()
+
+
+@pytest.mark.measured
+def test_a_list_of_nans_is_sent_nearly_as_fast_as_one_of_numbers():
+    """Each NaN stays an object of its own, which takes four times as long. It once took thirty."""
+
+    def seconds(value):
+        held = np.full(200_000, value).tolist()
+        timer = timeit.Timer(lambda: pickling.dumps(lambda: held), timer=time.thread_time)
+        return min(timer.repeat(5, 1))
+
+    assert seconds(np.nan) < 12 * seconds(1.0)
 
 
 def test_options_are_set_as_a_worker_first_imports_their_package():

@@ -213,6 +213,8 @@ def test_what_the_script_changes_in_a_package_takes_effect(mesh, module, way):  
         "  return s._o\n_d = D()\ndef get(): return _d.o",
         "_o = None\ndef get():\n global _o\n if _o: return _o\n _o = C()\n"
         " vars(_o).update(n=1)\n return _o",
+        "class D:\n def __init__(s): s._o = None\n def get(s):\n  if s._o is None:\n   o = C()\n"
+        "   s._o = o\n  return s._o\n_d = D()\ndef get(): return _d.get()",
     ],
 )
 def test_an_object_that_no_worker_has_made_yet_is_changed_once_it_is(mesh, module, text):  # noqa: F811

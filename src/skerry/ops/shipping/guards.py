@@ -7,6 +7,7 @@ it would skip a set-up that it has never done, or take an old table for a new on
 import contextlib
 import dis
 import functools
+import inspect
 import itertools
 import os
 import re
@@ -152,10 +153,15 @@ def makers_of(holder: Any, name: str) -> list[FunctionType]:
 
 
 def _fills_from_a_local(code: CodeType, name: str) -> bool:
+    """Only a function with arguments counts, apart from the object whose attribute it fills."""
+    count = code.co_argcount + code.co_kwonlyargcount
+    count += (code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
+    arguments = {*code.co_varnames[:count]}
     loaded: list[Any] = []  # since the last statement or test
     for step in dis.get_instructions(code):
         owner = loaded[-1:] if step.opname == "STORE_ATTR" else []
-        if step.opname.startswith("STORE") and step.argval == name and {*loaded} - {*owner}:
+        is_filled = step.opname.startswith("STORE") and step.argval == name
+        if is_filled and {*loaded} - {*owner} and arguments - {*owner}:
             return True
         if step.opname.startswith("LOAD_FAST"):
             loaded += [step.argval] if type(step.argval) is str else step.argval

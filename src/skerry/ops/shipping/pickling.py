@@ -76,6 +76,7 @@ _ABSTRACT = [
     x for y in (numbers, collections.abc) for x in vars(y).values() if type(x) is abc.ABCMeta
 ]
 _BASICS = ("__file__", "__package__", "__version__", "__all__")  # Every stand-in has these.
+_OF_OS_ERRORS = "errno", "strerror", "filename"  # They are in no instance's dict.
 _MACHINERY = {"__builtins__", "__loader__", "__spec__", "__path__"}
 # These only spare a function a refusal. Whatever else imports a module is met by `importing`.
 _IMPORTING = {"import_module", "__import__", "modules", "resolve_name", "locate"}
@@ -191,7 +192,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._residents: dict[int, _Resident] = {}
         self._tables: dict[int, dict[Any, Any]] = {}  # whose keys may be the `id`s of objects
         self._namespaces: dict[int, _Namespace] = {}
-        self._nans: dict[int, tuple[float, _Call]] = {}
+        self._nans: dict[int, tuple[float, bytes]] = {}
         self._sets: dict[int, tuple[Any, _Call]] = {}
         self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
@@ -314,7 +315,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if resident := self._residents.get(id(obj)):
             return resident.found
         if type(obj) is float and math.isnan(obj):  # A list or a dict finds it only by identity.
-            own = obj, _Call(_float_of, struct.pack("<d", obj))
+            own = obj, struct.pack("<d", obj)  # A `_Call` for each would take ten times as long.
             return _NANS.get(id(obj)) or self._nans.setdefault(id(obj), own)[1]
         if type(obj) is str:  # A worker interns it too, so that it `is` the same word in any code.
             return obj if obj.isidentifier() and sys.intern(obj) is obj else None
@@ -706,7 +707,8 @@ def _reduced_error(error: BaseException) -> Any:
     if is_plain and type(kind.__init__) is FunctionType and not hasattr(kind, "__slots__"):
         with contextlib.suppress(Exception):
             _, arguments, *state = kind.__reduce__(error)
-            if _error(kind, base, arguments).args == error.args:
+            fields = operator.attrgetter("args", *_OF_OS_ERRORS * issubclass(kind, OSError))
+            if fields(_error(kind, base, arguments)) == fields(error):
                 return _error, (kind, base, arguments), *state
     return None
 
@@ -791,10 +793,6 @@ def _rekey(entries: list[tuple[dict[Any, Any], int, Any]]) -> list[Attribute]:
 def _logger(name: str, level: int) -> logging.Logger:
     (logger := logging.getLogger(name)).setLevel(level)
     return logger
-
-
-def _float_of(bits: bytes) -> float:
-    return struct.unpack("<d", bits)[0]
 
 
 def _same(x: Any) -> Any:

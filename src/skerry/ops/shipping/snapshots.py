@@ -7,6 +7,7 @@ import importlib
 import io
 import pickle
 import re
+import struct
 import sys
 import threading
 import warnings
@@ -56,7 +57,13 @@ class Closing(NamedTuple):
 
 
 class _Unpickler(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self._nans: dict[int, float] = {}  # by the `id` of their bits, which the memo keeps alive
+
     def persistent_load(self, made: Any) -> Any:
+        if type(made) is bytes:
+            return self._nans.setdefault(id(made), struct.unpack("<d", made)[0])
         return sys.intern(made) if type(made) is str else made
 
 

@@ -78,11 +78,12 @@ def _is_writable(x: np.ndarray) -> bool:
 def in_its_order(x: np.ndarray) -> Any:
     """NumPy pickles a part of a transposed array in C's order, which `ravel("K")` and `nditer`
     show. A gap after each line keeps it from passing for Fortran's. None for any other array."""
-    axes = sorted((k for k in range(x.ndim) if x.shape[k] > 1), key=lambda k: -abs(x.strides[k]))
+    order = sorted(range(x.ndim), key=lambda k: -abs(x.strides[k]))
+    axes = [k for k in order if x.shape[k] > 1]
     if x.flags.forc or axes == sorted(axes) or x.dtype.hasobject or not x.strides[axes[-1]]:
         return None
-    start, stop = byte_bounds(x)
-    strides, step, gap = [0] * x.ndim, x.itemsize, x.itemsize * (stop - start > x.nbytes)
+    strides, step = [0] * x.ndim, x.itemsize
+    gap = 0 if x.transpose(order).flags.c_contiguous else x.itemsize
     for k in reversed(axes):
         strides[k], step, gap = step, step * x.shape[k] + gap, 0
     return _view, (Span(0, step), 0, strides, x.copy(), _is_writable(x))
