@@ -521,6 +521,23 @@ def option_of_a_singleton_that_a_metaclass_keeps_holds():
 
 
 @known_bug
+@case("promise")
+def option_of_a_singleton_that_takes_arguments_holds():
+    """Cause: what is made from arguments is not awaited, as it may be another object than the
+    driver's. So only a sample shows it, which is a refusal."""
+    Path("site-packages").mkdir()
+    Path("site-packages/single.py").write_text(
+        "import threading\ndef single(c):\n o = None\n def get(*a):\n  nonlocal o\n"
+        "  if o is None: o = c(*a)\n  return o\n return get\n"
+        "@single\nclass Options:\n def __init__(s): s.n, s.lock = 1, threading.Lock()"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    single = importlib.import_module("single")
+    single.Options().n = 2
+    assert answer_of_workers(lambda: single.Options().n) == 2
+
+
+@known_bug
 @case("wrong")
 def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
     """Cause: only a string that is one word is interned, and any other arrives as a copy."""

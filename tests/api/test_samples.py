@@ -197,6 +197,24 @@ def test_what_numba_reads_past_the_end_of_a_table_is_no_result(tmp_path):
     assert printed_by(lines, PYTHONPATH=str(tmp_path)).split() == ["6.0", "6.0"]
 
 
+def test_stale_machine_code_is_noticed_though_compiling_it_again_would_agree(tmp_path):
+    """A worker compiles a function with signatures before the package's constant has arrived."""
+    pytest.importorskip("numba")
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "ocean.py").write_text(
+        "import numba\nRHO = G = 1.0\n@numba.njit(inline='always')\ndef rho(): return RHO"
+    )
+    lines = """
+        import numba, ocean
+        applied(numba.njit(lambda a: 2 * a)).to_numpy()  # Loading Numba could take a sample's time.
+        ocean.RHO = 5.0
+        weight = numba.njit("f8()")(lambda: ocean.rho() * ocean.G)
+        try: print(float(applied(lambda a: a * weight()).max()) == 5)
+        except RuntimeError as error: print("another result" in str(error))
+    """
+    assert printed_by(lines, PYTHONPATH=str(folder)).split() == ["True"]
+
+
 def test_a_packages_setting_that_looks_like_its_own_state_is_noticed(tmp_path):
     (folder := tmp_path / "site-packages").mkdir()
     (folder / "single.py").write_text(

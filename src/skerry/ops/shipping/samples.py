@@ -32,7 +32,7 @@ _LARGEST = 2**22  # elements of an operand
 _MOST_MEMORY = GiB
 _MOST_COMPARED = 500  # numbers, which fit in one note
 _ONLY_WAITING = {"skerry", "ipykernel", "IPython", "zmq", "ray"}  # in their own threads
-_MOST_FILES, _MOST_TRIES = 256, 20
+_MOST_FILES, _MOST_TRIES, _TRIES_OF_BOUNDS = 256, 20, 2
 _M_PERTURB, _FILLERS = -6, (0x41, 0xBE)  # for `mallopt`, and two bytes for unused memory
 _RESULT = "result:"
 _PATIENCE, _LONGEST, _FOR_FURTHER_SCALES = 1, 5, 0.5  # seconds
@@ -101,20 +101,22 @@ def differs(function: Callable[..., Any], sample: Sample) -> bool:
         ours = {scale: np.frombuffer(bytes.fromhex(x)) for scale, x in found.items()}
         return {scale: _are_close(drivers[scale], x, _TOLERANCE) for scale, x in ours.items()}
 
-    def within_bounds(scale: float) -> np.ndarray:
-        """Made-up data may index past a table's end, where each process has other bytes."""
+    def if_out_of_bounds(scale: float) -> np.ndarray:
+        """Made-up data may index past a table's end, where each process has other bytes. No other
+        result counts, since this compiles afresh and the real work does not."""
         compiled.check_bounds()
-        with contextlib.suppress(IndexError):
-            return _numbers_of(function, sample, scale)
-        return drivers[scale]
+        try:
+            return _numbers_of(function, sample, scale)[:0]
+        except IndexError:
+            return drivers[scale]
 
     differing = {
         k for k, agrees in agreement(_tried(function, sample, drivers)).items() if not agrees
     }
-    end = time.monotonic() + _LONGEST
-    for _ in range(_MOST_TRIES):
+    end, as_it_is = time.monotonic() + _LONGEST, functools.partial(_numbers_of, function, sample)
+    for run in [if_out_of_bounds] * _TRIES_OF_BOUNDS + [as_it_is] * _MOST_TRIES:
         if differing and time.monotonic() < end:
-            again = agreement(_rehearsed(within_bounds, drivers)[0])
+            again = agreement(_rehearsed(run, drivers)[0])
             differing -= {k for k, agrees in again.items() if agrees}
     return bool(differing) and all(_stamp_of(path) == stamp for path, stamp in sample.files)
 
