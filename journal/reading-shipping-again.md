@@ -48,3 +48,25 @@ SQLite files, logs and the caches of Matplotlib and Numba. Of the variables that
 
 The two tests that no longer use `setenv` are as strict. With one scale, `test_a_setting_that_matters_only_to_other_numbers_is_noticed` fails, and if a cached call's result is always sent, so does the test of that.
 `setting_in_c_that_matters_only_to_real_data_holds` passes even with one scale, as its variable is now sent. So it tests the environment, and the first of those two has taken over what it tested.
+
+## A third reading, of the last fixes
+
+It took the second readers' fixes of shipping, waiting and the store, and ran about 80 functions, most of them at 8863be6 too. No data was lost.
+
+| What broke | |
+|---|---|
+| A sample's further tries compiled afresh, and so let stale machine code pass. That was a wrong answer, as at 8863be6 | [Fixed](bug-sample-reads-past-a-table.md) |
+| A Numba function that calls a package's function missed that package's changed constant, as it always had | [Refused](bug-numba-settings.md) |
+| `ravel("A")` of a flipped, transposed array was wrong, an `OSError` could lose its `errno`, and a million NaNs took 25 times as long. All were right at 8863be6 | [Fixed](bug-views-arrive-as-copies.md) |
+| A setting was lost or refused if a package made its object in a local variable first | [Fixed, unless the maker has arguments](bug-options-set-at-import.md) |
+
+What held:
+
+- The namespaces of `exec`, `eval`, `runpy` and a doctest; words; NaNs as keys and in pandas; parts of transposed arrays in pandas, xarray, SciPy and Numba.
+- An alarm in each of 25 closes, a handler that closes the mesh, asyncio's handler, and an opening on another thread after each of four recoveries.
+- Zarr and NetCDF writes that lost a worker, by an ordinary account with the umasks 077, 027, 007 and 002, in its own folder and in two of a group's. Templates behind a link of one's own.
+  The judge of a look's programs needs nothing but the standard library and ours.
+- By reading alone: a session sends one `Start`, to agents that it has just had started, so a second is never right. A NetCDF draft's workers get the same inode as before unless the file was swapped,
+  and one that sees another leaves the write to the driver. Slurm's log. NFS, Ray and Slurm were not tried.
+
+In `test_state_of_packages.py`, `test_samples.py`, `test_foreign_code.py` and `test_kept_arrays.py`, the tests that were changed ask what they did before.

@@ -208,11 +208,13 @@ def test_stale_machine_code_is_noticed_though_compiling_it_again_would_agree(tmp
         import numba, ocean
         applied(numba.njit(lambda a: 2 * a)).to_numpy()  # Loading Numba could take a sample's time.
         ocean.RHO = 5.0
-        weight = numba.njit("f8()")(lambda: ocean.rho() * ocean.G)
-        try: print(float(applied(lambda a: a * weight()).max()) == 5)
-        except RuntimeError as error: print("another result" in str(error))
+        from ocean import rho
+        for f in (lambda: ocean.rho() * ocean.G, lambda: ocean.rho(), lambda: rho()):
+            weight = numba.njit("f8()")(f)
+            try: print(float(applied(lambda a: a * weight()).max()) == 5)
+            except RuntimeError as error: print("another result" in str(error))
     """
-    assert printed_by(lines, PYTHONPATH=str(folder)).split() == ["True"]
+    assert printed_by(lines, PYTHONPATH=str(folder)).split() == ["True"] * 3
 
 
 def test_a_packages_setting_that_looks_like_its_own_state_is_noticed(tmp_path):

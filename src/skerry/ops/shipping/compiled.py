@@ -43,6 +43,7 @@ class Frozen:
         self.constants: list[Attribute] = []  # of installed ones
         # It has been compiled with a module's data, whose value then Numba has not noted.
         self.has_unseen_constants = False
+        self._calls_a_package = False  # whose function may have brought such data with it
         self.needs_import = False  # It calls Python code that a module has registered with Numba.
         self._options = [_options_of(compiled)]  # and those of the functions that it calls
         self.digests = dict(self._of_function(function, ""))
@@ -64,7 +65,9 @@ class Frozen:
                 )
         _sent[self._function] = self.digests, code
         data = (x for _, _, x in (*self.attributes, *self.constants) if _is_data(x))
-        self.has_unseen_constants = bool(code) and any(True for _ in data)
+        is_own = (home := self._function.__module__) == "__main__" or is_users(home)
+        has_data = (is_own and self._calls_a_package) or any(True for _ in data)
+        self.has_unseen_constants = bool(code) and has_data
 
     def _in_machine_code(self, results: list[Any]) -> Iterator[tuple[str, bytes]]:
         """The values that Numba's notes on a compilation show it to have frozen."""
@@ -101,6 +104,7 @@ class Frozen:
         if function and is_own:
             yield from self._of_function(function, f"{path}: ")
         else:
+            self._calls_a_package |= _is_a_packages_function(value)
             yield path, self._digester.digest(value)
 
     def _of_module(
@@ -114,8 +118,15 @@ class Frozen:
             elif _is_data(value):
                 self.constants.append((module, name, value))
             elif not (type(value) is ModuleType and value.__name__ == f"{home}.{name}"):
+                self._calls_a_package |= _is_a_packages_function(value)
                 continue
             yield from self._of_value(f"{path}.{name}", value, names)
+
+
+def _is_a_packages_function(x: Any) -> bool:
+    function = python_function_of(x) or x
+    is_function = type(function) is FunctionType
+    return is_function and package_of(function.__module__) not in {*SHARED, "numba"}
 
 
 def _is_data(x: Any) -> bool:
