@@ -212,7 +212,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
-- [A trend through values near the largest float is NaN](bug-trend-overflows.md). **Open.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
 - [A script gives other bits inside a Slurm job than on the login node](bug-bits-in-a-slurm-job.md)
@@ -258,6 +257,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function runs with other code or settings than the script has](bug-stale-settings.md)
 - [A function forgets what the script's caches, contexts and registries hold](bug-state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md)
+- [A trend through values near the largest float is NaN](bug-trend-overflows.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
 - [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)
 - [Values that were packed for one Zarr store were written into its replacement](bug-write-packed-for-another-store.md)
@@ -319,6 +319,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A long collective in `local_map` is taken for a stuck mesh](bug-long-collective-was-a-false-alarm.md)
 - [`to_netcdf` failed if the script's working folder had been deleted](bug-netcdf-from-a-deleted-folder.md)
 - [`to_netcdf` from several threads crashes the script](bug-netcdf-writes-from-threads.md)
+- [A NetCDF 3 file that is given as an object cannot be read](bug-netcdf3-file-object.md)
 - [A NumPy string as a name or a key failed the commit](bug-numpy-strings-as-names.md)
 - [A very large save could fail on the limits that `disks://` sets for one person](bug-one-persons-limits-fail-a-large-save.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
@@ -343,6 +344,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
+- [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
