@@ -127,6 +127,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 One entry for each cause, from the outside check of 212931b onwards. Each is fixed unless it says otherwise.
 
 - [The runs of the check of promises](promise-checks.md)
+- [The long forms of the tests, after the fixes](long-forms-after-the-fixes.md)
 - [Reading the fixes of the readings of writers and of waiting](reading-claim-fixes.md)
 - [A reading of the places where the fixes cross](reading-crossings-design.md)
 - [Trying to break the guards on shipped state](reading-guards-design.md)

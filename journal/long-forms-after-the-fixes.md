@@ -1,0 +1,24 @@
+# The long forms of the tests, after the fixes
+
+`make thorough` has still never been run whole. These parts of it were run, on a machine whose load was about three times its cores.
+
+    pytest --thorough --timeout 3600 -m "not measured"
+    python -m tests.programs.campaign --count 10000
+
+| What | Commit | Result |
+|---|---|---|
+| 4,350 of the 6,753 tests, in 90 minutes on seven processes | 8863be6 | Four failed |
+| 87 of the other 107 that have a long form, leaving out the rule checker, the sweep of writes and the store's model | ac9e370 | None failed. Ten were still running after 20 minutes, three sweeps of signals among them |
+| 300 random programs | 8863be6 | Five failed, all in a dry run's counts |
+| 1,075 random programs | 33832c6 | None failed |
+
+Not run in their long forms: 1,028 of the rule checker's 1,387 cases, 182 of the 263 in the sweep of writes (but see [the writers' reading](reading-writers-again.md)), and the tests that measure.
+
+| Failure | Cause |
+|---|---|
+| `test_a_cut_before_there_is_a_link_while_the_peer_computes` | [A fix of ours](bug-probe-dropped-by-its-listener.md) had let a cut go unreported |
+| `test_operator[ipow]`, and the five programs | [The handlers of errors in data](bug-errors-that-never-came.md) |
+| `test_a_mesh_that_hears_nonsense_from_its_driver` | Probably [a second order to start](bug-second-start.md) |
+| `test_a_damaged_message_is_never_believed` | The test. In 7 of 500,000 trials the damage copied a whole message, which is rightly believed. Each message must now be a whole one that was sent, in its place. A second reader checked that, and saw it fail without checksums |
+
+The short forms pass in all of these, so run the long ones after any change to deadlines or links.
