@@ -11,6 +11,7 @@ import contextlib
 import functools
 import inspect
 import io
+import logging
 import mmap
 import os
 import subprocess
@@ -18,12 +19,12 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from importlib import import_module
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import TYPE_CHECKING, Any, Literal
 
 from skerry import linux
@@ -80,6 +81,7 @@ class Look:
         self.launcher: Launcher = (
             outer.launcher if outer and not self.owns_files else Launcher(self.files)
         )
+        self.frame: FrameType | None = None  # that has a block's `with`, until that ends
         self.is_inherited = False  # from a parent process, in which it may still be open
         self.began = next_serial()
         self._ended = mmap.mmap(-1, 1)  # which forked processes share
@@ -134,7 +136,10 @@ _entered: ContextVar[tuple[Look | None, ...]] = ContextVar("looks", default=())
 _is_errand: ContextVar[bool] = ContextVar("is_errand", default=False)
 _of_process = _from_parent()
 _open: list[Look] = []
-_originals: dict[tuple[Any, str], Any] = {}  # of the methods that are wrapped while any is open
+_errands: list[None] = []  # an item for each thread or task of a look's that is running
+_originals: dict[
+    tuple[Any, str], Any
+] = {}  # of the methods that are wrapped while any of those is there
 _lock = threading.RLock()
 # Called as each look begins, to guard other packages' writers, which need none of our arrays.
 # They are pickled for another process, which may not have imported their modules.
@@ -157,6 +162,11 @@ def _files_here() -> look_files.Files | None:
     return look.files
 
 
+def binding() -> Look | None:
+    """As `here`, but for a daemon that its look has left to serve real jobs."""
+    return here() if _files_here() else None
+
+
 def explanation() -> Look | None:
     return look if (look := here()) and look.explains else None
 
@@ -171,7 +181,8 @@ def enter(mesh: "Mesh") -> None:
         except BaseException:  # such as Ctrl-C
             _finish(look)
             raise
-        look.files.blocks += filter(None, [look_files.users_frame()])
+        look.frame = look_files.users_frame()
+        look.files.blocks += filter(None, [look.frame])
     elif not look and (outer := here()):
         outer.made.clear()  # A real job may now put its output there.
         outer.files.forget_own()
@@ -221,9 +232,15 @@ def check_write(program: "Program") -> None:
             )
         return
     check_is_open(look)
-    look.files.has_pretended = True
+    look.files.has_pretended, look.files.is_measured = True, False
     if program.session is not None:
         raise _refusal(look, "write")
+
+
+def note_stats() -> None:
+    """What a block's own lines add to a file from now on is its table of sizes."""
+    if look := here():
+        look.files.is_measured = True
 
 
 def check_is_open(look: Look) -> None:
@@ -276,11 +293,13 @@ def _begin(look: Look) -> None:
         _tell_children()
         _wrap(threading.Thread, "start", _start)
         _wrap(Future, "add_done_callback", _calling_back)
+        _wrap(atexit, "register", _at_exit)
         for module, _, _ in _POOLS:
             if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
         _guard_files_and_programs()
-        _wrap(sys.modules["multiprocessing.pool"].Pool, "__init__", _starting_workers)
+        _wrap(sys.modules["multiprocessing.pool"].Pool, "__init__", _making_pool)
+        _wrap(ThreadPoolExecutor, "__init__", _making_pool)
         _wrap(import_module("multiprocessing.popen_forkserver").Popen, "__init__", _from_server)
 
 
@@ -388,7 +407,7 @@ class _Latecomers:
                 del loader.exec_module
                 loader.exec_module(module)
                 with _lock:
-                    if _open or _of_process:
+                    if _open or _errands or _of_process:
                         _guard_files_and_programs()
 
             loader.exec_module = and_wrap  # type: ignore[method-assign]
@@ -398,21 +417,44 @@ class _Latecomers:
 def _finish(look: Look, keeps_files: bool = False) -> None:
     with _lock:
         look.end()
+        frame, look.frame = look.frame, None
+        if frame and frame in look.files.blocks:  # It would keep its function's arrays alive.
+            look.files.blocks.remove(frame)
         if look in _open:
             _open.remove(look)
         _tell_children()
-        if _Latecomers in sys.meta_path and not (_open or _of_process):
-            sys.meta_path.remove(_Latecomers)
-        while _originals and not (_open or _of_process):
-            (owner, name), original = _originals.popitem()
-            if getattr(vars(owner).get(name), "__wrapped__", None) is original:
-                setattr(owner, name, original)
+        _unwrap_if_idle()
     if look.owns_files:
         look.launcher.end()
         look.files.pretends = False
         if look.kind == "script":  # Nothing will remember them.
             look.files.has_input = False
         look.files.end(keeps_files)
+
+
+def _unwrap_if_idle() -> None:
+    if _open or _errands or _of_process:
+        return
+    if _Latecomers in sys.meta_path:
+        sys.meta_path.remove(_Latecomers)
+    while _originals:
+        (owner, name), original = _originals.popitem()
+        if getattr(vars(owner).get(name), "__wrapped__", None) is original:
+            setattr(owner, name, original)
+
+
+def _errand(run: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """It may outlast its look, and no audit event would then stop a program or a C library."""
+    _errands.append(None)
+    try:
+        with _lock:
+            if not _originals:
+                _guard_files_and_programs()
+        return run(*args, **kwargs)
+    finally:
+        with _lock:
+            _errands.pop()
+            _unwrap_if_idle()
 
 
 def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
@@ -440,7 +482,7 @@ def _start(original: Callable[..., None], thread: threading.Thread) -> None:
     """The library's own threads serve real meshes, and so belong to no look. Nor do the event loops
     that serve a whole process, whose tasks each bring their caller's context."""
     starter = sys._getframe(2).f_globals.get("__name__", "")
-    if (look := here()) and not starter.startswith(("skerry.", "zarr.", "fsspec.")):
+    if (look := binding()) and not starter.startswith(("skerry.", "zarr.", "fsspec.")):
         thread.run = functools.partial(_run_thread, look, thread, thread.run)  # type: ignore[method-assign]
     original(thread)
 
@@ -449,7 +491,7 @@ def _run_thread(look: Look, thread: threading.Thread, run: Callable[[], None]) -
     del thread.run
     _entered.set((look,))
     _is_errand.set(not thread.daemon)
-    run()
+    run() if thread.daemon else _errand(run)
 
 
 def _start_program(original: Callable[..., None], /, *args: Any, **kwargs: Any) -> None:
@@ -500,8 +542,10 @@ def _marking(start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
 
 def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
     """The look goes with the task."""
-    if look := here():
-        run = functools.partial(_run, look if _is_of_threads(pool) else look.kind, guards)
+    if look := binding():
+        run = functools.partial(_run, look.kind, guards)
+        if _is_of_threads(pool):
+            run = functools.partial(_errand, _run, look, guards)
         if args:
             args = functools.partial(run, args[0]), *args[1:]
         else:  # `multiprocessing` also takes it by name
@@ -510,7 +554,7 @@ def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: An
             call = inspect.signature(original).bind(pool, *args, **kwargs)
             for name, given in call.arguments.items():
                 if name.endswith("callback") and given:
-                    call.arguments[name] = functools.partial(_run, look, [], given)
+                    call.arguments[name] = functools.partial(_call_back, look, given)
                 elif name == "iterable" and isinstance(given, Iterator):
                     call.arguments[name] = _drawn_within(look, given)
             args, kwargs = call.args[1:], call.kwargs
@@ -519,13 +563,53 @@ def _submit(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: An
 
 def _calling_back(original: Callable[..., None], future: Any, fn: Callable[..., Any]) -> None:
     """The look goes with a callback too. joblib hands out all but its first tasks in one."""
-    original(future, functools.partial(_run, look, [], fn) if (look := here()) else fn)
+    original(future, functools.partial(_run, look, [], fn) if (look := binding()) else fn)
+
+
+def _call_back(look: Look, callback: Callable[..., Any], outcome: Any) -> None:
+    """An error would end the thread that gathers the pool's results, and so hang its owner."""
+    try:
+        _run(look, [], callback, outcome)
+    except PlanError as refusal:
+        logging.getLogger("skerry").error("skerry: a pool's callback was stopped: %s", refusal)
+
+
+class _ExitFunction(functools.partial[Any]):
+    """`atexit.unregister` finds it by the function that it runs, which is its last argument."""
+
+    def __eq__(self, other: object) -> bool:
+        return bool(self.args[-1] == other)
+
+
+def _at_exit(original: Callable[..., Any], function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """The job's own is work that its look has left unfinished. A package's, or that of a module
+    which is being imported, is registered only once, and so must serve real jobs too."""
+    look = here()
+    is_jobs = sys._getframe(2) is look_files.users_frame() and not look_files.is_importing()
+    if not (look and look.is_open and is_jobs) or look.kind == "script":  # See `guard_exit`.
+        return original(function, *args, **kwargs)
+    original(_ExitFunction(_errand, _run, look, [], function), *args, **kwargs)
+    return function
 
 
 def _drawn_within(look: Look, items: Iterator[Any]) -> Iterator[Any]:
     end = object()
     while (item := _run(look, [], next, items, end)) is not end:
         yield item
+
+
+def _making_pool(original: Callable[..., None], pool: Any, /, *args: Any, **kwargs: Any) -> None:
+    """The initialiser of a pool of threads is within the look, for as long as that is open."""
+    if (look := here()) and _is_of_threads(pool):
+        call = inspect.signature(original).bind(pool, *args, **kwargs)
+        if callable(given := call.arguments.get("initializer")):
+            call.arguments["initializer"] = functools.partial(_initialise, look, given)
+            args, kwargs = call.args[1:], call.kwargs
+    _starting_workers(original, pool, *args, **kwargs)
+
+
+def _initialise(look: Look, initialiser: Callable[..., Any], /, *args: Any) -> Any:
+    return _run(look, [], initialiser, *args) if look.is_open else initialiser(*args)
 
 
 def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -543,7 +627,7 @@ def _starting_workers(original: Callable[..., Any], pool: Any, /, *args: Any, **
 
 def _from_server(original: Callable[..., None], handle: Any, process: Any) -> None:
     """A fork server's children get the environment that it started with, and not this one."""
-    if look := here():
+    if look := binding():
         process.run = functools.partial(_run_as_child, look.kind, guards, process.run)
     _starting_workers(original, handle, process)
 
