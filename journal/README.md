@@ -171,6 +171,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md). **Partly fixed.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
@@ -182,7 +183,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
 - [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
-- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md)
 - [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
@@ -392,6 +392,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A short pause of a disk or of the head failed a save](bug-short-pause-fails-a-save.md)
 - [A redistribution just after other work held two shards](bug-spare-pages-in-a-redistribution.md)
 - [A mesh that recovers while its spill disk is full never spills again](bug-spill-room-is-measured-once.md)
+- [A recovery was now and then refused for want of memory](bug-stacks-kept-arrays-alive.md)
 - [A large mesh's load ran a stand-in disk out of open files](bug-stand-in-disk-out-of-files.md)
 - [The store did not follow the cluster to its new head](bug-store-stays-with-the-old-head.md)
 - [More room can store an array that crowds out the next](bug-stored-array-crowds-out-the-next.md)

@@ -339,6 +339,18 @@ def delayed_write_does_not_go_on_once_a_timeout_has_been_raised():
 
     Computing a write with `compute=False` times out. Other values are then written, and must stay.
     """
+    write_after_a_delayed_write_has_timed_out()
+
+
+@known_bug
+@case("lost", seconds=120)
+def delayed_write_does_not_go_on_with_an_older_dask():
+    """The same, with a Dask from before 2025.1, which has no nodes of data."""
+    with mock.patch.dict(sys.modules, {"dask.task_spec": None}):
+        write_after_a_delayed_write_has_timed_out()
+
+
+def write_after_a_delayed_write_has_timed_out():
     xr.Dataset({"sst": (DIMS, np.zeros((8, 6)))}).to_zarr("ocean.zarr")
     with sk.Mesh(2, shard_above=0) as mesh:
         time_out_a_delayed_write(xr.Dataset.to_zarr, store="ocean.zarr", mode="r+")

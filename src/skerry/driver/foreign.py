@@ -28,7 +28,7 @@ from skerry.errors import Cancelled, MeshError, Unwinding
 from skerry.linux import end_awaited_program
 from skerry.net.catching import insist, would_swallow
 from skerry.net.signals import held_back_at_locks, is_at_a_lock
-from skerry.net.threads import in_background
+from skerry.net.threads import in_background, stacks_of_others
 from skerry.net.watchdog import TICK, Ticker, Watchdog
 
 if TYPE_CHECKING:
@@ -113,7 +113,7 @@ class Lookout:
             self._end_other_openings(error)
 
     def _end_other_openings(self, error: MeshError) -> None:
-        stacks = sys._current_frames()
+        stacks = stacks_of_others()
         stacks.pop(threading.main_thread().ident or 0, None)
         futures = filter(None, (self._future_of_opening(_stack(x)) for x in stacks.values()))
         self._awaited = {x: self._awaited.get(x) or Watchdog(_FORBEARANCE) for x in futures}

@@ -440,9 +440,14 @@ class Mesh:
         has_page = not (self.dry_run or self._program.closed)
         return mesh_html(self, live.link_to(self) if has_page else None)
 
+    def _look_out(self) -> None:
+        """Even a short look at a replay's stack could keep a value that it needs to free."""
+        if self._supervisor and not self._supervisor.is_replaying:
+            self._lookout.watch()
+
     def _send_when_idle(self) -> None:
         """It outlives any error, and one chore that keeps failing does not hold up the others."""
-        chores = [self._lookout.watch, self._program.flush_if_idle]
+        chores = [self._look_out, self._program.flush_if_idle]
         chores += self._release_if_wanted, self._look_at_time
         due, said = [0.0] * len(chores), [""] * len(chores)
         while not self._closing.wait(_IDLE):

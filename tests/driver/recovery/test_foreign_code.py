@@ -2,20 +2,25 @@
 
 import asyncio
 import contextlib
+import gc
 import os
 import signal
 import subprocess
 import sys
 import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
 
 import skerry as sk
 from skerry.driver import current, foreign
+from skerry.driver.recovery.replay import Replay
 from skerry.net.threads import in_background
+from skerry.ops.shipping import samples
 from tests.chaos.test_cancelling import cut_short
 from tests.driver.recovery.test_caught_failures import Swallowing
 
@@ -308,3 +313,44 @@ def test_a_slow_opening_on_another_thread_gets_the_error_of_its_own_mesh_alone(
                 opening.result(60)
     sync(asyncio.sleep(0.1))
     assert "unexpected state" not in caplog.text
+
+
+@pytest.mark.parametrize("looker", ["lookout", "sample"])
+def test_looking_at_the_threads_keeps_no_array_alive(looker):
+    """Or whether a job fits its memory would depend on when the garbage collector runs."""
+    program = mock.Mock(look_for_failure=mock.Mock(side_effect=sk.MeshError))
+    look = foreign.Lookout(program).watch if looker == "lookout" else samples.may_be_computing
+
+    def hold_and_look():
+        held = np.zeros(1)
+        if looker == "lookout":
+            in_background(look).join()
+        else:
+            look()
+        return weakref.ref(held)
+
+    gc.disable()
+    try:
+        assert hold_and_look()() is None
+    finally:
+        gc.enable()
+
+
+def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
+    """Even a short look could keep a value from being freed in time."""
+    run, watch, replaying, looks = Replay.run, foreign.Lookout.watch, [], []
+
+    def slowly(*arguments):
+        time.sleep(0.5)  # for a look that has already begun
+        replaying.append(True)
+        time.sleep(1)
+        run(*arguments)
+        replaying.clear()
+
+    monkeypatch.setattr(Replay, "run", slowly)
+    monkeypatch.setattr(foreign.Lookout, "watch", lambda x: (looks.extend(replaying), watch(x)))
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = sk.arange(9.0).persist()
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert float(x.sum()) == 36 and mesh.recoveries == 1
+    assert not looks

@@ -8,7 +8,7 @@ import threading
 import time
 import traceback
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar
 
 from skerry.cluster import pace
@@ -40,7 +40,7 @@ class Supervisor:
 
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
         self._program, self._start, self.automatic = program, start, automatic
-        self.current = self._first_start()
+        self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
         self._last_cause: str | None = None
         self.last_used = time.monotonic()
@@ -283,6 +283,14 @@ class Supervisor:
                 self.current.check()
             self._revive(lambda: None)
 
+    @contextlib.contextmanager
+    def _replaying(self) -> Iterator[None]:
+        try:
+            self.is_replaying = True
+            yield
+        finally:
+            self.is_replaying = False
+
     def _revive(self, question: Callable[[], _T]) -> _T:
         """A question that the new workers fail on counts as a recovery that failed."""
         program, gone, lost = self._program, dict[Source, str](), self.current
@@ -298,7 +306,8 @@ class Supervisor:
                 session = self._newest = self._start()
                 program.look_for_caller()  # who could not reach this session until now
                 replay.may_leave_out = self.automatic
-                replay.run(session)
+                with self._replaying():
+                    replay.run(session)
                 leave_out(program, replay.left_out, replay.why_left_out)
                 self._sent.clear()
                 self.current, outer, self._restartable = session, self._restartable, True

@@ -13,7 +13,6 @@ import math
 import os
 import resource
 import sys
-import threading
 import time
 import traceback
 import warnings
@@ -23,6 +22,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.net.threads import stacks_of_others
 from skerry.ops.shipping import compiled, rehearsals
 from skerry.ops.shipping.owners import is_installed, is_users, package_of
 from skerry.ops.shipping.rehearsals import Act, Call, Verdict
@@ -77,9 +77,7 @@ def taken(
 
 def may_be_computing() -> bool:
     """Whether another thread may be inside OpenBLAS, or about to be. A fork would then hang."""
-    for thread, frame in sys._current_frames().items():
-        if thread == threading.get_ident():
-            continue
+    for frame in stacks_of_others().values():
         homes = [x.f_globals.get("__name__") for x, _ in traceback.walk_stack(frame)]
         package = package_of(homes[0])
         # A pool's `run` is innermost if it has been given a compiled function.
