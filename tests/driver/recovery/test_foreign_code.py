@@ -338,7 +338,7 @@ def test_looking_at_the_threads_keeps_no_array_alive(looker):
 
 def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
     """Even a short look could keep a value from being freed in time."""
-    run, watch, replaying, looks = Replay.run, foreign.Lookout.watch, [], []
+    run, replaying, looks = Replay.run, [], []
 
     def slowly(*arguments):
         time.sleep(0.5)  # for a look that has already begun
@@ -348,8 +348,9 @@ def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
         replaying.clear()
 
     monkeypatch.setattr(Replay, "run", slowly)
-    monkeypatch.setattr(foreign.Lookout, "watch", lambda x: (looks.extend(replaying), watch(x)))
     with sk.Mesh(2, on_failure="recover") as mesh:
+        watch = mesh._lookout.watch  # Other tests' meshes may be open, and have their own.
+        monkeypatch.setattr(mesh._lookout, "watch", lambda: (looks.extend(replaying), watch()))
         x = sk.arange(9.0).persist()
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert float(x.sum()) == 36 and mesh.recoveries == 1
