@@ -355,3 +355,21 @@ def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert float(x.sum()) == 36 and mesh.recoveries == 1
     assert not looks
+
+
+def test_opening_a_file_keeps_none_of_the_callers_arrays_alive(tmp_path):
+    xr = pytest.importorskip("xarray")
+    xr.Dataset({"sst": ("time", np.ones(4))}).to_netcdf(tmp_path / "sst.nc")
+
+    def hold_and_open():
+        held = np.zeros(1)
+        xr.open_dataset(tmp_path / "sst.nc", chunks={}, chunked_array_type="skerry").close()
+        return weakref.ref(held)
+
+    with sk.Mesh(2):
+        hold_and_open()  # An import that fails may keep its callers' frames.
+        gc.disable()
+        try:
+            assert hold_and_open()() is None
+        finally:
+            gc.enable()

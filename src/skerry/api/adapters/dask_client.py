@@ -22,7 +22,7 @@ def _is_dask_worker() -> bool:
 
 def opens_for_a_client() -> bool:
     """Whether this is a task of a library's, such as `open_mfdataset`'s, and not of the user's."""
-    files = (frame.f_code.co_filename for frame, _ in traceback.walk_stack(sys._getframe()))
+    files = (frame.f_code.co_filename for frame, _ in traceback.walk_stack(sys._getframe(1)))
     return _is_dask_worker() and all(map(sites.is_library, files))
 
 
