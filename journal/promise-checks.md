@@ -355,3 +355,15 @@ Only `tests/history` had changed. Every new rule has a forged violation that it 
 
 All that the last check could not. Neither harness damages spill during an operation, and the campaign's `hang_spill` and `damage_spill` missed in four of seven tries.
 `folder` and `bucket` had only analysts, and so no plain saves, and `slurm` made only eight calls.
+
+## The check at 22c3623, after the last fixes
+
+It was made by someone who wrote none of the library, with the harness unchanged. Two or three runs at a time shared four cores, with no burners, and no run was repeated.
+The first row is the exception: it comes from [a reading of the writers](reading-writers-again.md), and shares only its seed with the earlier run 6103.
+
+| Seed | Commit | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 6103 | c3d4584 | `bucket` | 4 | Not recorded | Both analysts, with only the two episodes of templates | 289 | 58 | None |
+| 6201 | 22c3623 | `bucket` | 5 | 36, 92 | Both analysts | 269 | 58 | None |
+| 6202 | 22c3623 | The campaign: `spill`, `files` | 5 | 36, 78 | Three in each | 879 | 17 | None |
+| 6203 | 22c3623 | `folder` | 5 | 36, 91 | `recover`, both analysts | 544 | 89 | None |
