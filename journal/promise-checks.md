@@ -367,3 +367,8 @@ The first row is the exception: it comes from [a reading of the writers](reading
 | 6201 | 22c3623 | `bucket` | 5 | 36, 92 | Both analysts | 269 | 58 | None |
 | 6202 | 22c3623 | The campaign: `spill`, `files` | 5 | 36, 78 | Three in each | 879 | 17 | None |
 | 6203 | 22c3623 | `folder` | 5 | 36, 91 | `recover`, both analysts | 544 | 89 | None |
+| 6204 | 22c3623 | `bucket`, `folder` | 4.5 | 92, 37 | `analyst`, with only delayed writes, stopped writers, looks and signals | 451 | 63 | None |
+| 6205 | 22c3623 | The campaign: `spill`, `s3`, with signals and the harms of spill | 4.5 | 78, 35 | Three in each | 1,018 | 26 | `never_hangs`: 2 and `complete`: 1, from a wrong command. `unreached`: 1 |
+
+- **Seed 6205 was started wrongly.** Its `--only` dealt `damage_spill` to the `s3` lane, which has no spill disk, so that lane's own assertion ended it after a minute.
+  The two calls that count as hangs had begun in the last 1.1 s of its record. The `spill` lane ran to its end. The one `xarray w` from a changing source met a Ctrl-C, and so is `unreached`.
