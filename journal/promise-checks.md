@@ -369,6 +369,8 @@ The first row is the exception: it comes from [a reading of the writers](reading
 | 6203 | 22c3623 | `folder` | 5 | 36, 91 | `recover`, both analysts | 544 | 89 | None |
 | 6204 | 22c3623 | `bucket`, `folder` | 4.5 | 92, 37 | `analyst`, with only delayed writes, stopped writers, looks and signals | 451 | 63 | None |
 | 6205 | 22c3623 | The campaign: `spill`, `s3`, with signals and the harms of spill | 4.5 | 78, 35 | Three in each | 1,018 | 26 | `never_hangs`: 2 and `complete`: 1, from a wrong command. `unreached`: 1 |
+| 6206 | 0404bf8 | `cluster` | 4 | 37, 32 | `tight`, the analyst that recovers | 384 | 52 | None |
+| 6207 | 0404bf8 | `standins` | 4 | 35, 20 | `tight`, `recover`, `analyst` | 898 | 60 | None |
 
 - **Seed 6205 was started wrongly.** Its `--only` dealt `damage_spill` to the `s3` lane, which has no spill disk, so that lane's own assertion ended it after a minute.
   The two calls that count as hangs had begun in the last 1.1 s of its record. The `spill` lane ran to its end. The one `xarray w` from a changing source met a Ctrl-C, and so is `unreached`.
