@@ -356,7 +356,7 @@ Only `tests/history` had changed. Every new rule has a forged violation that it 
 All that the last check could not. Neither harness damages spill during an operation, and the campaign's `hang_spill` and `damage_spill` missed in four of seven tries.
 `folder` and `bucket` had only analysts, and so no plain saves, and `slurm` made only eight calls.
 
-## The check at 22c3623, after the last fixes
+## The check at 22c3623, and of the last fixes
 
 It was made by someone who wrote none of the library, with the harness unchanged. Two or three runs at a time shared four cores, with no burners, and no run was repeated.
 The first row is the exception: it comes from [a reading of the writers](reading-writers-again.md), and shares only its seed with the earlier run 6103.
@@ -371,6 +371,8 @@ The first row is the exception: it comes from [a reading of the writers](reading
 | 6205 | 22c3623 | The campaign: `spill`, `s3`, with signals and the harms of spill | 4.5 | 78, 35 | Three in each | 1,018 | 26 | `never_hangs`: 2 and `complete`: 1, from a wrong command. `unreached`: 1 |
 | 6206 | 0404bf8 | `cluster` | 4 | 37, 32 | `tight`, the analyst that recovers | 384 | 52 | None |
 | 6207 | 0404bf8 | `standins` | 4 | 35, 20 | `tight`, `recover`, `analyst` | 898 | 60 | None |
+| 6208 | ca136c8 | The campaign: `s3`, `cluster` | 4.5 | 32, 34 | Two in each | 779 | 31 | None |
+| 6209 | ca136c8 | `servers` | 4 | 20, 34 | `recover`, `analyst` | 638 | 65 | None |
 
 - **Seed 6205 was started wrongly.** Its `--only` dealt `damage_spill` to the `s3` lane, which has no spill disk, so that lane's own assertion ended it after a minute.
   The two calls that count as hangs had begun in the last 1.1 s of its record. The `spill` lane ran to its end. The one `xarray w` from a changing source met a Ctrl-C, and so is `unreached`.
