@@ -16,6 +16,8 @@ So did `opens_for_a_client`, whenever xarray chunked a file, through a generator
 
 All three leave out their own frame. Nobody looks at the stacks during a replay, since even a short look could hold a value at the wrong moment.
 
+Computing a delayed write under a Dask `Client` still keeps its arrays until the collector runs, as it did at 212931b. No promise was seen to break by that.
+
 ## Cost
 
 A call that hangs on another thread during a replay is broken into only once that has ended.

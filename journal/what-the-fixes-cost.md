@@ -31,3 +31,15 @@ The main job again, in the same way, with seed 5611.
 | From start to save | 5.82 (5.26 to 5.89) | 5.99 (5.53 to 6.03) | 1.03 |
 
 An idle worker holds 4.2 MB more than at 212931b.
+
+## At abbf356
+
+The same again, with seed 6611.
+
+| | 212931b | abbf356 | Ratio |
+|---|---|---|---|
+| The main job's run | 3.34 (3.20 to 3.41) | 3.35 (3.34 to 3.63) | within the range |
+| Starting its mesh | 0.79 (0.79 to 0.82) | 0.96 (0.93 to 1.10) | 1.2 |
+| From start to save | 5.72 (5.50 to 5.73) | 6.04 (5.79 to 6.12) | 1.06 |
+
+An idle worker holds 5.1 MB more than at 212931b. At "small" on 2x2 workers, the checksum is still 212931b's.
