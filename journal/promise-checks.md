@@ -373,6 +373,10 @@ The first row is the exception: it comes from [a reading of the writers](reading
 | 6207 | 0404bf8 | `standins` | 4 | 35, 20 | `tight`, `recover`, `analyst` | 898 | 60 | None |
 | 6208 | ca136c8 | The campaign: `s3`, `cluster` | 4.5 | 32, 34 | Two in each | 779 | 31 | None |
 | 6209 | ca136c8 | `servers` | 4 | 20, 34 | `recover`, `analyst` | 638 | 65 | None |
+| 6210 | abbf356 | `bucket`, `folder` | 4 | 15, 44 | Both analysts | 513 | 110 | None |
+| 6211 | abbf356 | The campaign: `spill`, `files` | 3 | 15, 33 | Three in each | 727 | 15 | `unreached`: 3 |
 
 - **Seed 6205 was started wrongly.** Its `--only` dealt `damage_spill` to the `s3` lane, which has no spill disk, so that lane's own assertion ended it after a minute.
   The two calls that count as hangs had begun in the last 1.1 s of its record. The `spill` lane ran to its end. The one `xarray w` from a changing source met a Ctrl-C, and so is `unreached`.
+- In the three minutes of seed 6211, no `redistribution`, `release` or new write to a disk that fills succeeded, so it says nothing of them.
+- `rivals`, `pair`, Slurm and MPI were not run, and spill was damaged only between jobs.
