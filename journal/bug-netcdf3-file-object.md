@@ -21,4 +21,4 @@ The driver decodes each variable. Workers get only their shards, where each was 
 
 ## Tests
 
-tests/io/formats/test_files.py: `test_netcdf_3_is_read_from_a_file_object`.
+tests/io/formats/test_file_objects.py: `test_netcdf_3_is_read_from_a_file_object`.

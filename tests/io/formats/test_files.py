@@ -16,7 +16,6 @@ from zarr.codecs import BloscCodec, BytesCodec, GzipCodec
 
 import skerry as sk
 from tests.support.logged_store import LoggedStore
-from tests.support.servers import Server
 
 DATA = np.random.default_rng(5).normal(size=(24, 10, 14)) * 100
 
@@ -476,17 +475,6 @@ def test_names_in_characters_may_be_picked_point_by_point_before_chunking(mesh, 
         picked = ds.isel(dim_0=xr.Variable("p", [1, 0]), dim_1=xr.Variable("p", [0, 1]))
         found = picked.chunk(chunked_array_type="skerry").names.values
     assert found.tolist() == [b"DOXY", b"PSAL"]
-
-
-@pytest.mark.parametrize("kind", ["file", "bytes", "remote"])
-def test_netcdf_3_is_read_from_a_file_object(tmp_path, kind):
-    path, packing = tmp_path / "u.nc", {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -9}
-    values = xr.DataArray([[1.5, np.nan], [3, 4]], name="u")
-    values.to_netcdf(path, engine="scipy", encoding={"u": packing})
-    with sk.Mesh(2), path.open("rb") as file:  # whose workers have never opened such a file
-        given = {"file": file, "bytes": path.read_bytes(), "remote": Server().open(str(path))}[kind]
-        ds = xr.open_dataset(given, engine="scipy", chunks={}, chunked_array_type="skerry")
-        assert_array_equal(ds.u.data.to_numpy(), values)
 
 
 def test_a_missing_value_that_is_a_word_masks_nothing_as_in_xarray(mesh, tmp_path):
