@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `quantile(x, q)` had `q` on a second mesh, which a thread was reading. Each got the other's reply.

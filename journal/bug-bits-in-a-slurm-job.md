@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 On a mixed partition, `exp` gave other bits under `srun` than when the script submitted its own job.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A sum depended on when a view's base was collected, and so did a complex product of a transpose that had been written to. Three diagonals added up to 0 for 1. `dirichlet` and

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: open.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 Every host in `--head` is installed afresh, with a blank disk and no `voters-…` file. They start, with new machines or by themselves, while all that

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A climatology that was converted in place was converted again for each block. Separately, `h * h` wrapped for

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A machine had a server for each of its drives. When it was lost, so were both copies of some chunks,

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-preamble-fixes.md).
+
 ## How it showed
 
 A function read a cache that another worker then added to, or Numba compiled a cached function for one more type. The next

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Every worker ended with "'_Held' object has no attribute 'reshape'".

@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A released mesh was queueing, and `cancel()` blocked until its job started. `close()` returned while new

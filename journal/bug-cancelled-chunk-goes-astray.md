@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-small-fixes.md).
+
 ## How it showed
 
 Only in a test that cancels the write of a chunk. zarr 3.5 does that to the others when one of them fails.

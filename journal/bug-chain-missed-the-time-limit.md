@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 800 operations of a quarter of a second or less, and then a read, raised at the job's limit, though the mesh

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `skerry store rm` of a live mesh's checkpoint took its only copy. A second `release()` ended the

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 An array in S3 was replaced while it was read, and an unchanged chunk read as zeros.

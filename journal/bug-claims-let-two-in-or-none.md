@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-writer-fixes.md).
+
 ## How it showed
 
 Of 100 jobs that filled regions of one store at S3's latencies, 2 had published after 32 s. Two jobs could publish at

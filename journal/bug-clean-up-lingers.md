@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by a developer, in the course of fixing other bugs.
+
 ## How it showed
 
 After tests, such processes went on trying stores that had been deleted. One whose store hung had no limit of its own.

@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A machine was paused with its disk. The error was raised after 17 s, and left the block after 45.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the reader who wrote [this review](reading-security-fixes.md).
+
 ## How it showed
 
 The first fixes for planted links refused work that had run before. Ann could not save in her own folder below Bob's

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 After `scp -r` or `copytree`, `<store>/<name>` kept that day's version, whatever was saved later.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A load onto 16 x 32 workers raised that the store had stopped answering, though its disk was

@@ -2,6 +2,8 @@
 
 Kind: promise. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `x = step(x)` was interrupted, where `x` came from an `asarray` of 275 MiB on a mesh with no store. Neither

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Ctrl-C came during a `local_map` of 15 s. The workers were replaced after 10 s, and a finished array whose

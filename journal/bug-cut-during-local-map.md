@@ -2,6 +2,8 @@
 
 Kind: promise. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Two machines were cut apart for 35 s under `on_failure="recover"`. The script got "local_map timed out", and

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 A script that was killed in `to_zarr(overwrite=True)`, once the new chunks had moved up and before their `zarr.json` had,

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-store.md).
+
 ## How it showed
 
 A damaged chunk stayed so under heads that were restarted daily, and under any local meshes that were closed sooner.

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-memory-again.md).
+
 ## How it showed
 
 Single bits of spill files were flipped at random moments of `x[order]`, where `order` was a NumPy array, under a limit of 4 MiB. Five times a worker

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-memory-again.md).
+
 ## How it showed
 
 Single bits of spill files were flipped at random moments of `x * 5 - x.sum(0)`, where `x` came of a scan, under a limit of 4 MiB. Once a whole column was wrong.

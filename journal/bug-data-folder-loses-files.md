@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A folder called `writers` in `--data` was emptied by the first save, and a file called `ballast` was

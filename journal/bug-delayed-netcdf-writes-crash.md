@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `save_mfdataset(..., compute=False).compute()` ended in a segmentation fault.

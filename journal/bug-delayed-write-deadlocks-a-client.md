@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the reader who wrote [this review](reading-writers-again.md).
+
 ## How it showed
 
 A script computed a delayed NetCDF write just after another computation, and never returned. It did so at 212931b too.

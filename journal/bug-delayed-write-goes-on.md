@@ -2,6 +2,8 @@
 
 Kind: lost. State: partly fixed.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 In [a check of the promises](promise-checks.md) (seed 6016), a time limit's handler raised in `compute()`. The blank NetCDF template stayed, and the file that it had

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-writers-again.md).
+
 ## How it showed
 
 In [a check of the promises](promise-checks.md) at 8863be6 (seed 6008), one script made a Zarr template, and another replaced the store and returned.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `trace` of an array that is not stored took 383 MiB under a limit of 64.

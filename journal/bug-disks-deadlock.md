@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 With many repairs or saves making copies at once, every call to the store waited for ever.

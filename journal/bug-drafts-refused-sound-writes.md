@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-writer-fixes.md).
+
 ## How it showed
 
 `save_mfdataset` of 730 files ran out of descriptors. Nothing could be written through an fsspec file system that cannot

@@ -2,6 +2,8 @@
 
 Kind: hang. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A long loop on an unread file was planned for a minute, and a worker's death was reported only afterwards.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-store.md).
+
 ## How it showed
 
 Twelve checkpoints of one array left twelve records, and each listing and repair reads them all.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-small-fixes.md).
+
 ## How it showed
 
 The README's example, in the release's own test, where Dask is not installed. xarray's `quantile` then sends the workers

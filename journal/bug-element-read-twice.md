@@ -2,6 +2,8 @@
 
 Kind: wrong. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `float(y[0, 0])` was 1.0 and then 2.0, after a file that the function reads had changed.

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A stencil over a `concat` with an empty, computed piece failed every worker with "no handler for Patches".

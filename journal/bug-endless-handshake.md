@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 64 links that each sent a TLS hello of 780 kB, cut into records of one byte, kept an agent silent past its

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A Zarr shape of 10**400 raised `OverflowError`, and not `StoreError`. Two fuzzers failed on it now

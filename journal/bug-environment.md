@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A variable was stale if the function read it through `expandvars`, if it had been removed, or on Ray if it was

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 After `x[...] = 3`, every read of `x` still raised the error of the step that had first made it.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the reader who wrote [this review](reading-waiting-fixes.md).
+
 ## How it showed
 
 A function failed for lack of a file, and its result stayed in a variable. The file was then made. After `release()`,

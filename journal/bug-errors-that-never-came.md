@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A `try` around `cholesky` said that minus the identity is positive definite, and one around `inv` of a batch that it was regular.

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-store-fixes.md).
+
 ## How it showed
 
 The only head got a new disk, and started with a new machine while the old one was off. A load said

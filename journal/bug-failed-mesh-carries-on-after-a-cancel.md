@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 A campaign with seed 4506 broke P22 at 479f4a4, in its lane `s3-2`. A driver with `on_failure="raise"` had Ctrl-C, and one of its

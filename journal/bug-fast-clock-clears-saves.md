@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Every long save to a bucket failed, as the mesh's own repair took it for abandoned.

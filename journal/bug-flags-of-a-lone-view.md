@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-waiting.md).
+
 ## How it showed
 
 `view.flags.c_contiguous` was true of a strided view. It took a pause at the right moment to show it.

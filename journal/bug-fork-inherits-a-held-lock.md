@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-store.md).
+
 ## How it showed
 
 A child that was forked while another thread made a layout, or looked into a NetCDF file, hung when it did the same.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `f"{total:.1f}"` gave `Array(float64[] ..., failed)`, and the script ended with status 0.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A machine came back with a full or read-only disk, and every save and `rm` was refused until it was

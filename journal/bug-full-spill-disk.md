@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 If the disk fills after the mesh has opened, workers reach 640 MiB under a limit of 64, and go on until they are killed.

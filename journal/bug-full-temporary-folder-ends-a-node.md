@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-store.md).
+
 ## How it showed
 
 `skerry node` exited when it could not make Ray's folder, so that machine's copies were away too.

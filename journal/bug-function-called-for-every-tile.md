@@ -2,6 +2,8 @@
 
 Kind: hang. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-crossings-design.md).
+
 ## How it showed
 
 `apply_ufunc(lambda b: b * 2, ...)` on 10 MB of Zarr in chunks of (30, 50, 40) took 0.2 s with no limit, and a minute under a `memory_limit` of 11 MiB.

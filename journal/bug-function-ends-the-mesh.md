@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 After a function had called `np.seterr`, unrelated work raised inside a collective. One that asked for far too

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A running total by `numba.guvectorize` started again on each worker. After `ffill`, a dimension that had been

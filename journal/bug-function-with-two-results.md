@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 200 calls of such a function ended every worker with a `KeyError`, and so did each attempt to recover once its

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 The head was paused until the other two machines had re-formed. When it woke, they gave way to it.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Rows to columns passed the README's 1.5 shards for some sizes. It also made `test_the_memory_bound_holds` fail now and then.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A worker grew by 130 to 460 MiB under a limit of 8, once the spill had left the cache. It also made `test_time_series_from_spilled_maps_keep_to_the_limit` fail now and then.

@@ -2,6 +2,8 @@
 
 Kind: security. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-store-design.md).
+
 ## How it showed
 
 On `disks://`, Bob committed 20 records of 15 MB, of names that no listing showed. A repair then took the servers 38 s of processor time, where it had taken 0.4 s.

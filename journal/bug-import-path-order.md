@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Workers imported an older `physics.py` from a folder at the end of `sys.path`.

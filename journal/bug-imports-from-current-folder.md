@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `skerry up` ran Bob's `click.py` as Ann, and a node's actors ran his `msgspec.py`. On a Ray cluster of the

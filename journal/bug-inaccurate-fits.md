@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A cubic over dates was off by 8 Pa. A tall `float32` matrix gained rank, so `pinv` gave coefficients of

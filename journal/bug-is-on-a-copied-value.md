@@ -2,6 +2,8 @@
 
 Kind: wrong. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-shipping-again.md).
+
 ## How it showed
 
 A function had `how=package.AUTO` as a default, and the package tested `how is AUTO`, where `AUTO` was `"auto"`. Workers took the other branch, as they did at 212931b.

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-store-design.md).
+
 ## How it showed
 
 1. A save was running as its store was joined to another. That one had the name too, from a driver whose clock was ahead. The save returned,

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Two files can each be summed under a limit of 4 MiB, and their `concat` is refused.

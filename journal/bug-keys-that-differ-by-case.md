@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `{"T": ..., "t": ...}` was saved to a file system that ignores case. The save returned and removed

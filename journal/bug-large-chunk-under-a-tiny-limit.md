@@ -2,6 +2,8 @@
 
 Kind: promise. State: open.
 
+Found by the reader who wrote [this review](reading-limit-design.md).
+
 ## How it showed
 
 With spill on and a limit of 4 MiB, a file whose chunks have 16 MiB cannot be read. It is refused beforehand, and nothing is harmed. The threshold is 12 MiB,

@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A function that held 340 MiB was applied to a file too large to keep. After one small read, no operation ever

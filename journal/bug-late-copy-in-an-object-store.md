@@ -2,6 +2,8 @@
 
 Kind: lost. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-writer-fixes.md).
+
 ## How it showed
 
 A script is paused for over 20 s while it publishes, and another takes over its lease, writes the same chunks and

@@ -2,6 +2,8 @@
 
 Kind: promise. State: partly fixed.
 
+Found by a developer who went through [the ledger of loosened tests](suspects-ledger.md).
+
 ## How it showed
 
 With the thread that lets go of spilled pages stopped, as it may seem on a busy machine, a function over 137 MiB of spill grew a worker by 170 MiB under a limit of 8.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A worker died with 20 s of the job left. At the time limit the mesh refused to submit another, though the work fitted in one.

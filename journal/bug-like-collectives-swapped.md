@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 One rank reduced its count before its sum, and the others after. The mean of hundreds was 2.9.

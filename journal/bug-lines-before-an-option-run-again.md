@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-preamble-fixes.md).
+
 ## How it showed
 
 A module added a row to a table, wrote to SQLite or ran a program. Each worker did that again, or the function was refused.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Of two savers, the earlier set its link last, and xarray then opened the older data. A driver that

@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-store.md).
+
 ## How it showed
 
 While a stranger held 32 connections and sent nothing, the page refused its owner.

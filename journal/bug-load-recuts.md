@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A moving window was saved and loaded with its own placements, and the job's later sums rounded

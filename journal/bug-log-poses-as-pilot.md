@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Ann's prologue ran `ps`. One of Bob's command lines ended as a pilot's offer does, and her driver took his

@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 From 15 s after Bob sent one request of 6 MB, every server refused everybody with "the disk is stuck".

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 One `all_gather` needed 35 s on a slow link, and the mesh failed after 21 s with "no rank has made progress".

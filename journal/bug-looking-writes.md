@@ -2,6 +2,8 @@
 
 Kind: lost. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `skerry explain job.py` replaced the job's Zarr output with NaN, and a dry run's append lengthened a

@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the reader who wrote [this review](reading-store-again.md).
+
 ## How it showed
 
 On `disks://`, Bob left a `zarr.json` of deeply nested lists, with no record. For the servers' account, `ls`, `verify` and `repair` then ended in a traceback.

@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A record with the dtype `V200000000` grew the repairing server to 1.3 GB and held up repair. One whose shape

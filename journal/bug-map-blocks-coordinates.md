@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A function converted `area`, and the result had the old values.

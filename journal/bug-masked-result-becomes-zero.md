@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-values-again.md).
+
 ## How it showed
 
 Under `xr.apply_ufunc(vectorize=True)` with `output_dtypes`, the mean of a masked series gave 0 over land, where xarray gives NaN.

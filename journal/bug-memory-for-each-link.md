@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Sending a shard of 16 MiB to 128 workers took 3 shards. An all-to-all of 8 MiB shards on 512 took 2.7.

@@ -2,6 +2,8 @@
 
 Kind: lost. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A module that empties its folder of results as it is imported did so again on every worker, after `to_zarr`

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 With `spill=False`, a program ran under 9 to 12 MiB and was refused under 13.

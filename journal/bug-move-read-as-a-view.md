@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A reshape that moves rows took 2.02 shards, a sort along an axis that is split in two 2.5, and `x = x + x.T` 2.05 to 2.5. A survey by

@@ -2,6 +2,8 @@
 
 Kind: promise. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-moves-design.md).
+
 ## How it showed
 
 - A write in which each writer has only one chunk takes 3.5 shards.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `fuse=False`, or a selection, gave NaNs of other signs from rolling sums and FFTs.

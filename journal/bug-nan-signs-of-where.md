@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `where` of a `float32` and a `float64` array kept the sign of a NaN when its stage was first seen, and lost it afterwards.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the reader who wrote [this review](reading-claim-fixes.md).
+
 ## How it showed
 
 A function was defined inside another, in a module beside the script, and gave a local function of its own to Dask.

@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 The draft of a private file could be read by everyone. An access list was lost. A colleague who swapped the draft's

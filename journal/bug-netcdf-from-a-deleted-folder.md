@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-small-fixes.md).
+
 ## How it showed
 
 It raised `FileNotFoundError` even for an absolute path, where 212931b wrote the file.

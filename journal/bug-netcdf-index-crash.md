@@ -2,6 +2,8 @@
 
 Kind: crash. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Four zeroed bytes in a NetCDF 4 file's index of chunks killed the worker, and with it every array.

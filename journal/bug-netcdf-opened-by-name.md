@@ -2,6 +2,8 @@
 
 Kind: security. State: open.
 
+Found by the reader who wrote [this review](reading-store-again.md).
+
 ## How it showed
 
 In a folder where Bob can write, Ann called `to_netcdf(compute=False)`, and then wrote a dataset that had one of Dask's variables beside ours. Each time Bob put a link

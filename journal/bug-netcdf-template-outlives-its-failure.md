@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-writers-again.md).
+
 ## How it showed
 
 - `save_mfdataset(compute=False)` raised at one dataset. Blank templates were left in place of the files before it, and a second try deleted the old ones.

@@ -2,6 +2,8 @@
 
 Kind: lost. State: partly fixed.
 
+Found by a developer, in the course of fixing other bugs.
+
 ## How it showed
 
 A script made a template with `compute=False`. Plain xarray then wrote another year to that path, and returned. The delayed write returned too, and left its own values under the other year's dates.

@@ -2,6 +2,8 @@
 
 Kind: lost. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `mode="r+"` dropped every other variable. An append took the file from under a program that had it open. A power cut

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-crossings-design.md).
+
 ## How it showed
 
 Four threads that each wrote mesh arrays to NetCDF files ended the script inside the library, in about one run of ten. With 240 writes, 650ea22 crashed in two runs of three.

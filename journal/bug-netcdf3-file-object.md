@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-values-again.md).
+
 ## How it showed
 
 `xr.open_dataset` of bytes, or of a file that fsspec had opened, raised an `AttributeError` about `_PickleWorkaround` at the first read, if the file was NetCDF 3.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Workers took a module's setting from its file, and went on using their first copy after `recompile()`.

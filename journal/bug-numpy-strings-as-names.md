@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 On a two-copy store the whole array was written, and the commit raised `TypeError`.

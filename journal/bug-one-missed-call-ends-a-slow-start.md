@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by a test that failed under load.
+
 ## How it showed
 
 On a swamped computer, a test's first mesh on Ray failed with "did not start in 20 s: paused, cut off or lost". Its logs were gone, so

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-store.md).
+
 ## How it showed
 
 Calls beyond a person's 1,024 links to a server raised `ConnectionResetError`, where the documents said that they wait: 366 of 1,600 callers

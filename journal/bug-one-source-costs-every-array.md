@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-looks-and-reads.md).
+
 ## How it showed
 
 With `on_failure="recover"`, a worker was lost after some live array's file had changed. The recovery was refused, and

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-writers.md).
+
 ## How it showed
 
 Two writes with `mode="a"` both found no store, one with `zarr_format=2` and one with 3. Both returned, and readers saw only version 3.

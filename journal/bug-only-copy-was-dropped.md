@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-waiting-again.md).
+
 ## How it showed
 
 With no store, a mask was persisted and its file removed. After 120 calls of `asarray` with 3 MiB each, a recovery refused, for the mask and for those arrays.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 After a `disks://` store grew from two machines to four, a mesh that was already open had no quorum,

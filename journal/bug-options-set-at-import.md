@@ -2,6 +2,8 @@
 
 Kind: wrong. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-shipping-fixes.md).
+
 ## How it showed
 
 A module called `scipy.special.seterr` or `zarr.config.set` as it was imported, and its function then ran with the

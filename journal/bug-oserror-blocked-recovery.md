@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A user's function had failed to find a file, and its result was still live. Recovery refused because "a source

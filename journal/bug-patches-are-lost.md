@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-shipping-again.md).
+
 ## How it showed
 
 After `xr.DataArray.std = partialmethod(xr.DataArray.std, ddof=1)`, workers used `ddof=0`. They also missed a function put into `np.linalg` or into one of

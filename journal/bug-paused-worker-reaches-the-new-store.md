@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-writers-again.md).
+
 ## How it showed
 
 By reading, and then in a test. A mesh recovers without a paused worker, and its write of a new or replaced Zarr store returns. Another write changes some chunks,

@@ -2,6 +2,8 @@
 
 Kind: lost. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 After `persist()` the file was deleted or replaced. The array was then lost to a tight memory limit,

@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A pilot's answer, or its error, was unpickled beside the driver. So was a function for credentials in an

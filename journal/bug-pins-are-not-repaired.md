@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Each of two machines was replaced in turn while a reader was suspended, and the second repair

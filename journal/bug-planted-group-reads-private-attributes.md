@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-writers.md).
+
 ## How it showed
 
 A colleague makes a shared folder look like a consolidated group. A write into that folder brings the group's metadata

@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the reader who wrote [this review](reading-security-fixes.md).
+
 ## How it showed
 
 Bob left a `zarr.json` with consolidated metadata in a group's folder. Ann's next replacement of a store there copied

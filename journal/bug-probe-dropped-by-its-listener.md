@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the long form of a test.
+
 ## How it showed
 
 The long form of `test_a_cut_before_there_is_a_link_while_the_peer_computes`, which has the default deadline, got its error 54 s after the cut.

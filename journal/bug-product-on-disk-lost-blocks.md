@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-memory-again.md).
+
 ## How it showed
 
 With `memory_limit="16 MiB"`, after a function had loaded a table of 40 MiB on the worker, the product of 4,000 x 256 and 256 x 2,060 singles was wrong. Nothing raised.

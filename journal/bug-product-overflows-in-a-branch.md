@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Factors from 1 to 3 after a zero gave NaN. So could `cumprod`, and products by group or over windows.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A model that a function had started ran on after the mesh had failed and closed.

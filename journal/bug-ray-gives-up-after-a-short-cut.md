@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Some seconds after a cut of 17 s had healed, Ray ended on that machine, and the mesh failed.

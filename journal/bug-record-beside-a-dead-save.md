@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 After a driver was killed in a save, a damaged record of that name stayed damaged, and the save was

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A live array did not fit when the lease ran out. The mesh kept its workers from then on, and would not have

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the reader who wrote [this review](reading-limit-design.md).
+
 ## How it showed
 
 Under a limit of 200 MiB, after one `argmax` by group, a shard of 110 to 190 MiB is refused though spill is on. The `.dt` fields of dates had the opposite

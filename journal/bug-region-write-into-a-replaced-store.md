@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 In [a check of the promises](promise-checks.md) at 212931b (seed 4406), a script was suspended in `to_zarr(region=...)`. Another replaced the store

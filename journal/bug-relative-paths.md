@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A loop changed into each run's folder and opened a file by its bare name, with a backend that keeps

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 With 3,000 arrays saved, nothing was copied in the 45 s after a machine was lost.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Only a quarter of the numbers differed, if a function drew from a generator of an imported module, from

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-writers-design.md).
+
 ## How it showed
 
 Only the top folder of a store had been opened to a project. With a umask of 027, `sk.to_zarr(x, "ocean.zarr/sst", overwrite=True)` returned,

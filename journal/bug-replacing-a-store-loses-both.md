@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 The old store was gone after a kill, a power cut, a neighbour that could not be parsed, or a name with brackets. A

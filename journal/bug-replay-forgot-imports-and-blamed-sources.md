@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the reader who wrote [this review](reading-waiting-again.md).
+
 ## How it showed
 
 New workers were planned for as if they would import no large library, such as flox. And if they could not spill, the mesh said that "a source has gone".

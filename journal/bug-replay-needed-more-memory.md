@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Five lines ran within 14 MiB with `spill=False`, and their replay was refused as needing 16.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 With that thread stopped, `x[mask]` took 535 MiB under a limit of 32.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 On a mesh axis of over 64 workers, `y[-1] - y[0]` used each row's offset for the other, if the offsets came from a file and lay on one worker.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-shipping-again.md).
+
 ## How it showed
 
 A Numba function read `table[int(t)] * constants.G` for temperatures within its table. It was refused for giving another result on a worker, as was one in C. Both ran at 8863be6.

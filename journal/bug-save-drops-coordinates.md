@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `sk.save(ds, name)` returned, and the coordinates and attributes were nowhere.

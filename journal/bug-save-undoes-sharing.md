@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `sk.share(name, [])` returned while a job was committing that name, and Bob could still read it. A new reader

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-values-fixes.md).
+
 ## How it showed
 
 `xr.Dataset({"kelvin": sst + 273.15, "hottest": sst.max()}).to_zarr(...)` raised `IndexError: tuple index out of range`.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 For 800 kB it held 2.4 MB, where 1.87 were planned. Seed 24200689 of the random programs failed for it.

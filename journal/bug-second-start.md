@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the long form of a fuzzer.
+
 ## How it showed
 
 The long form of `test_a_mesh_that_hears_nonsense_from_its_driver` failed once, and its report was lost. In another run, workers that had been sent a damaged second `Start` waited 25 s for MPI.

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 After a cluster's head got a new disk, it said that nothing was saved until the others had joined.

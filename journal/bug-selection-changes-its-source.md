@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `winter = ds.sst.sel(...); winter -= 273.15` changed `ds`, which it does not with Dask or without chunks. A

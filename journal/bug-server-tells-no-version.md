@@ -2,6 +2,8 @@
 
 Kind: wrong. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-values-again.md).
+
 ## How it showed
 
 A packed NetCDF file was opened over HTTP and replaced by one of the same size, and its 10s or 20s read as 40. It did so if the server sent no ETag,

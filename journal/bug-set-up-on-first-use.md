@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by a developer, in the course of fixing other bugs.
+
 ## How it showed
 
 A function loaded a C library's tables on its first call, by `functools.cache` or `if name not in _loaded`. Once the script had called it,

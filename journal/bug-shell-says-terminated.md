@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by a test that failed now and then.
+
 ## How it showed
 
 `test_on_slurm[slurm_ends_the_job]` failed once in 22 runs, as that word came before the error.

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-memory-again.md).
+
 ## How it showed
 
 These came with [the shield](bug-spill-damaged-meanwhile.md). Under `ulimit -d`, a function whose result was on disk raised `MemoryError`.

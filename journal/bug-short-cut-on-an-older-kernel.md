@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-store.md).
+
 ## How it showed
 
 With the option that 6.15 added refused, a cut of 14 s failed a mesh whose deadline was 20 s. With the option, the job went on after 15.5 s.

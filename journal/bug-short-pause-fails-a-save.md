@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A pause of 10 s, under a deadline of 60 s, ended a job at its save. So did a head that paused for 15

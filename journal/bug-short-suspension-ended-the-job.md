@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A job was suspended for 8 s at a time. In the fourth pause the mesh failed, and cancelled its job.

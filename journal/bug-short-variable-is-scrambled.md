@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-values-again.md).
+
 ## How it showed
 
 In a file of moorings by time, `time` had eight steps, and one variable had been written for only three. Its values

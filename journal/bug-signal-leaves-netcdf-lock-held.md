@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 In [a check of the promises](promise-checks.md) at 212931b (seed 4404), a handler of SIGALRM raised during `to_netcdf`. The call never

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-waiting-again.md).
+
 ## How it showed
 
 A sweep put a signal at each moment of opening, saving, writing, waiting, recovering and closing. A handler that raised an

@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 After Ctrl-C at the wrong moment, every later save hung, or the next `close()`, or every other thread, or the

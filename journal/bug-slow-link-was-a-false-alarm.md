@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A function of 32 MB went to two machines at 16 Mbit/s, and the mesh failed with "no rank has made progress".

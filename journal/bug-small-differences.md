@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `round` of a scalar had another digit. `einsum` and `polyfit` gave infinities for NaN. A complex NaN lost its

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Within a second of `x = x + y`, `x = x.redistribute(...)` took 2.02 shards.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `maps @ weights` with a batch of weights spread the land's NaNs.

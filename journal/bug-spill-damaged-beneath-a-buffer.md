@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by a developer, in the course of fixing other bugs.
+
 ## How it showed
 
 The end of a spilled array was damaged while `sin` was being written over its start. The result had a NaN, and nothing raised.

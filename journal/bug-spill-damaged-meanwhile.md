@@ -2,6 +2,8 @@
 
 Kind: wrong. State: partly fixed.
 
+Found by the reader who wrote [this review](reading-looking-fixes.md).
+
 ## How it showed
 
 Damage to the start of a spill file, while its end was being computed, never raised. Nor did damage to an operand during a long step.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the reader who wrote [this review](reading-limit-design.md).
+
 ## How it showed
 
 A worker is lost while something else has filled the spill disk, and the mesh recovers. The disk is then freed, but whatever needs spill is still refused.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A constant had a `std` of 24 `eps` of its mean, and a real spread of under 4 `eps` came out as zero. So did one along a split dimension, of maps of over 262,144 elements.

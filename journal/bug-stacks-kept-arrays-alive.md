@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by a test that failed in CI.
+
 ## How it showed
 
 `replay_of_a_job_that_waited_between_steps_fits_its_limit` failed once in CI. A copy of it failed in 2 runs of 16, and in 6 of 12 with the garbage collector off. At 8863be6 it passed all 16.

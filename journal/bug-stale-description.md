@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A packed file was opened, replaced and then chunked. Its 10s or 20s read as 200.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Workers used the setting in the file, or an earlier call's, if a function reached it through a class, an

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A load onto 512 workers raised "the store has stopped answering" under the usual soft limit of 1,024 files.

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by a test that failed under load.
+
 ## How it showed
 
 Once, under load, in the first save of `test_ctrl_c_as_a_load_starts_its_threads_is_still_ctrl_c`, with no message.

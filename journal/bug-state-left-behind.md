@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by a developer, in the course of fixing other bugs.
+
 ## How it showed
 
 A function gave another answer than in the script if it used: a cached function whose settings had changed since; a context

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A function with the usual `try: fit() except Exception: return nan` gave NaN, and no error, when its worker

@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the reader who wrote [this review](reading-store-design.md).
+
 ## How it showed
 
 Ann, whose umask is 077, names a new folder in a scratch area as her store. Bob has made it first, and left it open to all. He could read her saves.

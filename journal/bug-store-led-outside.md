@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 In a group's folder, Bob moved one of Ann's own links to `.skerry`, and her next save replaced one in her

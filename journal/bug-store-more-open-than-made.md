@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A `--data` folder that was removed under its server was made again with mode 755, or by anybody who came

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-store-again.md).
+
 ## How it showed
 
 Ann could no longer save in her own store once she was not in its group, as after leaving it, or in a job that lacks her other groups.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 With `spill=False`, a program runs under 40 to 64 MiB and is refused under 72 to 88.

@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A crash was reported only once its core had been written. A worker that stuck between batches was reported 21

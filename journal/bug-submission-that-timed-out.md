@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `sbatch` gave up on a busy controller, which then accepted the job. Nobody cancelled it.

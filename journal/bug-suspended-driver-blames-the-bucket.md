@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 In [a check of the promises](promise-checks.md) (seed 5005), a driver with `on_failure="recover"` was suspended for 20 s, just after it had begun a load

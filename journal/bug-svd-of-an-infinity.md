@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-values.md).
+
 ## How it showed
 
 NumPy's `svd` of a 4 by 4 matrix that has one infinity does not return, and so a worker that called it did not.

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-store-design.md).
+
 ## How it showed
 
 Bob may rename what is in a shared folder, but cannot empty Ann's closed folder there. He gave it the name of her Zarr store just after

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the reader who wrote [this review](reading-limit-design.md).
+
 ## How it showed
 
 Random program 57000024: `lstsq` of a matrix of 8 MiB needs 84 on one worker, and is refused under a small limit, though two workers solve it.

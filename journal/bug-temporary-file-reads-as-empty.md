@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-writers-again.md).
+
 ## How it showed
 
 `with NamedTemporaryFile() as file: ds.to_netcdf(file.name); upload(file)` sent an empty file. An append to such a file, which had worked at 212931b, was refused as open for writing.

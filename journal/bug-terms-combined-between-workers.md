@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `p[k]` of a complex product along a split axis differed in its last bits from the same element of `p.to_numpy()`. The maximum of `0.0`

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `diff` of a series from a file took 1,230 MiB under a limit of 64, and the mesh could fail with a `MemoryError`.

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-values-again.md).
+
 ## How it showed
 
 xarray's `polyfit` of degree 1 through 5,000 values near 1e305, along a split dimension, gave NaN. NumPy's line is finite.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: open.
 
+Found by the reader who wrote [this review](reading-values-again.md).
+
 ## How it showed
 
 In `local_map`, two ranks took turns at `add(total) / add(count)` and `add(zeros) / add(zeros)`. That ran at 212931b.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 In a reading of [the list of promises](../docs/promises.md), whose P62 had gained a note of an exception. An all-to-all of 8 MiB shards on 16 by 32

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A folder of stand-in disks that was opened as `file://`, or by a mesh with `cluster=`, seemed empty,

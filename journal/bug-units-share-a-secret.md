@@ -2,6 +2,8 @@
 
 Kind: security. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-store.md).
+
 ## How it showed
 
 By reading: both units ran as `skerry` with `/etc/skerry/secret`. Every analyst is given that secret, and runs

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by the reader who wrote [this review](reading-store-again.md).
+
 ## How it showed
 
 A server had two `--data` folders, and the second drive was taken out, which left its mount point. From then on that disk listed and took no chunks, even once the

@@ -2,6 +2,8 @@
 
 Kind: crash. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-waiting.md).
+
 ## How it showed
 
 A function printed more than a pipe holds, and nobody read it for the deadline. The mesh failed with "has neither computed nor done I/O".

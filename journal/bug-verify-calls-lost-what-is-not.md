@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 One pause of 12 s made every name on that disk "AT RISK", and made `repair` take its vote. On a busy

@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 With one of two voters replaced under a new name, `repair` and `verify` printed "ok", though every

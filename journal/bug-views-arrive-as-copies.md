@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the reader who wrote [this review](reading-shipping-again.md).
+
 ## How it showed
 
 With `inner = padded[1:-1]` outside it, a function that filled `inner` and then read `padded` gave zeros. `fill is np.nan` was false for a default of `np.nan`. An array lost its

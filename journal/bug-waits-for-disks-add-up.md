@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by the reader who wrote [this review](reading-store-fixes.md).
+
 ## How it showed
 
 With the allowance of 512 workers, a save raised 41 s after two disks of three had stopped, and a

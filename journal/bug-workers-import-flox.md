@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `groupby(...).first()` of 1 MB passes a limit of 32 MiB by 140, for good.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 Under a limit of 64 MiB, `map_overlap` with a deep halo takes 330 and a rolling mean over two million samples 227. Weighted quantiles take twice their plan.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 `to_zarr` in chunks that cross the shards took 2.07 to 2.26 shards, `to_netcdf` of an array that is split by columns 2.3, and `to_numpy` of a flattened array 2.05.

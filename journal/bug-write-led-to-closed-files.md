@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the reader who wrote [this review](reading-security-fixes.md).
+
 ## How it showed
 
 In a group's folder, Bob put a link to Ann's closed store in the draft of her running job, and her workers overwrote

@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by a developer who settled [these suspects](suspects-writers.md).
+
 ## How it showed
 
 A template with `scale_factor=0.25` was replaced by a store with 0.5, and its delayed write then returned. Every value read

@@ -2,6 +2,8 @@
 
 Kind: hang. State: partly fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 With a silent object store, the mesh failed at 16 s, and the driver then cleared up in the same store, for 103 s in all.

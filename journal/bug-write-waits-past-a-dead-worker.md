@@ -2,6 +2,8 @@
 
 Kind: hang. State: fixed.
 
+Found by one of those who [checked the promises](promise-checks.md).
+
 ## How it showed
 
 In [a check of the promises](promise-checks.md) (seed 5005), a script was killed as it published a region in S3. The next write waited 45 s for its

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 One machine of seven lost its links to all the others. Six recoveries each threw out a sound one.

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by the reader who wrote [this review](reading-small-fixes.md).
+
 ## How it showed
 
 With the `xarray` extra and SciPy alone, each raised an `ImportError` that names Dask.

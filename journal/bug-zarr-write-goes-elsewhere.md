@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A link at the target had `mode="w"` empty a home folder. `latest/../sst.zarr` replaced an array in another folder.

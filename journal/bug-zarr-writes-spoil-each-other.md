@@ -2,6 +2,8 @@
 
 Kind: lost. State: fixed.
 
+Found by the outside check of 212931b.
+
 ## How it showed
 
 A paused machine woke and overwrote a later write. A slower append overwrote a quicker one that had returned. Two

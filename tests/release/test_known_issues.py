@@ -34,3 +34,7 @@ def test_the_readme_lists_the_bugs_that_are_not_fixed():
 def test_every_entry_of_the_journal_is_in_its_index():
     indexed = set(re.findall(r"\(([\w-]+\.md)\)", (ROOT / "journal/README.md").read_text()))
     assert {path.name for path in (ROOT / "journal").glob("*.md")} - indexed == {"README.md"}
+
+
+def test_every_bug_says_who_found_it():
+    assert [entry for entry, text in sorted(ENTRIES.items()) if "\nFound by " not in text] == []
