@@ -165,9 +165,13 @@ def main():
     parser.add_argument("names", nargs="*", default=list(ANALYSES))
     parser.add_argument("--gib", type=float, default=4)
     parser.add_argument("--cores", type=int, default=16)
+    # This holds both sides to the same processors. It is off since it needs them idle; use it for
+    # figures that will be published. Its gain was not measured. See journal/general-speed.md.
     parser.add_argument("--pin", action="store_true", help="use only so many of the processors")
     parser.add_argument("--input", help="keep the generated data here, for later runs")
     parser.add_argument("--settings", type=int, help="try only this many of Dask's")
+    # This shows the time when memory is short. It is off since it adds runs; use it after a change
+    # to spill or streaming. It has no gain to measure. See journal/reading-by-chunks.md.
     parser.add_argument("--tight", action="store_true", help="also with a third of the memory")
     parser.add_argument("--child", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -49,6 +49,8 @@ def main(argv: list[str]) -> None:
     parser.add_argument("--on-failure", choices=("raise", "recover"), default="raise")
     parser.add_argument("--transport", choices=("tcp", "mpi"), default="tcp")
     parser.add_argument("--minutes", type=int, help="on Slurm, the time limit of each job")
+    # This also times the report of a deadlock. It is off since it waits out a deadline; use it
+    # after a change to the watchdog. It has no gain to measure. See journal/engines.md.
     parser.add_argument("--deadlock", action="store_true", help="first, make every rank wait")
     options = parser.parse_args(argv)
     expected = reanalysis.run(np, **reanalysis.inputs(np, shape_of(options.size), options.seed))

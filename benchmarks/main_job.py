@@ -46,6 +46,10 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--store", help="inputs found here are reused; by default, a new folder")
     parser.add_argument("--memory-limit", help='for each worker, such as "64 MiB"')
     parser.add_argument("--shards", type=float, help="the memory limit, with no spill")
+    # These are off so that a plain run is checked against NumPy and timed once, with nothing beside
+    # it. Their help says when to use each. `--warm` shows the time without compiling: 2.80 s at
+    # "medium" (journal/first-calls-and-single-lines.md). `--dashboard` shows the page's cost, 0.3%
+    # (journal/live-page.md). What the other two save was not measured.
     parser.add_argument("--no-check", action="store_true", help="if no machine can hold the job")
     parser.add_argument("--dashboard", action="store_true", help="with the live page being read")
     parser.add_argument("--warm", action="store_true", help="then time a second run, and check it")

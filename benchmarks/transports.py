@@ -112,6 +112,8 @@ def main() -> None:
     parser.add_argument("--size", choices=reanalysis.SIZES, default="medium")
     parser.add_argument("--gib", type=float, default=4, help="for the transposition")
     parser.add_argument("--repeats", type=int, default=3)
+    # This also times the report of a stopped worker, 15.4 to 16.0 s in journal/mpi.md. It is off
+    # for that wait; use it after a change to a transport. It has no gain to measure.
     parser.add_argument("--stop", action="store_true", help="also stop a worker, which takes 15 s")
     args = parser.parse_args()
     trials = [Trial(transport, args) for transport in ("tcp", "mpi")]

@@ -15,6 +15,8 @@ from tests.support import collecting, verifier
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
+    # The long forms find bugs that the short ones miss; journal/long-forms.md lists them, and no
+    # rate was measured. They are off since they take hours. Run them before a release.
     parser.addoption("--thorough", action="store_true", help="run the long form of each campaign")
 
 

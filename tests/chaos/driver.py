@@ -306,6 +306,8 @@ if __name__ == "__main__":
     parser.add_argument("--mesh", required=True, help="sk.Mesh's arguments, as JSON; two axes")
     parser.add_argument("--seed", type=int, default=0, help="of the main job's inputs")
     parser.add_argument("--files", help="a folder that every worker sees, for Zarr files")
+    # This reaches spill under faults; the gain was not measured. It is off since it needs more time
+    # and disk, and the lanes that want it ask for it. See journal/chaos.md.
     parser.add_argument("--large", action="store_true", help="jobs that pass memory_limit too")
     parser.add_argument("--writes", type=float, default=4, help="their weight; other jobs have 45")
     parser.add_argument("--near", help="any worker's address, if `cluster` is not one")

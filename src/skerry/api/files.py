@@ -85,6 +85,9 @@ def to_zarr(
     variable: str | None = None,
     *,
     chunks: Sequence[int] | None = None,
+    # This replaces an array that is there, which is no gain that was measured. It is off so that a
+    # mistaken path raises and destroys nothing. Turn it on for output that each run makes anew. See
+    # journal/bug-replacing-a-store-loses-both.md.
     overwrite: bool = False,
     storage_options: Mapping[str, Any] | None = None,
     **options: Any,

@@ -133,6 +133,10 @@ class Methods:
     def __setitem__(self: Array, key: Any, value: Any) -> None:
         set_item(self, key, value)
 
+    # `donate` frees the source as it is sent: a move of 4 GiB peaked at 1.07 shards against 2.03.
+    # It is off since the source can then no longer be used, and that move took 0.75 to 0.79 s
+    # against 0.58 to 0.63. Turn it on when a source that is still named is finished with, and
+    # memory is short. See journal/releasing-while-sending.md.
     def redistribute(
         self: Array, placements: Sequence[Placement], *, donate: bool = False
     ) -> Array:

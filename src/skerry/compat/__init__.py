@@ -10,6 +10,11 @@ from skerry.api.adapters.patching import Switch
 
 __all__ = ["disable", "enable"]
 
+# These patches let Dask's functions and the packages below take our arrays. That gain is not one of
+# speed, and was not measured. They are off since they change other people's packages for the whole
+# process: when all patches went in on import, xarray's `isel` took 20.7 microseconds against 10.3.
+# Call `enable()` in a script that gives our arrays to one of these packages. See
+# journal/patches-on-request.md.
 _switch = Switch(
     __name__,
     {

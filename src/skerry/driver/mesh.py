@@ -130,21 +130,39 @@ class Mesh:
         *,
         cluster: str | None = None,
         job: Mapping[str, object] | None = None,
+        # Spares let a recovery keep all its cores, and leave out very slow machines. They are off
+        # since they hold machines idle. Ask for some for long jobs on many machines. A loss halfway
+        # cost 1.57 and 1.72 times with one (journal/scale.md); the gain over having none was not
+        # measured, nor was that of leaving out slow machines (journal/seating.md).
         spares: int = 0,
         machines: int = 1,
         store: str | os.PathLike[str] | None = None,
         workers_per_core: int = 1,
         queue_timeout: float | None = None,
+        # Pinning gives the same bits on other processors. It is off since it gives up the newer
+        # ones' loops. Pin when results must match between clusters. Neither the gain nor the cost
+        # was measured; journal/broker.md says what it does not cover.
         instruction_set: str | None = None,
         memory_limit: float | str | None = None,
         spill: str | os.PathLike[str] | bool | None = None,
         deadline: float = 15.0,
         shard_above: float = Policy().shard_above,
+        # "recover" finishes a job after a machine is lost: one lost halfway cost 1.57 and 1.72
+        # times the undisturbed time. It is off since it copies small results as the job goes, for
+        # up to 2% of the time, and runs users' functions again. Turn it on for long or unattended
+        # jobs. See journal/recovery-by-replay.md.
         on_failure: Literal["raise", "recover"] = "raise",
         lease: float | Literal["auto"] | None = "auto",
         fuse: bool = True,
         encrypt: bool = True,
+        # MPI reaches a fast fabric; that gain was not measured, as we had none. On one machine it
+        # transposed about 1.5 times as fast. It is off since it needs Open MPI, and on eight
+        # machines without a fabric the main job took 7.15 s against 5.81. Turn it on where there is
+        # a fabric and the job moves much. See journal/mpi.md.
         transport: Literal["tcp", "mpi"] = "tcp",
+        # A dry run tells a job's movement and memory with no workers: the 3 TB job took 0.6 s and
+        # 39 MB (journal/releasing-while-sending.md). It is off since it computes no values. Turn it
+        # on to size a job before asking for machines.
         dry_run: bool = False,
     ) -> None:
         self.shape = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))

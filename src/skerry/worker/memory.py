@@ -21,7 +21,10 @@ _LINE = 64
 _STAGGER, _CACHE_WAY = 17 * _LINE, 2**16
 _MOST_IN_FLIGHT = 128 * _LARGE
 _KEPT_SCRATCH = 8 * _LARGE
-# Tests set this, so that reading memory that nothing has written gives a plainly wrong answer.
+# With this, reading memory that nothing has written gives a plainly wrong answer. It is off since
+# it fills every new buffer. The tests set it; set it too when an answer varies from run to run.
+# Neither its gain nor its cost was measured, and it has no journal entry of its own;
+# journal/random-programs.md has a bug of the kind that it is for.
 _POISON = bool(os.environ.get("SKERRY_POISON"))
 _MADV_POPULATE_WRITE = 23  # before Linux 5.14 it fails, harmlessly
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3

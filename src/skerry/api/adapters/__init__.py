@@ -3,8 +3,10 @@
 from skerry.api.adapters.patching import Switch
 from skerry.driver import looks
 
-# It is turned on when xarray is first given one of our arrays, or a look begins. xarray hands its
-# group-by to flox.
+# These patches make xarray's indexing and writing right for our arrays, which is no gain that was
+# measured. They are off at first since they slow xarray for every array: `isel` takes 13.2
+# microseconds against 10.4 (journal/patches-on-request.md). Nobody need turn them on: that happens
+# when xarray is first given one of our arrays, or a look begins. xarray hands its group-by to flox.
 for_xarray = Switch(
     __name__,
     {"xarray": ("xarray_adjustments", "xarray_blocks", "xarray_writers"), "flox": ("for_flox",)},

@@ -44,6 +44,9 @@ def check_rule(
     reference: Callable[..., Any] | None = None,
     meshes: Sequence[Mesh | tuple[int, ...]] = ((3,), (2, 2)),
     trials: float = 12,
+    # This catches errors that are smaller than rounding; the gain was not measured. It is off since
+    # sums in another order differ in their last bits. Turn it on for a rule that only moves
+    # elements, or works on each alone. journal/rules-as-data.md describes the checker.
     exact: bool = False,
 ) -> int:
     """Check an operation on real workers, and return how many runs that took.

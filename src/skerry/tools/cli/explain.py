@@ -14,9 +14,13 @@ from skerry.tools.cli._options import count, option
 
 @click.command("explain")
 @_scripts.options
+# For a long script, this puts what moves most at the top. It is off since the script's order is
+# easier to follow. The gain was not measured. See journal/explain-by-twins.md.
 @option("--costliest-first", is_flag=True, help="Order by bytes moved.")
 @count("--top", help="Show only N lines.")
 @count("--why", metavar="LINE", help="Show the plans that lost on a line.")
+# This explains what follows a read; the gain was not measured. It is off since the zeros can
+# mislead the script, so use it only if no read steers it. See journal/explain-by-twins.md.
 @option("--past-reads", is_flag=True, help="Where the script reads a value, give it zeros.")
 def main(script: str, arguments: list[str], top: int | None, why: int | None, **given: Any) -> int:
     """Show what a script would do on a mesh, without starting a worker.

@@ -20,13 +20,25 @@ def _job(context: click.Context, _: click.Parameter, texts: list[str]) -> dict[s
 @_scripts.options
 @option("--cluster", metavar="ADDRESS", help='Or "slurm". By default, local processes.')
 @option("--job", multiple=True, callback=_job, help="For Slurm, as time=2:00:00. Repeatable.")
+# As `Mesh(spares=)`: a recovery keeps its cores, but machines stand idle, so ask only for long
+# jobs. The gain over having none was not measured. See journal/scale.md and journal/seating.md.
 @option("--spares", default=0, metavar="N", help="Machines in reserve.")
 @count("--machines", default=1, help="The fewest to use. Without a cluster, stand-in machines.")
 @count("--workers-per-core", default=1, help="On a cluster that has fewer cores than workers.")
 @count("--queue-timeout", metavar="SECONDS", help="Give up if the cluster has no room by then.")
+# As `Mesh(transport=)`: choose MPI where there is a fast fabric. That gain was not measured, and
+# without one the main job took 7.15 s against 5.81. See journal/mpi.md.
 @option("--transport", type=click.Choice(["tcp", "mpi"]), default="tcp", help="For array data.")
+# As `Mesh(on_failure=)`: a job outlives a machine, in 1.57 and 1.72 times its time. It is off since
+# its copies take up to 2% of every run. Use it for long jobs. See journal/recovery-by-replay.md.
 @option("--recover", is_flag=True, help="Carry on after losing a worker.")
+# The page shows which worker is slow or stuck; that gain was not measured. It is off since it opens
+# a port, and not for its cost: the main job took 9.33 s against 9.30. Turn it on to watch a long
+# job. See journal/live-page.md.
 @port("--dashboard", is_flag=False, flag_value=0, help="Serve the live page here.")
+# A trace shows each worker's time by line. It is off since workers keep each step until the job
+# ends. Turn it on to find a slow line. Neither gain nor cost was measured. See
+# journal/live-page.md.
 @option("--trace", metavar="FILE", help="Write a trace for Perfetto.")
 def main(
     script: str, arguments: list[str], recover: bool, dashboard: int | None, trace: str, **mesh: Any

@@ -27,6 +27,9 @@ from skerry.units import format_bytes
 
 _SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
 _SAFE = "ok"
+# This lets an operator act on another person's names, which is no gain that was measured. It is off
+# so that a slip harms nobody else. Use it to clear up after someone who has left, or a save that is
+# lost. See journal/owners-and-pins.md.
 _force = option("--force", is_flag=True, help="Though the name is another person's.")
 
 

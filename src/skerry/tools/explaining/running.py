@@ -30,7 +30,13 @@ _ENDED = (
 def explain(
     fn: Callable[..., Any],
     *arrays: Any,
+    # This puts the lines that move most at the top; the gain was not measured. It is off since the
+    # script's own order is easier to follow. Turn it on for a long script.
+    # journal/explain-by-twins.md says how lines are charged.
     costliest_first: bool = False,
+    # This explains the rest of a job that reads values on its way; the gain was not measured. It is
+    # off since reads give zeros, which can mislead the job or reach its results. Turn it on if the
+    # explanation stops at a read that steers nothing. See journal/explain-by-twins.md.
     past_reads: bool = False,
     show: bool = True,
 ) -> Explanation:
