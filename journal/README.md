@@ -265,8 +265,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Security
 
-- [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Partly fixed.**
 - [A colleague who is quick can still lead two kinds of NetCDF write to another of my files](bug-netcdf-opened-by-name.md). **Open.**
+- [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Partly fixed.**
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bug-endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bug-imports-from-current-folder.md)
 - [Idle connections locked the live page](bug-live-page-locked.md)
@@ -339,13 +339,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
+- [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
-- [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
-- [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
