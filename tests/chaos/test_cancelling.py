@@ -319,3 +319,33 @@ def test_cancelling_work_on_an_array_larger_than_the_machine_keeps_the_workers(t
         del u
         assert float(kept[0]) == 7 and mesh.workers == workers
         assert mesh.stats().peak_bytes < 2**30
+
+
+def test_a_cancel_leaves_no_package_half_imported_on_a_worker(tmp_path):
+    """The signal lands beneath our own finder, as it does if the file system is slow to search."""
+
+    def function(block):
+        import sys
+
+        class SlowFinder:
+            @staticmethod
+            def find_spec(name, path, target=None):
+                if name == "xml.dom.minidom" and not (tmp_path / "searched").exists():
+                    (tmp_path / "reached").touch()
+                    time.sleep(1)
+                    (tmp_path / "searched").touch()
+
+        sys.meta_path.insert(1, SlowFinder)
+        try:
+            __import__("xml.dom.minidom")
+        finally:
+            sys.meta_path.remove(SlowFinder)
+        return block + 1
+
+    with sk.Mesh(1) as mesh:
+        x = sk.apply_gufunc(function, "(i)->(i)", sk.asarray(DATA), output_dtypes=float)
+        with cut_short(tmp_path, mesh):
+            float(x.sum())
+        assert float(sk.arange(4).sum()) == 6
+        assert (tmp_path / "searched").exists()
+        assert (x.to_numpy() == DATA + 1).all()

@@ -23,7 +23,8 @@ SIGNAL = signal.SIGURG  # it is ignored until there is a handler, and few librar
 
 _OURS = f"{Path(__file__).parents[1]}/"
 _KERNELS = f"{_OURS}ops/"  # which keep no state from one instruction to the next
-_DELICATE = ("<frozen importlib", "/weakref.py", "/threading.py")
+_DELICATE = ("/weakref.py", "/threading.py")
+_IMPORTING = "<frozen importlib"
 _LOOP = dis.opmap["FOR_ITER"]
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _SWALLOWED = (
@@ -88,7 +89,10 @@ def _users_frames(frame: FrameType | None) -> list[FrameType]:
 
 
 def _is_in_a_kernel(frame: FrameType | None) -> bool:
-    """An exception at any line of the buffer pool, say, could leave it inconsistent."""
+    """An exception at any line of the buffer pool, say, could leave it inconsistent. One that
+    unwinds an import leaves half a package, and imports call finders and hooks of our own."""
+    if frame and any(_IMPORTING in x.f_code.co_filename for x, _ in traceback.walk_stack(frame)):
+        return False
     while frame and not (file := frame.f_code.co_filename).startswith(_OURS):
         if any(part in file for part in _DELICATE):
             return False

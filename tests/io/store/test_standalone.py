@@ -506,3 +506,58 @@ def test_a_drive_that_is_no_longer_mounted_does_not_stop_its_disk(servers, owner
         sk.save(sk.load("before") + 1, "after")
         assert same_bits(sk.load("after"), GRID + 1)
     assert not os.listdir(drive)
+
+
+def drive_of(root):
+    return lambda k: [root / f"drive-{k}"]
+
+
+def test_a_restored_backup_leaves_the_live_stores_further_drives_alone(servers, monkeypatch):
+    servers.start(0, 1, 2, more=drive_of(live := servers.root))
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(GRID), "x")
+    servers.stop(0, 1, 2)
+    (restored := live / "restored").mkdir()
+    subprocess.run(["cp", "-a", live / "disks", *live.glob("drive-*"), restored], check=True)
+    servers.start(0, 1, 2, more=drive_of(live))
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(GRID + 1), "x")
+    servers.stop(0, 1, 2)
+    before = sorted(live.glob("drive-*/**/*"))
+
+    servers.root = restored
+    servers.start(0, 1, 2, more=drive_of(restored))
+    with servers.mesh("ann"):
+        assert same_bits(sk.load("x"), GRID)
+        sk.save(sk.asarray(GRID + 2), "x")
+    servers.stop(0, 1, 2)
+    assert sorted(live.glob("drive-*/**/*")) == before
+
+    servers.root = live
+    servers.start(0, 1, 2)  # Their drives are remembered.
+    with servers.mesh("ann"):
+        assert same_bits(sk.load("x"), GRID + 1)
+
+
+@pytest.mark.parametrize("history", ["moved", "listed by 212931b"])
+def test_a_drive_that_may_be_another_disks_must_be_named_once(servers, history):
+    servers.start(0, 1, 2, more=drive_of(servers.root))
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(GRID), "x")
+    servers.stop(0, 1, 2)
+    first, drive = servers.root / "disks/machine-0", servers.root / "drive-0"
+    if history == "moved":
+        first = first.rename(servers.root / "moved")
+    else:
+        (first / "folders").write_text(str(drive))
+    serve = [sys.executable, *CLI, "store", "serve", f"--data={first}"]
+    serve += [f"--disks=machine-0=127.0.0.1:{servers.ports[0]}"]
+    refused = subprocess.run(serve, capture_output=True, text=True, timeout=60)
+    assert refused.returncode and f"--data {drive}" in refused.stderr
+    if history == "moved":
+        first.rename(servers.root / "disks/machine-0")
+    servers.start(0, more=drive_of(servers.root))
+    servers.stop(0)
+    servers.start(0, 1)
+    with servers.mesh("ann"):
+        assert same_bits(sk.load("x"), GRID)

@@ -25,6 +25,7 @@ Bytes = Any  # anything with the buffer protocol
 
 FULL = errno.ENOSPC, errno.EDQUOT
 _WRITERS, _BALLAST, _OTHERS = "writers", "ballast", "folders"
+_OWNER = "of "  # begins the line of `_OTHERS` that says which folder the list was written in
 _LEAST_BALLAST = 64 * KiB
 _HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
@@ -465,13 +466,34 @@ class Folders(Folder):
     """A folder that may list others, such as one on each of a machine's drives.
 
     The records stay in the first. A version has its folders in all, and each file in any one.
+    A copy of the first, such as a restored backup, has the original's list, and must not use it.
     """
 
     def add(self, others: Sequence[Path]) -> None:
         """They are remembered, since chunks in a folder that was left out would count as lost."""
-        listed = dict.fromkeys([*self._listed(), *map(str, others)])
-        if list(listed) != self._listed():
-            self.replace(_OTHERS, os.fsencode("\n".join(listed)))
+        (owner, listed), given = self._listed(), list(map(str, others))
+        is_ours = self._is_at(owner)
+        if not is_ours and not (owner and os.path.exists(os.path.join(owner, _OTHERS))):
+            self._refuse_doubtful(listed, given)  # It was moved, or an older release wrote it.
+        kept = list(dict.fromkeys([*listed * is_ours, *given]))
+        if kept != listed or (kept and not is_ours):
+            self.replace(_OTHERS, os.fsencode("\n".join([*kept, f"{_OWNER}{self._root}"])))
+
+    def _refuse_doubtful(self, listed: Sequence[str], given: Sequence[str]) -> None:
+        named = set(map(os.path.realpath, given))
+        for path in listed:
+            if os.path.realpath(path) not in named and os.path.isdir(f"{path}/versions"):
+                raise ValueError(
+                    f"{self._root} lists {path} as a further drive, but may be a copy of the disk "
+                    f"that uses it. If it is that disk, give --data {path} too, this once. If it "
+                    f"is a copy, delete {self._root / _OTHERS} and give only the copies' folders"
+                )
+
+    def _is_at(self, path: str | None) -> bool:
+        try:
+            return path is not None and self._root.samefile(path)
+        except OSError:
+            return False
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
         *others, last = self._parts(key)
@@ -513,20 +535,23 @@ class Folders(Folder):
 
     @cached_property
     def _all(self) -> list[Folder]:
-        paths = [str(self._root), *filter(os.path.isdir, self._listed())]
-        return [Folder(path, self._is_private) for path in paths]
+        owner, listed = self._listed()
+        others = filter(os.path.isdir, listed) if owner is None or self._is_at(owner) else ()
+        return [Folder(path, self._is_private) for path in (str(self._root), *others)]
 
-    def _listed(self) -> list[str]:
+    def _listed(self) -> tuple[str | None, list[str]]:
+        """The folder that the list was written in, if it says, and the further ones."""
         try:
             with self._opened(".") as root, beneath.opened(root, _OTHERS, os.O_RDONLY) as fd:
                 status, author = os.fstat(root), os.fstat(fd).st_uid
                 with open(fd, "rb", closefd=False) as file:
                     listed = os.fsdecode(file.read()).splitlines()
         except FileNotFoundError:
-            return []
+            return None, []
         if {status.st_uid, author} != {os.geteuid()} or status.st_mode & 0o022:
             raise PermissionError(f"{self._root / _OTHERS} is not believed: others can change it")
-        return listed
+        owners = [line.removeprefix(_OWNER) for line in listed if line.startswith(_OWNER)]
+        return next(iter(owners), None), [line for line in listed if not line.startswith(_OWNER)]
 
     def _choose(self, key: str, size: int) -> Folder:
         """At random by their room, so that the drives work at once and fill up together."""
