@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import tarfile
+import threading
 import time
 from pathlib import Path
 
@@ -561,3 +562,63 @@ def test_a_drive_that_may_be_another_disks_must_be_named_once(servers, history):
     servers.start(0, 1)
     with servers.mesh("ann"):
         assert same_bits(sk.load("x"), GRID)
+
+
+def as_an_older_release(patch):
+    """212931b knows only the copy of the readers that is in a save's record."""
+    patch.setattr(Catalog, "_set_readers", lambda *_: None)
+    patch.setattr(Catalog, "_sharing", lambda *_: None)
+
+
+def assert_hidden_from_ann(servers):
+    with servers.mesh("ann") as ann, ann._store.catalog() as catalog:
+        roster, disks = catalog.view().roster, catalog.answering()
+        replies = catalog.fleet.ask(disks, "read", roster, key_of("x", "bob")).values()
+        assert replies and not any("ticket" in x["entry"]["record"] for x in replies)
+
+
+def test_a_revocation_by_an_older_release_outlasts_the_upgrade(servers, monkeypatch):
+    servers.start(0, 1, 2)
+    with servers.mesh("bob"):
+        sk.save(sk.ones(3), "x")
+        sk.share("x", "ann")
+    servers.become(None)  # Its requests are not judged, as nobody's were by the older servers.
+    with monkeypatch.context() as patch:
+        as_an_older_release(patch)
+        assert main(["store", "share", "--force", servers.url, "~bob/x"]) == 0
+    assert_hidden_from_ann(servers)
+    with servers.mesh("bob"):
+        sk.save(sk.zeros(3), "x")
+    assert_hidden_from_ann(servers)
+
+
+def test_a_name_that_an_older_release_began_anew_stays_private(servers, monkeypatch):
+    servers.start(0, 1, 2)
+    with servers.mesh("bob") as bob:
+        sk.save(sk.ones(3), "x")
+        sk.share("x", "ann")
+        with monkeypatch.context() as patch:
+            as_an_older_release(patch)
+            bob._store.remove("x")
+            sk.save(sk.ones(3), "x")
+        sk.save(sk.zeros(3), "x")
+    assert_hidden_from_ann(servers)
+    with servers.mesh("bob"):
+        sk.share("x", "ann")
+    with servers.mesh("ann"):
+        assert same_bits(sk.load("~bob/x"), np.zeros(3))
+
+
+@pytest.mark.parametrize("away", [(1,), (0, 1)])
+def test_a_save_waits_for_servers_that_are_being_restarted(servers, away):
+    del servers._entries[2]
+    servers.start(0, 1)
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(GRID), "x")
+        servers.stop(*away)
+        (restart := threading.Timer(2, servers.start, away)).start()
+        try:
+            sk.save(sk.asarray(GRID + 1), "x")
+        finally:
+            restart.join()
+        assert same_bits(sk.load("x"), GRID + 1)

@@ -28,7 +28,7 @@ from skerry.io.store.disks.keys import (
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Record, name_in_header
-from skerry.io.store.owners import VARIABLE, Name, Person
+from skerry.io.store.owners import VARIABLE, Name, Person, readers_in_force
 from skerry.io.store.protocol import joining, membership, records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
@@ -166,6 +166,7 @@ class Catalog:
                 if is_joining := isinstance(error, Awaited):
                     waiting.limit = self.patience
                 may_wake = not isinstance(error, Busy) and self.fleet.ask_again(self.patience)
+                may_wake = may_wake or self.fleet.may_restart(self.patience)
                 if waiting.expired() and pause > 0.04 and not may_wake:
                     raise StoreError(f"cannot {doing}: {error}{self.fleet.troubles()}") from None
             self.fleet.check()
@@ -575,7 +576,12 @@ class Catalog:
 
     def _readers(self, doing: str, name: Name) -> list[str] | None:
         """None if they have no record of their own."""
-        return latest.record.get("readers", []) if (latest := self._sharing(doing, name)) else None
+        if not (sharing := self._sharing(doing, name)):
+            return None
+        save = self._read(doing, lambda roster: records.look_up(roster, name.key))
+        if not save or save.record["arrays"] is None:
+            return list(sharing.record.get("readers", []))
+        return readers_in_force(save._asdict(), sharing._asdict())
 
     def _sharing(self, doing: str, name: Name) -> Found | None:
         if not name.space:

@@ -60,6 +60,23 @@ def current_user() -> str:
     return checked_user(os.environ.get(VARIABLE) or account_name())
 
 
+def readers_in_force(save: Document, sharing: Document | None) -> list[str]:
+    """Who may read a name, from the entries of its save and of its readers; see `Catalog.share`.
+
+    The save's copy must agree if it may be the later word. It may if the save began later, as a
+    disk can have missed a change, or if it was amended, as an older release changes nothing else.
+    """
+    record = save["record"]
+    copied: list[str] = record.get("readers", [])
+    if not (sharing and sharing["record"]):
+        return copied
+    own: list[str] = sharing["record"].get("readers", [])
+    is_later = sharing["stamp"] < record["version"] or save["stamp"] != record["version"]
+    if not is_later or EVERYONE in copied:
+        return own
+    return copied if EVERYONE in own else [reader for reader in own if reader in copied]
+
+
 def checked_user(name: str) -> str:
     if not isinstance(name, str) or not name or not name.isprintable() or set(name) & set("/*"):
         raise ValueError(f"{name!r} cannot be a user's name")

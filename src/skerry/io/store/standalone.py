@@ -114,7 +114,7 @@ class Standalone(Listed):
         """The servers are asked for their list each time, as machines may have been added."""
         super().locate(fleet)
         while not (lists := fleet.ask(list(fleet.addresses), "disks").values()):
-            if not fleet.ask_again(patience):
+            if not (fleet.ask_again(patience) or fleet.may_restart(patience)):
                 is_refused = any(isinstance(x, PermissionError) for x in fleet.errors.values())
                 hint = f"\nSpell each host as the servers' list does. {_ASK}" * is_refused
                 raise StoreError(f"no disk of {self._url} answers{fleet.troubles()}{hint}")

@@ -33,6 +33,7 @@ class Fleet:
         self.silent = set[str]()
         # Since when, and in which method. A stuck disk may still answer the others.
         self._silences: dict[str, tuple[float, str]] = {}
+        self._refusals: dict[str, float] = {}  # since when each server has taken no connection
         self.unlisted: Sequence[str] = ()  # hosts that should have a disk, and have not shown one
         self.relist(addresses)
 
@@ -82,6 +83,11 @@ class Fleet:
         now, since = time.monotonic(), self._silences.copy()
         return {disk for disk in self.silent & since.keys() if now - since[disk][0] < patience}
 
+    def may_restart(self, patience: float) -> bool:
+        """Whether a server has been down for less than `patience` seconds."""
+        now, since = time.monotonic(), self._refusals.copy()
+        return any(now - since[disk] < patience for disk in since.keys() & self.addresses.keys())
+
     def ask_again(self, patience: float) -> bool:
         """Stop leaving out those that `may_wake`."""
         self.silent -= (disks := self.may_wake(patience))
@@ -109,7 +115,10 @@ class Fleet:
                 self.silent.add(disk)
                 if self.addresses[disk].server:  # A folder or a bucket has had all its time.
                     self._silences.setdefault(disk, (began, method))
+            elif isinstance(error, ConnectionError) and self.addresses[disk].server:
+                self._refusals.setdefault(disk, began)
             raise
+        self._refusals.pop(disk, None)
         if self._silences.get(disk, (0, ""))[1] == method:
             self._silences.pop(disk, None)
         return result

@@ -22,7 +22,7 @@ from skerry.io.store.disks.keys import (
     version_folder,
 )
 from skerry.io.store.format.schema import Record
-from skerry.io.store.owners import EVERYONE
+from skerry.io.store.owners import EVERYONE, readers_in_force
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import MOVED, Document
 from skerry.units import KiB
@@ -101,18 +101,11 @@ class Guard:
             raise OSError(errno.EACCES, f"{self._person} is not allowed to do that")
 
     def _shown(self, key: str, entry: Document, sharing: Document | None) -> Document:
-        """A record that is not shared looks removed. Its stamp stays, to outrank older ones.
-
-        `sharing` is the entry that has the name's readers; see `Catalog.share`. If the save began
-        later, this disk may have missed a change in between, so the save's copy must agree.
-        """
+        """A record that is not shared looks removed. Its stamp stays, to outrank older ones."""
         record = entry["record"]
         if record is None or self._owns(key) or _is_common(key):
             return entry
-        sources = [record]
-        if sharing and sharing["record"]:
-            sources = [sharing["record"], *sources * (sharing["stamp"] < record["version"])]
-        if any({self._person, EVERYONE}.isdisjoint(x.get("readers", ())) for x in sources):
+        if {self._person, EVERYONE}.isdisjoint(readers_in_force(entry, sharing)):
             return entry | {"record": NOTHING}
         ticket = self._ticket(version_folder(key, record["version"]))
         return entry | {"record": record | {"ticket": ticket}}
