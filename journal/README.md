@@ -194,6 +194,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
+- [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
@@ -282,6 +283,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A store's folder that someone else made first counted as shared](bug-store-folder-made-by-another.md)
 - [Others could read or delete saves that were closed to them](bug-store-more-open-than-made.md)
 - [With both systemd units, every analyst could read everybody's saves](bug-units-share-a-secret.md)
+- [An upgrade gave a save back to a reader who had been shut out](bug-upgrade-undid-a-revocation.md)
 
 ### Hangs
 
@@ -346,6 +348,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
+- [Ctrl-C left a package half imported on the workers](bug-cancel-left-half-a-package.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
@@ -367,6 +370,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`interp` copied both of its tables](bug-interp-copies-its-tables.md)
 - [A join of files is refused for a chunk of our own choosing](bug-join-refused-for-its-chunk.md)
 - [A recovery late in a job made the next job seem futile](bug-late-recovery-taken-for-futile.md)
+- [An array that was loaded before machines were added never asked them](bug-load-never-asks-new-machines.md)
 - [A job that is saved and run again has other bits](bug-load-recuts.md)
 - [On hundreds of workers, small shards passed the memory bound](bug-memory-for-each-link.md)
 - [More room could miss the schedule that fits](bug-more-room-missed-the-lean-schedule.md)
@@ -386,6 +390,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Repair began minutes late in a large store](bug-repair-begins-late.md)
 - [A recovery took more memory than its limit, and blamed a full disk on the sources](bug-replay-forgot-imports-and-blamed-sources.md)
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)
+- [A save failed at once if a server that it needed was being restarted](bug-restarting-server-fails-a-save.md)
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md)
 - [`unique` of a small array held more than its dry run said](bug-scratch-of-a-short-sort.md)
 - [A cancelled Slurm job sometimes printed `Terminated` in the notebook](bug-shell-says-terminated.md)

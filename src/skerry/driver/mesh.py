@@ -230,6 +230,8 @@ class Mesh:
     def _open(self, start: Callable[[], Session], recovers: bool) -> None:
         program, launcher, store = self._program, self._launcher, self._store
         launcher.look = program.look_for_caller
+        if store:
+            program.count_disks = store.count_known
         launcher.lease = self._lease if store else math.inf  # or arrays might be lost
         launcher.preload += (saving.__name__,) if store else ()
         if "zarr" in sys.modules or "xarray" in sys.modules:  # so files are likely to be read

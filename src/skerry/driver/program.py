@@ -104,6 +104,8 @@ class Program:
         # and how to get the pending nodes that it has left with no operands.
         self.cancel: Callable[[], None] = lambda: None
         self.settle: Callable[[], None] | None = None
+        self.count_disks: Callable[[], int] = int  # that the store is known to have had
+        self._disks_counted = 0
         self.fill_gaps: Callable[[list[Node], list[Node]], list[Node]] | None = None
         # For `recovery.time_limit`: the calls that may wait to be sent, and what is told how long
         # each piece of a long program had to wait for the workers.
@@ -500,6 +502,9 @@ class Program:
         self._refuse_strangers()
         self._collect()
         graph = self.graph
+        if (disks := self.count_disks()) != self._disks_counted:  # Repair may move chunks there.
+            self.renew_loads(self)
+            self._disks_counted = disks
         # What the running operation has made so far may be only a step on its way.
         began = self.settled_before
         optional, later = self._candidates(required, optional, everything, began)
@@ -526,6 +531,12 @@ class Program:
         )[-_MOST_UNREAD:]
         if everything:
             self._report_unfit(nodes, first, batch)
+
+    def renew_loads(self, runner: "Program") -> None:
+        """Tell each load where the disks are now, and the ranks of the program that will run it."""
+        for node in ancestors([*self.graph.stored, *self.graph.pending], lambda _: False):
+            if node.renew:
+                node.step = node.renew(runner)
 
     def _refuse_strangers(self) -> None:
         """Without our lock, another mesh's operation might take the replies meant for a thread."""

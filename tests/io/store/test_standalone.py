@@ -622,3 +622,21 @@ def test_a_save_waits_for_servers_that_are_being_restarted(servers, away):
         finally:
             restart.join()
         assert same_bits(sk.load("x"), GRID + 1)
+
+
+def test_an_array_that_was_loaded_before_a_machine_was_added_is_read_from_that_too(servers):
+    data, added = field(0, (2000, 2500)), servers._entries.pop()
+    servers.start(0, 1)
+    with servers.mesh("ann") as mesh:
+        sk.save(sk.asarray(data), "x")
+        x = sk.load("x")
+        assert float(x[0, 0]) == data[0, 0]
+        servers._entries.append(added)
+        servers.stop(0, 1)
+        servers.start(0, 1, 2)
+        sk.save(sk.ones(3), "y")  # or else the next renewal of its pins tells it of the machine
+        count = len(list(mesh._store.find("x").arrays[None].indices()))
+        servers.stop(0)
+        eventually(lambda: len(chunk_files(servers.root / "disks/machine-2")) > count)
+        servers.stop(1)
+        assert same_bits(x, data)

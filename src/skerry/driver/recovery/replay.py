@@ -63,9 +63,7 @@ class Replay:
         main = self._main
         program = self._blank(session, main.next_name)
         program.graph.libraries = dict(main.graph.libraries)  # New workers import them again.
-        for node in ancestors([*main.graph.stored, *main.graph.pending], lambda _: False):
-            if node.renew:
-                node.step = node.renew(program)
+        main.renew_loads(program)
         try:
             try:
                 twins = self._repeat(program, [self._wanted])

@@ -100,6 +100,10 @@ class Store:
         """Tell a fleet where the disks are now."""
         fleet.relist(attended(self.addresses, fleet.check))
 
+    def count_known(self) -> int:
+        """The disks that have been heard of. The renewal of pins keeps that up to date."""
+        return len(self._known)
+
     def has_lost_a_server(self) -> bool:
         """Whether one that this store started has ended, which `locate` would start again."""
         return False
