@@ -310,6 +310,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
+- [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bug-cancel-cut-short-a-tidying.md)
 - [An index that is damaged in spill while it is being used fails the whole mesh](bug-damaged-index-fails-the-mesh.md)
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
 - [Writes that had worked failed once they went through drafts](bug-drafts-refused-sound-writes.md)
@@ -406,6 +407,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A partial could have two values, and a maximum the wrong zero](bug-terms-combined-between-workers.md)
 - [Among hundreds of workers, a move sent twice the bytes that it must](bug-two-hops-send-more.md)
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
+- [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md)
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
 - [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)
 - [A write in other chunks held a second copy](bug-write-in-other-chunks.md)

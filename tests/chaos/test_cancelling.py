@@ -349,3 +349,44 @@ def test_a_cancel_leaves_no_package_half_imported_on_a_worker(tmp_path):
         assert float(sk.arange(4).sum()) == 6
         assert (tmp_path / "searched").exists()
         assert (x.to_numpy() == DATA + 1).all()
+
+
+@pytest.mark.parametrize("place", ["finaliser", "xarray's lock"])
+def test_a_cancel_spares_code_that_would_leave_a_worker_unfit(tmp_path, place):
+    def linger():
+        if not (tmp_path / "left").exists():
+            (tmp_path / "reached").touch()
+            time.sleep(1)
+            (tmp_path / "left").touch()
+
+    class File:
+        def __del__(self):
+            try:
+                linger()
+            finally:
+                self.is_closed = True
+
+    class SlowLock:
+        def acquire(self, blocking=True):
+            return True
+
+        def release(self):
+            linger()
+
+    def function(block):
+        from xarray.backends.locks import CombinedLock
+
+        if place == "finaliser":
+            File()
+        else:
+            with CombinedLock([SlowLock()]):
+                pass
+        return block + 1
+
+    with sk.Mesh(1) as mesh:
+        x = sk.apply_gufunc(function, "(i)->(i)", sk.asarray(DATA), output_dtypes=float)
+        with cut_short(tmp_path, mesh):
+            float(x.sum())
+        assert float(sk.arange(4).sum()) == 6
+        assert (tmp_path / "left").exists()
+        assert (x.to_numpy() == DATA + 1).all()

@@ -126,6 +126,11 @@ def program_for(args: Iterable[Any], kwargs: dict[str, Any]) -> Program:
     return _find_program(args) or _find_program(kwargs.values()) or default_mesh()._program
 
 
+def program_among(values: Iterable[Any]) -> Program | None:
+    """That of the first of our arrays. Unlike `program_for`, it starts no mesh."""
+    return _find_program(values)
+
+
 def running() -> Program:
     """The program that the current operation belongs to."""
     assert _running.program is not None, "only inside an @operation"

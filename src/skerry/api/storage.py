@@ -6,7 +6,7 @@ from typing import Any, cast
 import numpy as np
 
 from skerry.api.array import Array, Loaded
-from skerry.api.calls import operation, publish, running, value_of
+from skerry.api.calls import operation, program_among, publish, running, value_of
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import looks, operations
 from skerry.driver.data import saving
@@ -20,20 +20,27 @@ def save(x: Array | Mapping[str, Array], name: str) -> None:
     When it returns, the data is synced to disk, on two machines if the store is their own disks.
     If it does not return, `load` gives the old version or the new one, whole.
     """
-    for item in (x, *x.values()) if isinstance(x, Mapping) else (x,):
+    items = (x, *x.values()) if isinstance(x, Mapping) else (x,)
+    for item in items:
         _refuse_labels(item)  # here, since an operation is given only a DataArray's data
-    _save(x, name)
+    place = saving.Place()
+    try:
+        if (program := program_among(items)) and isinstance(name, str):
+            place.keep(program, _plain(name))  # before the lock, which a recovery holds
+        _save(x, name, place)
+    finally:
+        place.settle()
 
 
 @operation
-def _save(x: Array | Mapping[str, Array], name: str) -> None:
+def _save(x: Array | Mapping[str, Array], name: str, place: saving.Place) -> None:
     if isinstance(x, Mapping) and None in x:
         raise TypeError("the keys of a saved dict must be strings; got None")
     arrays: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
     values = {_plain(label): value_of(array) for label, array in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
-    saving.save(running(), _plain(name), values)
+    saving.save(running(), _plain(name), values, place)
 
 
 def _refuse_labels(x: Any) -> None:

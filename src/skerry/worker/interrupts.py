@@ -23,7 +23,7 @@ SIGNAL = signal.SIGURG  # it is ignored until there is a handler, and few librar
 
 _OURS = f"{Path(__file__).parents[1]}/"
 _KERNELS = f"{_OURS}ops/"  # which keep no state from one instruction to the next
-_DELICATE = ("/weakref.py", "/threading.py")
+_DELICATE = ("/weakref.py", "/threading.py", "/xarray/backends/locks.py")
 _IMPORTING = "<frozen importlib"
 _LOOP = dis.opmap["FOR_ITER"]
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
@@ -55,7 +55,9 @@ def look_for_swallowed() -> None:
 def _interrupt(worker: Worker, frame: FrameType | None) -> None:
     if not (worker.is_cancelled() and _is_in_a_kernel(frame)):
         return
-    if guards := list(filter(would_swallow, _users_frames(frame))):
+    if _is_tidying(frames := _users_frames(frame)):
+        return
+    if guards := list(filter(would_swallow, frames)):
         return _follow(worker, guards[-1])
     try:
         worker.cancellation_point()
@@ -79,6 +81,13 @@ def _follow(worker: Worker, guard: FrameType) -> None:
     if not (sys.gettrace() or guard.f_code.co_flags & _RESUMABLE):
         guard.f_trace = trace
         sys.settrace(lambda *_: None)
+
+
+def _is_tidying(frames: list[FrameType]) -> bool:
+    """Python would drop an exception in a finaliser. One at the start or end of a `with`, in the
+    context manager itself, could leave its lock held."""
+    names = [frame.f_code.co_name for frame in frames]
+    return "__del__" in names or names[:1] in (["__enter__"], ["__exit__"])
 
 
 def _users_frames(frame: FrameType | None) -> list[FrameType]:

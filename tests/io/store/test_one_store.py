@@ -1,9 +1,11 @@
 """A store is one store, of one kind, however it is opened and whoever founds it."""
 
 import contextlib
+import os
 import shutil
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,7 +14,7 @@ import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.places import open_store
 from skerry.io.store.standalone import Standalone
-from tests.io.store.support import field, is_whole, same_bits
+from tests.io.store.support import eventually, field, is_whole, same_bits
 from tests.io.store.test_crashes import load, save
 from tests.io.store.test_standalone import servers  # noqa: F401
 
@@ -118,3 +120,35 @@ def test_a_disk_that_stays_silent_is_never_taken_for_blank(servers, monkeypatch)
         catalog.fleet.ask(list(catalog.fleet.addresses), "seat")
     with pytest.raises(sk.StoreError, match="no disk that answers has the store's records"):
         load(store)
+
+
+@pytest.mark.parametrize("wait", ["a diagnostic", "a recovery"])
+def test_a_save_keeps_its_place_while_it_waits_for_the_workers(tmp_path, wait):
+    hold, reached = tmp_path / "hold", tmp_path / "reached"
+
+    def slow(block):
+        while block.size and block.flat[0] == 1.5 and hold.exists():
+            reached.touch()
+        return block
+
+    store = f"file://{tmp_path}/store"
+    with sk.Mesh(1, store=store) as later, sk.Mesh(2, store=store, on_failure="recover") as mesh:
+        x = sk.apply_gufunc(slow, "(i)->(i)", sk.full((1000, 1000), 1.5), output_dtypes=float)
+        if wait == "a recovery":
+            mesh.wait()
+            hold.touch()
+            os.kill(mesh.workers[0].pid, signal.SIGKILL)
+            time.sleep(2)  # so that the save finds the mesh failed
+        else:
+            hold.touch()
+            diagnostic = x.max(axis=1)  # noqa: F841
+        with ThreadPoolExecutor() as threads:
+            try:
+                earlier = threads.submit(sk.save, x, "result")
+                eventually(reached.exists)
+                time.sleep(3)
+                sk.save(sk.full(3, 2.0, device=later), "result")
+            finally:
+                hold.unlink()
+            earlier.result()
+        assert sk.load("result", device=later).shape == (3,)

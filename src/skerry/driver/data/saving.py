@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import queue
 import warnings
 import weakref
 from collections import defaultdict
@@ -29,6 +30,7 @@ from skerry.io.store.saving import Order, batches, check_names
 from skerry.layout import Layout, Spec
 from skerry.layout.chunks import decoded_in
 from skerry.layout.tiles import extent
+from skerry.net.threads import in_background
 from skerry.ops import placing
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Reading, Task
@@ -39,6 +41,7 @@ from skerry.worker.shards import CHECK
 Choose = Callable[[Label, tuple[int, ...], np.dtype], Layout]  # where a saved array is to lie
 
 WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as workers do to start
+_UNNOTICED = 0.25  # seconds that a save may wait for its workers before it takes its place in line
 _MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into slabs
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
@@ -70,7 +73,32 @@ class LoadByChunks(Read):
     stays_loaded = True
 
 
-def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
+class Place:
+    """A save's place among others of its name. A recovery, a queue or earlier work may hold it up
+    for hours before it reaches the store, and one that begins meanwhile must still win."""
+
+    def __init__(self) -> None:
+        self._stamps: list[str] = []
+        self._is_settled = queue.SimpleQueue[bool]()  # Ctrl-C could leave an event's lock held.
+
+    def keep(self, program: Program, name: str) -> None:
+        """Take one in the background, unless the save soon reaches the store by itself."""
+
+        def take(store: Store) -> None:
+            try:
+                self._is_settled.get(timeout=_UNNOTICED)
+            except queue.Empty:
+                self._stamps = store.take_place(name)
+
+        if program.checkpoints and not looks.here() and (store := program.owner._store):
+            in_background(take, store)
+
+    def settle(self) -> list[str]:
+        self._is_settled.put(True)
+        return self._stamps
+
+
+def save(program: Program, name: str, values: Mapping[Label, Value], place: Place) -> None:
     specs = {label: _reduced(value) for label, value in values.items()}
     check_names(name, specs)
     looks.check_write(program)
@@ -94,6 +122,7 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
     stamps: list[str] = []
 
     def attempt(pinned: bool) -> list[Source]:
+        stamps[:] = stamps or place.settle()
         version = _commit(program, name, values, stamps)
         pin = _pin_if_current(program, version) if pinned else None
         fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())

@@ -395,9 +395,7 @@ class Catalog:
         if is_new and sharing and sharing.record.get("readers"):
             # The name was shared and then removed, and what is saved now begins as private.
             self.persist(doing, lambda: self._set_readers(self.ready(), target, []))
-        # The disks tell by their stamps that a save is later than its readers; see `Guard._shown`.
-        earliest = counter_of(sharing.stamp) + 1 if sharing else 0
-        self.stamps.append(stamp := self._reserve(doing, target, earliest))
+        self.stamps.append(stamp := self._reserve(doing, target, sharing))
         folder = version_folder(target.key, stamp)
         version, disks = Version(name, folder, {}), self.answering()
         with self._leased(folder):
@@ -416,6 +414,11 @@ class Catalog:
                 raise
             arrays = [(label, x.recorded(bool(with_cuts))) for label, x in version.arrays.items()]
             self._commit(doing, target, {"version": stamp, "arrays": arrays, "readers": readers})
+
+    def take_place(self, name: str) -> None:
+        """Reserve a first stamp for a save that cannot be written yet."""
+        doing, target = f"save {name!r}", self.person.parse(name)
+        self.stamps.append(self._reserve(doing, target, self._sharing(doing, target)))
 
     def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:
         """Remove those versions of one name that can never be current again, unless pinned."""
@@ -619,7 +622,10 @@ class Catalog:
 
         return self.persist(doing, attempt)
 
-    def _reserve(self, doing: str, name: Name, earliest: int = 0) -> str:
+    def _reserve(self, doing: str, name: Name, sharing: Found | None = None) -> str:
+        # The disks tell by their stamps that a save is later than its readers.
+        earliest = counter_of(sharing.stamp) + 1 if sharing else 0
+
         def attempt() -> str:
             roster, fresh = self.ready(), (max(earliest, time.time_ns()), nonce())
             stamp = self.fleet.run(

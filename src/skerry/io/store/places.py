@@ -189,6 +189,13 @@ class Store:
             self._removals = [*filter(threading.Thread.is_alive, self._removals), removal]
         return version
 
+    def take_place(self, name: str) -> list[str]:
+        """The `stamps` for a save that begins now, or none if the store is in any trouble."""
+        with contextlib.suppress(Exception), self.catalog() as catalog:  # The save will meet it.
+            catalog.take_place(name)
+            return catalog.stamps
+        return []
+
     def _clear_replaced(self, name: str) -> None:
         """Should it fail or be cut short, repair does it, or a save that needs the room."""
         with contextlib.suppress(OSError, NoQuorum, RuntimeError), self.catalog() as catalog:
