@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from tests.cluster.cases_security import ANN, BOB, LAB, STORE, Lab, last, need, set_acl, until
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 WRITING = """
 import warnings, xarray as xr
@@ -196,19 +196,22 @@ def netcdf_write_follows_no_link_that_arrives_after_its_check():
     link_just_before_xarray_opens("data(1).to_netcdf('out.nc')")
 
 
-@known_bug
 @case("lost", seconds=120)
 def netcdf_template_follows_no_link_that_arrives_after_its_check():
-    """Cause: xarray makes a template by its name, in the open folder.
-    Fix: give xarray a descriptor's path, in `save_mfdataset` too, unless Dask is to fill it."""
+    """xarray makes a template by its name, in the open folder."""
     link_just_before_xarray_opens("data(1).to_netcdf('out.nc', compute=False)")
 
 
-@known_bug
+@case("lost", seconds=120)
+def one_of_many_netcdf_templates_follows_no_link_that_arrives_after_its_check():
+    """Not even that of a dataset which has none of our arrays."""
+    write = "xr.save_mfdataset([data(1, np), data(2)], ['out.nc', 'two.nc'], compute=False)"
+    link_just_before_xarray_opens(write)
+
+
 @case("lost", seconds=120)
 def netcdf_write_of_dasks_follows_no_link_that_arrives_after_its_check():
-    """Cause: Dask's workers cannot use our descriptor, so xarray is given the draft's name.
-    Fix: give that only to tasks that run in another process, and have them check the inode."""
+    """Dask's workers cannot use our descriptor, so xarray is given the draft's name."""
     need("dask")
     link_just_before_xarray_opens("data(1).assign(b=data(2, np).sst.chunk()).to_netcdf('out.nc')")
 

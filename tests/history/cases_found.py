@@ -342,7 +342,6 @@ def delayed_write_does_not_go_on_once_a_timeout_has_been_raised():
     write_after_a_delayed_write_has_timed_out()
 
 
-@known_bug
 @case("lost", seconds=120)
 def delayed_write_does_not_go_on_with_an_older_dask():
     """The same, with a Dask from before 2025.1, which has no nodes of data."""

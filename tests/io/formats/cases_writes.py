@@ -1,13 +1,17 @@
 """Writes of Zarr and NetCDF that meet another scheduler, a signal, or a store that is slow."""
 
 import contextlib
+import gc
 import json
+import os
+import shutil
 import signal
 import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from unittest import mock
 
 import dask.array
@@ -18,6 +22,7 @@ import xarray as xr
 import skerry as sk
 from skerry.api.adapters import writing
 from skerry.io.formats import errands, folders, leases, trees, zarrs
+from skerry.net.watchdog import comes_true
 from tests.io.formats.cases_files import dataset, noise, s3_server, stored
 from tests.support.cases import case, known_bug, main
 
@@ -79,10 +84,9 @@ def ctrl_c_stops_a_netcdf_write_between_numpy_variables():
     assert len(written) == 1, f"it went on to write {written[1:]}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_template():
-    """Cause: xarray's own writer empties the file and writes in it, which keeps its inode."""
+    """xarray's own writer empties the file and writes in it, which keeps its inode."""
     options = {"engine": "netcdf4", "format": "NETCDF3_64BIT"}
     with sk.Mesh(1):
         later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False, **options)
@@ -90,6 +94,87 @@ def a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_templa
         with contextlib.suppress(sk.StoreError):
             later.compute()
     assert (xr.load_dataset("ocean.nc").sst == 0).all(), "the later write is lost"
+
+
+@known_bug
+@case("lost", seconds=60)
+def an_open_netcdf_4_template_does_not_damage_a_file_that_was_copied_over_it():
+    """Cause: the copy ignores HDF5's lock, and HDF5 writes its first block again as it closes."""
+    dataset(sst=np.zeros((4, 5))).to_netcdf("other.nc")
+    with sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False)
+        shutil.copyfile("other.nc", "ocean.nc")
+        with pytest.raises(sk.StoreError, match="written over"):
+            later.compute()
+        del later
+        gc.collect()
+    assert Path("ocean.nc").read_bytes() == Path("other.nc").read_bytes(), "the copy is damaged"
+
+
+@case("lost", seconds=120)
+def dasks_workers_fill_their_own_netcdf_file_and_none_that_has_taken_its_name():
+    """They are processes, which open it by name. That is swapped once our own part is written."""
+    from distributed import Client
+
+    def write_and_swap(*arguments, write=writing.write_into):
+        write(*arguments)
+        (file,) = Path("project").rglob("out.nc")
+        file.unlink()
+        file.symlink_to(os.path.abspath("other.nc"))
+
+    os.mkdir("project")
+    (other := dataset(sst=noise(4, 5))).to_netcdf("other.nc")
+    with Client(n_workers=1, dashboard_address=None), sk.Mesh(1):
+        mixed = dataset(rain=sk.ones((4, 5)), sst=dask.array.ones((4, 5), chunks=2))
+        mixed.to_netcdf("now.nc")
+        mixed.to_netcdf("later.nc", compute=False).compute()
+        for name in "now.nc", "later.nc":
+            assert (xr.load_dataset(name).to_array() == 1).all()
+        for compute in True, False:
+            swapping = mock.patch.object(writing, "write_into", write_and_swap)
+            with swapping, contextlib.suppress(sk.StoreError, OSError):
+                mixed.to_netcdf("project/out.nc", compute=compute).compute()
+            assert xr.load_dataset("other.nc").equals(other), "they wrote through the link"
+
+
+@case("hang", seconds=60)
+def dasks_threads_take_a_netcdf_files_locks_in_one_order():
+    """Each task has a copy of them. Here each copy of the client's lock has the highest address."""
+    from distributed import Client, Lock
+
+    def note_order(target, *arguments, put=xr.backends.netCDF4_.NetCDF4ArrayWrapper.__setitem__):
+        if target.variable_name == "sst":
+            orders.append([isinstance(x, Lock) for x in target.datastore.lock.locks])
+        put(target, *arguments)
+
+    def address(x):
+        return sys.maxsize if isinstance(x, Lock) else id(x)
+
+    orders = []
+    with (
+        Client(processes=False, threads_per_worker=1, dashboard_address=None),
+        sk.Mesh(1),
+        mock.patch.object(xr.backends.locks, "id", address, create=True),
+        mock.patch.object(xr.backends.netCDF4_.NetCDF4ArrayWrapper, "__setitem__", note_order),
+    ):
+        dataset(rain=sk.ones((4, 5)), sst=dask.array.ones((4, 5), chunks=2)).to_netcdf("ocean.nc")
+    assert orders and all(order[0] for order in orders), "the order depends on the addresses"
+
+
+@case("promise", seconds=90)
+def a_delayed_write_under_a_client_frees_its_arrays_without_the_garbage_collector():
+    """P102: "an array's memory is freed with its last reference"."""
+    from distributed import Client
+
+    def are_freed():
+        return not any(type(x) is sk.Array for x in gc.get_objects())
+
+    with Client(processes=False, dashboard_address=None), sk.Mesh(1):
+        gc.disable()
+        for write in xr.Dataset.to_zarr, xr.Dataset.to_netcdf:
+            gc.collect()
+            write(dataset(sst=sk.ones((4, 5))), write.__name__, compute=False).compute()
+            assert comes_true(are_freed, within=10, pause=0.2), f"{write.__name__} keeps an array"
 
 
 @known_bug
@@ -128,13 +213,17 @@ def a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody():
         dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")
 
 
-@known_bug
-@case("lost", seconds=90)
-def a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write():
-    """Cause: its requests are taken to have landed once its lease has been silent for 20 s."""
+def dead_process():
     with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as script:
         process = leases._process(script.pid)
         script.communicate(b"\n")
+    return process
+
+
+@case("lost", seconds=90)
+def a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write():
+    """Its request lands after its lease has been silent for 20 s, and has been taken over."""
+    process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
         store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, deleted=["sst/c/0/0"], process=process)
@@ -142,6 +231,20 @@ def a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write():
             dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")
             store.store.delete("sst/c/0/0")
             assert (stored(store).sst == 1).all(), "a write that had returned has lost a chunk"
+
+
+@known_bug
+@case("lost", seconds=90)
+def a_dead_scripts_slow_deletion_of_metadata_spoils_no_write():
+    """Cause: such a request is taken to have landed once its lease has been silent for 20 s."""
+    process = dead_process()
+    with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
+        store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
+        leave_lease(store, is_final=True, process=process)
+        with contextlib.suppress(sk.StoreError):
+            dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")
+            store.store.delete("sst/zarr.json")
+            assert "sst/zarr.json" in trees.tree_of(store).keys(""), "a variable has been lost"
 
 
 if __name__ == "__main__":

@@ -237,6 +237,28 @@ def test_the_lease_of_a_writer_that_is_known_to_be_dead_is_taken_over(unrenewed)
         pass
 
 
+def test_the_chunks_that_a_dead_writer_was_deleting_are_spared_for_an_hour(
+    mesh, objects, monkeypatch, unrenewed
+):
+    archive(objects)
+    with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as writer:
+        dead = leases._process(writer.pid)
+        with monkeypatch.context() as patch:
+            patch.setattr(leases, "_process", lambda: dead)
+            lease = leases.Lease(trees.tree_of(objects), "")
+            lease._deleted = ["sst/c/2/0"]
+            lease._write()
+        writer.communicate(b"\n")
+    ours(values := np.where(OLD < 5, -OLD, np.nan)).to_zarr(objects, mode="r+")  # the same job
+    with pytest.raises(sk.StoreError, match="-late"):
+        ours(OLD + 10).to_zarr(objects, mode="w")
+    xr.testing.assert_identical(stored(objects), dataset(values))
+    monkeypatch.setattr(folders, "now", lambda now=folders.now: now() + 3600)
+    ours(OLD + 10).to_zarr(objects, mode="w")
+    xr.testing.assert_identical(stored(objects), dataset(OLD + 10))
+    assert not [key for key in trees.tree_of(objects).keys("") if leases.LEASES in key]
+
+
 def test_the_leases_of_a_dead_writer_need_not_lapse_in_turn(unrenewed, monkeypatch):
     store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
     with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as writer:

@@ -281,10 +281,13 @@ def test_the_marks_of_a_template_go_though_no_thread_can_start_at_exit(tmp_path)
 
 
 @pytest.mark.parametrize("is_fused", [False, True])
+@pytest.mark.parametrize("is_older", [False, True])
 @pytest.mark.parametrize("options", [{}, {"callbacks": []}])
 def test_a_delayed_write_is_made_where_a_signal_can_stop_it(
-    mesh, tmp_path, monkeypatch, is_fused, options
+    mesh, tmp_path, monkeypatch, is_fused, is_older, options
 ):
+    if is_older:
+        monkeypatch.setitem(sys.modules, "dask.task_spec", None)
     later, write, threads = ours(OLD).to_zarr(tmp_path / "out", compute=False), sinks.write, []
     monkeypatch.setattr(
         sinks, "write", lambda *jobs: threads.append(threading.get_ident()) or write(*jobs)
@@ -423,3 +426,89 @@ def test_an_old_netcdf_file_in_a_zarr_group_is_not_taken_for_litter(mesh, tmp_pa
     with pytest.raises(TypeError):
         later.compute()
     xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))
+
+
+FORMATS = {
+    "netcdf 4": {"engine": "netcdf4"},
+    "h5netcdf": {"engine": "h5netcdf"},
+    "netcdf 3": {"engine": "netcdf4", "format": "NETCDF3_64BIT"},
+    "scipy": {"engine": "scipy"},
+}
+
+
+def dated(values, year=2020):
+    times = xr.date_range(str(year), periods=len(OLD))
+    return xr.Dataset({"sst": (("time", "x"), values)}, {"time": times})
+
+
+def close_xarrays_files():
+    """As it does by itself once it has 128 open."""
+    for _ in range(len(cache := xr.backends.file_manager.FILE_CACHE)):
+        cache.pop(next(iter(cache))).close()
+
+
+@pytest.mark.parametrize("kind", FORMATS)
+@pytest.mark.parametrize("unlimited", [[], ["time"]])
+@pytest.mark.parametrize("other", [dated(-OLD), dated(OLD * np.nan, 2021)], ids=["values", "dates"])
+def test_a_template_that_has_been_written_over_is_not_filled(
+    mesh, tmp_path, kind, unlimited, other
+):
+    options = FORMATS[kind] | {"path": tmp_path / "out.nc", "unlimited_dims": unlimited}
+    later = dated(sk.asarray(OLD)).to_netcdf(compute=False, **options)
+    if kind in ("netcdf 4", "h5netcdf"):  # or HDF5's lock keeps the other writer out
+        close_xarrays_files()
+    other.to_netcdf(**options)
+    with pytest.raises(sk.StoreError, match="written over"):
+        later.compute()
+    close_xarrays_files()
+    xr.testing.assert_equal(xr.load_dataset(options["path"]), other)
+
+
+def test_a_second_group_is_not_filled_once_it_has_been_written_over(mesh, tmp_path):
+    options = {"path": tmp_path / "out.nc", "compute": False}
+    first = dated(sk.asarray(OLD)).to_netcdf(group="a", **options)
+    second = dated(sk.asarray(OLD)).to_netcdf(group="b", mode="a", **options)
+    close_xarrays_files()
+    dated(-OLD).to_netcdf(options["path"], group="b")
+    for later in first, second:
+        with pytest.raises(sk.StoreError, match="written over"):
+            later.compute()
+    xr.testing.assert_equal(xr.load_dataset(options["path"], group="b"), dated(-OLD))
+
+
+@pytest.mark.parametrize("kind", FORMATS)
+@pytest.mark.parametrize("unlimited", [[], ["time"]])
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_netcdf_template_may_be_added_to_before_it_is_filled(
+    mesh, tmp_path, kind, unlimited, is_closed
+):
+    options = FORMATS[kind] | {"path": tmp_path / "out.nc"}
+    later = dated(sk.asarray(OLD)).to_netcdf(compute=False, unlimited_dims=unlimited, **options)
+    if is_closed:
+        close_xarrays_files()
+    added = dated(-OLD).rename(sst="salt")
+    if kind == "scipy" and unlimited:  # xarray cannot add records with that engine
+        added = xr.Dataset({"mask": ("x", [1.0, 0.0])})
+    added.to_netcdf(mode="a", **options)
+    later.compute()
+    xr.testing.assert_equal(xr.load_dataset(options["path"]), dated(OLD).merge(added))
+
+
+def test_two_delayed_writes_of_one_netcdf_variable_are_both_made(mesh, tmp_path):
+    first = dated(sk.asarray(OLD)).to_netcdf(path := tmp_path / "out.nc", compute=False)
+    second = dated(sk.asarray(-OLD)).to_netcdf(path, mode="a", compute=False)
+    for later in first, first, second:
+        later.compute()
+    xr.testing.assert_equal(xr.load_dataset(path), dated(-OLD))
+
+
+@pytest.mark.parametrize("kind", FORMATS)
+def test_a_delayed_append_makes_a_missing_file_only_if_xarray_would(mesh, tmp_path, kind):
+    options = FORMATS[kind] | {"path": tmp_path / "out.nc", "mode": "a", "compute": False}
+    if kind == "scipy":
+        with pytest.raises(FileNotFoundError, match=r"out\.nc"):
+            dated(sk.asarray(OLD)).to_netcdf(**options)
+        assert not os.listdir(tmp_path)
+    else:
+        dated(sk.asarray(OLD)).to_netcdf(**options).compute()
+        xr.testing.assert_equal(xr.load_dataset(options["path"]), dated(OLD))

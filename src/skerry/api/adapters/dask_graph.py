@@ -17,14 +17,8 @@ class _WriteNode(DataNode):
     """Its value is a `DelayedWrite`, which it makes when it is asked for that."""
 
     def __call__(self, values: Any = ()) -> None:
-        try:
-            self.value()
-        except BaseException as error:
-            graph = sys._getframe(1).f_locals.get("dsk", {})  # whose other writes will not be made
-            for node in graph.values():
-                if isinstance(node, _WriteNode) and node.value.template:
-                    node.value.template.give_up(error)
-            raise
+        graph = sys._getframe(1).f_locals.get("dsk", {})
+        self.value.make_among(x.value for x in graph.values() if isinstance(x, _WriteNode))
 
 
 def delayed(write: Any) -> Any:

@@ -10,9 +10,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
-from types import FrameType
 from typing import Any, TypeVar
 
+from skerry.api.adapters.pending_fills import PendingFill
 from skerry.api.adapters.without_dask import HAS_DASK, delayed
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
@@ -58,14 +58,18 @@ def store(
         return write_all()
     path = path_behind(targets[0]) if targets else None
     template = file_drafts.templates.pop(path or "", None)
-    write = _filling(template, targets[0], write_all) if template else write_all
+    write = _filling(path, template, targets, write_all) if path else write_all
     write = partial(as_errand, path, sources, write)
-    if HAS_DASK and importlib.util.find_spec("dask.task_spec"):  # which came in 2025.1
+    if not HAS_DASK:
+        file = getattr(targets[0], "datastore", None) if targets else None
+        return delayed(write, file and file.close)
+    if importlib.util.find_spec("dask.task_spec"):  # which came in 2025.1
         from skerry.api.adapters import dask_graph
 
         return dask_graph.delayed(DelayedWrite(write, template))
-    file = getattr(targets[0], "datastore", None) if targets else None
-    return delayed(DelayedWrite(write, template), file and file.close)
+    from skerry.api.adapters import older_dask
+
+    return older_dask.delayed(DelayedWrite(write, template))
 
 
 def as_errand(
@@ -159,14 +163,17 @@ def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
 
 
 def _filling(
-    template: file_drafts.Template, target: Any, write: Callable[[], None]
+    path: str, template: file_drafts.Template | None, targets: Any, write: Callable[[], None]
 ) -> Callable[[], None]:
-    """A failure brings back any file that the template replaced."""
-    target.datastore.sync()  # as xarray is about to, which must not look like another's change
-    template.note_version()
+    """A failure brings back any file that the template replaced. A write that has joined another's
+    template has none of its own."""
+    file, pending = targets[0].datastore, PendingFill(path, targets)
+    if template:
+        template.note_version()
 
     def fill() -> None:
-        with template.filled(target.datastore.close):
+        pending.begin()
+        with template.filled(file.close) if template else contextlib.nullcontext():
             write()
 
     return fill
@@ -177,26 +184,37 @@ class DelayedWrite:
     it away, and what is sent only reports how that went."""
 
     def __init__(self, write: Callable[[], None], template: file_drafts.Template | None) -> None:
-        self._write, self.template = write, template
-        self._submission: FrameType | None = None  # the client's call that last wrote
-        self._error: Exception | None = None
+        self._write, self._template = write, template
 
     def __call__(self) -> None:
         self._write()
 
+    def make_among(self, others: Iterable["DelayedWrite"]) -> None:
+        """If it fails, the others of its graph will not be made, so their old files come back."""
+        try:
+            self._write()
+        except BaseException as error:
+            for other in others:
+                if other._template:
+                    other._template.give_up(error)
+            raise
+
     def __reduce__(self) -> Any:
-        frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
+        """The client may pickle one graph several times, so the outcome is kept among the names of
+        its call. If we kept that call's frame instead, a cycle would hold on to the arrays."""
+        frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
         call = next((x for x in frames if x.f_code.co_name == "_graph_to_futures"), None)
         if call is None:
             raise TypeError("a write from a mesh cannot be pickled; use scheduler='threads'")
-        if call is not self._submission:  # the client may pickle one graph several times
-            self._submission, self._error = call, None
+        errors = call.f_locals.setdefault("skerry_write_errors", {})
+        if self not in errors:
             try:
                 with _let_go_of(call.f_locals["self"]._refcount_lock):
                     self._write()
+                errors[self] = None
             except Exception as error:
-                self._error = error
-        return _report, (self._error,)
+                errors[self] = error
+        return _report, (errors[self],)
 
 
 @contextlib.contextmanager

@@ -17,7 +17,7 @@ from xarray.namedarray.daskmanager import DaskManager
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 from skerry.api import adapters, times, tracebacks
-from skerry.api.adapters import dask_client, writing, xarray_files, xarray_ufuncs
+from skerry.api.adapters import dask_client, lock_order, writing, xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import is_dasks, sk
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
@@ -167,6 +167,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if isinstance(sources, Array) or not any(map(is_dasks, sources)):
             return writing.store(sources, targets, **kwargs)
         jobs, dask = list(zip(sources, targets, kwargs.pop("regions"), strict=True)), DaskManager()
+        lock_order.fix_for_copies(targets)
 
         def store_by(manager: Any, **options: Any) -> Any:
             theirs = [job for job in jobs if manager.is_chunked_array(job[0])]

@@ -31,7 +31,7 @@ from skerry.api.files import (
 )
 from skerry.driver import interrupts
 from skerry.driver.data import sinks
-from skerry.io.formats import errands, file_drafts, groups, zarrs
+from skerry.io.formats import errands, file_drafts, groups, openers, zarrs
 from skerry.io.formats.base import location_of_file
 
 _WRITERS = "xarray.backends.writers"
@@ -238,6 +238,14 @@ def _add(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     return original(*args, **kwargs)
 
 
+@wraps("xarray.backends.file_manager:CachingFileManager.__init__", always=True)
+def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """It opens its file by name, and again whenever it has been closed or sent to Dask."""
+    if len(args) == 2:  # an opener and a path
+        args = openers.guarded(args[0], args[1], kwargs.get("mode")), args[1]
+    return original(manager, *args, **kwargs)
+
+
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
 @even_without_dask
 @unless_looking
@@ -255,7 +263,8 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
     def write() -> Any:
         if not call["compute"]:
             _check_templates(arrays, [data], [path], call["mode"])
-            with file_drafts.template_at(path, _adds_to_a_file(call["mode"])):
+            is_copy = _adds_to_a_file(call["mode"])
+            with openers.guarding([path]), file_drafts.template_at(path, is_copy):
                 return original(**call)
         with _draft_of(path, call["mode"], [data]) as draft:
             return original(**call | {name: draft})
@@ -276,9 +285,16 @@ def _adds_to_a_file(mode: str) -> bool:
     return mode not in ("w", "ws")
 
 
-def _draft_of(path: Any, mode: str, datasets: Any) -> contextlib.AbstractContextManager[Any]:
+@contextlib.contextmanager
+def _draft_of(path: Any, mode: str, datasets: Any) -> Iterator[Any]:
+    """What cannot have a draft, such as a file that is read-only, is opened where it lies."""
     has_dasks = any(is_dasks(x._data) for x in _variables_of(datasets))
-    return file_drafts.draft_of_file(_normalize_path(path), _adds_to_a_file(mode), has_dasks)
+    path = _normalize_path(path)
+    with (
+        openers.guarding([path] if file_drafts.is_local(path) else []),
+        file_drafts.draft_of_file(path, _adds_to_a_file(mode), has_dasks) as draft,
+    ):
+        yield draft
 
 
 class _Postponed:
@@ -331,7 +347,7 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
     if not call["compute"]:
         local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
         _check_templates(arrays, datasets, local, call["mode"])
-        with file_drafts.templates_at(local):
+        with openers.guarding(local), file_drafts.templates_at(local):
             return original(**call)
 
     def write() -> Any:

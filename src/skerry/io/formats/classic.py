@@ -4,11 +4,30 @@ zeros past the end of a short one."""
 import math
 import os
 from collections.abc import Iterator
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 _ITEM_SIZES = dict(enumerate([1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8], 1))  # by a type's code
 _LONGEST_NAME = 256
 MAGICS = (b"CDF\1", b"CDF\2", b"CDF\5")
+
+
+class Variable(NamedTuple):
+    dimensions: tuple[str, ...]
+    units: bytes | None
+    size: int  # in bytes, of each record if it has records
+    starts: range  # the offset of each record, or of the whole
+
+
+def variables_in(file: BinaryIO) -> dict[str, Variable]:
+    header = _Header(file, file.read(4))
+    header.end()
+    variables = {}
+    for name, (start, recorded) in header.starts.items():
+        count, stride = (header.records, header.stride or 1) if recorded else (1, 1)
+        variables[name] = Variable(
+            *header.forms[name], range(start, start + count * stride, stride)
+        )
+    return variables
 
 
 def place_of(path: str, variable: str) -> tuple[int, int | None]:
@@ -33,22 +52,24 @@ class _Header:
         self._file = file
         self._count, self._offset = {1: (4, 4), 2: (4, 8), 5: (8, 8)}[magic[3]]  # their widths
         self.starts: dict[str, tuple[int, bool]] = {}  # and whether it has records; set by `end`
-        self.stride = 0
+        self.forms: dict[str, tuple[tuple[str, ...], bytes | None, int]] = {}  # as in `Variable`
+        self.stride = self.records = 0
 
     def end(self) -> int:
         """Of the last element of any variable."""
-        records = self._number(self._count)
-        dimensions = [self._number(self._count) for _ in self._named_items()]
-        self._skip_attributes()
+        records = self.records = self._number(self._count)
+        dimensions = [(name, self._number(self._count)) for name in self._named_items()]
+        self._units_in_attributes()
         ends, recorded = [0], []
         for name in self._named_items():
             rank = self._number(self._count)
-            shape = [dimensions[self._number(self._count)] for _ in range(rank)]
-            self._skip_attributes()
+            axes = [dimensions[self._number(self._count)] for _ in range(rank)]
+            shape, units = [length for _, length in axes], self._units_in_attributes()
             size = _ITEM_SIZES[self._number(4)] * math.prod(filter(None, shape))
             self._number(self._count)  # its size too, but that overflows
             end = self._number(self._offset) + size
             self.starts[name] = end - size, 0 in shape
+            self.forms[name] = tuple(axis for axis, _ in axes), units, size
             if 0 in shape:  # which marks the unlimited dimension
                 recorded.append((end, size))
             else:
@@ -65,12 +86,16 @@ class _Header:
             self._file.seek(_padded(length) - len(name), os.SEEK_CUR)
             yield name.decode(errors="replace")
 
-    def _skip_attributes(self) -> None:
-        for _ in self._named_items():
-            self._skip(_ITEM_SIZES[self._number(4)])
-
-    def _skip(self, itemsize: int) -> None:
-        self._file.seek(_padded(itemsize * self._number(self._count)), os.SEEK_CUR)
+    def _units_in_attributes(self) -> bytes | None:
+        """It skips the others."""
+        units = None
+        for name in self._named_items():
+            length = _ITEM_SIZES[self._number(4)] * self._number(self._count)
+            end = self._file.tell() + _padded(length)
+            if name == "units":
+                units = self._file.read(min(length, _LONGEST_NAME))
+            self._file.seek(end)
+        return units
 
     def _number(self, width: int) -> int:
         if len(data := self._file.read(width)) < width:

@@ -31,11 +31,12 @@ _MOST_LINKS = 40
 
 @dataclass
 class Draft:
+    own_path: str  # through its folder's descriptor
     shared_path: str  # by which the workers reach it
     has_strays: bool = False  # workers that were given up may still have it open
 
 
-drafts: dict[str, Draft] = {}  # those that are being written, by the paths that were given out
+drafts: dict[str, Draft] = {}  # those that are being written, by both of their paths
 
 
 @contextlib.contextmanager
@@ -62,10 +63,11 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
         if copy and before:
             old = stack.enter_context(_kept_from_writers(parent, name, path))
             shutil.copyfile(f"/proc/self/fd/{old}", given)
-        draft = Draft(os.path.join(above, hidden, own))
-        drafts[handed := draft.shared_path if is_shared else given] = draft
-        stack.callback(drafts.pop, handed)
-        yield handed
+        draft = Draft(given, os.path.join(above, hidden, own))
+        for key in draft.own_path, draft.shared_path:
+            drafts[key] = draft
+            stack.callback(drafts.pop, key)
+        yield draft.shared_path if is_shared else given
         if draft.has_strays:
             os.replace(shutil.copyfile(given, folders.path_of(folder, hidden)), given)
         new = stack.enter_context(closing(os.open(given, os.O_RDONLY | os.O_NOFOLLOW)))

@@ -6,7 +6,8 @@ lease is taken over. So before it sends any, its lease says what they are:
 
 - A copy is harmless once its source has gone, so the next writer first takes that draft away.
 - A deletion cannot be made harmless. So the lease names the chunks, and nobody may write those
-  while it is there. A lease that is taken over stays, under another name, until its writer wakes.
+  while it is there. A lease that is taken over stays, under another name, until its writer wakes,
+  or is known to be dead and has been silent for an hour.
 - Nor can an upload, and a deletion of metadata would spoil any write. Such a lease is taken over
   only if its holder is known to be dead, and otherwise the next writer is refused.
 """
@@ -31,6 +32,8 @@ from skerry.io.formats.folders import CLAIM, DRAFT, NEW, PATIENCE, UNTOUCHED, WH
 LEASES = f"{CLAIM}s"  # the folder that they are in
 _KEPT = "-kept"  # ends the name of a draft that has been taken from its writer
 _LATE = "-late"  # ends the name of a lease that was taken from a writer who may wake
+# Seconds for which a dead script's deletions may land. S3 refuses a request that is 15 minutes old.
+_LONGEST_DELETION = 3600.0
 _held = ContextVar[tuple["Lease", ...]]("leases", default=())
 _in_use = set[str]()  # the names of those that this process holds or waits for
 # Writers whose last requests have had time to land. Their other leases need not lapse in turn.
@@ -115,7 +118,7 @@ class Lease:
         for key in keys:
             with contextlib.suppress(ValueError, KeyError, TypeError):
                 told = json.loads(self._tree.read(key) or b"")
-                if _has_ended(told["process"]):
+                if _has_ended(told["process"]) and not _may_yet_delete(told):
                     self._delete(key)
                 else:
                     self._late |= {join(self._location, x): key for x in told["deleted"]}
@@ -130,6 +133,8 @@ class Lease:
             return
         if _has_ended(process):
             _long_dead.append(json.dumps(process).encode())
+            if _may_yet_delete(told):
+                self._tree.write(key + _LATE, sign)
             return
         if is_given_up := process == _process() and posixpath.basename(key) not in _in_use:
             is_final = False  # we could not withdraw it, but have long stopped sending
@@ -143,7 +148,7 @@ class Lease:
 
     def _write(self) -> None:
         told = {"drafts": sorted(self._drafts), "is_final": self._is_final, "process": _process()}
-        told["deleted"] = self._deleted
+        told |= {"deleted": self._deleted, "written": folders.now()}
         try:
             self._tree.write(self._key, json.dumps(told | {"sign": secrets.token_hex(8)}).encode())
         except Exception as error:
@@ -249,6 +254,12 @@ def refuse_if_deleted_late(folder: str, keys: Iterable[str]) -> None:
 
 def _is_too_long(silence: float) -> bool:
     return silence > PATIENCE * 0.75
+
+
+def _may_yet_delete(told: dict[str, Any]) -> bool:
+    """Whether the store may, for a script that has died on this machine, and so had our clock."""
+    age = folders.now() - told.get("written", folders.now())
+    return bool(told.get("deleted")) and age < _LONGEST_DELETION
 
 
 def _stopped(lease: str) -> StoreError:
