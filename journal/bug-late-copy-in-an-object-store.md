@@ -21,11 +21,17 @@ when those may be on their way. At first such a lease was taken over only if its
 as it deleted a region's blank chunks, blocked every other job. Now the lease names the chunks, a thousand at a time. It is taken over, and stays under a name that ends in `-late`.
 Only a write of one of those chunks is refused, and the same job deletes them again and writes none. That covers a deletion that got no answer too.
 
+The chunks that a script which is known to be dead was deleting were at first taken to be safe after 20 s. Now its `-late` file stays until it has been silent for an hour,
+which is four times as long as S3 accepts a signed request. The same job can still be run again at once: the sweep's kills at every step of six kinds of write to S3 passed with such a file kept for good.
+
 Two things are left, as a dead script cannot be told from a paused one, nor a lost request from a slow one:
 
 - A late upload or deletion of metadata would spoil any later write, so that lease still keeps all writers out.
-- The requests of a script that is known to be dead are taken to have landed after 20 s. To doubt that would block a store after every such kill. A deletion that is
-  signed to expire would mend both, but obstore cannot send one, and no store here would enforce it in a test.
+- A dead script's deletion of metadata, or its upload, is taken to have landed after 20 s. We tried doubting that too. It passed the case, but the sweep's kill of a replacement in S3 then failed,
+  as the job could not be run again. Every such kill would block its store.
+
+The two pull against each other, and no fix for both is left to try with obstore. The lease and the store's keys look the same whether a request is lost or slow, so the next writer must either wait or take the risk.
+A deletion that is conditional, or signed to expire, would mend both. But obstore can send neither, and no store here would enforce one in a test.
 
 Conditional puts were rejected: all the data would pass through the driver, and obstore has no conditional deletion.
 
@@ -39,10 +45,11 @@ It now takes a new name after any such pause, as a holder does.
 
 Up to four more small writes to each lease. To take a draft away copies it within the store. A script that is killed on
 another machine as it publishes leaves a small `-late` file. If it was deleting, some writes are refused until someone deletes the file that the error names.
+One that is killed on this machine as it deletes chunks has other values for those chunks refused for an hour, unless that file is deleted.
 Leases are now JSON. An earlier version's says nothing, and is taken over as before.
 
 ## Tests
 
 `tests/io/formats/cases_files.py`: `a_copy_that_was_sent_before_a_pause_spoils_no_later_write`. `tests/io/formats/test_leases.py`.
-`tests/io/formats/cases_writes.py`: `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody` and
-`a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write`, which are expected to fail.
+`tests/io/formats/cases_writes.py`: `a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write`; and `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody` and
+`a_dead_scripts_slow_deletion_of_metadata_spoils_no_write`, which are expected to fail.

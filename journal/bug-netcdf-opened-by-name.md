@@ -1,6 +1,6 @@
 # A colleague who is quick can still lead two kinds of NetCDF write to another of my files
 
-Kind: security. State: open.
+Kind: security. State: fixed.
 
 ## How it showed
 
@@ -13,14 +13,21 @@ Any other NetCDF write reaches its draft through a descriptor. A template must l
 
 ## Fix
 
-None. We tried giving xarray the template's descriptor, as `/proc/PID/fd/N`. That passed the first case, and some fifty tests of templates and delayed writes. It was left out, since
-it is only a part of a fix: no other machine can use such a path, so it cannot serve Dask, `save_mfdataset` makes its templates in another way, and the descriptor must last as long as any copy of the delayed write.
+`io/formats/openers.py`. xarray still has the name, but its manager of the file is given another function to open it with. That opens the name without following a link,
+checks that it is the file which it first opened, and gives the library the descriptor's path. It travels with the manager, so it also guards each later opening, in the script or in Dask's workers.
+Folders that a group may write in work as before.
+
+On another mount, a file system may give the same file another number. There it is enough that the name is no link, and that the file is not another person's. That was not run on two machines.
+
+An earlier trial gave xarray the descriptor's path itself, which no other machine can use.
 
 ## Cost
 
-None.
+One more patch to xarray, of `CachingFileManager.__init__`. Dask's workers must be able to import Skerry to write their variables beside ours, as they already had to for a delayed write.
+A second group's delayed write raises if the file has been replaced since it joined, as the first group's always did.
 
 ## Tests
 
-`tests/cluster/cases_links.py`: `netcdf_template_follows_no_link_that_arrives_after_its_check` and `netcdf_write_of_dasks_follows_no_link_that_arrives_after_its_check`,
-which are expected to fail, and `netcdf_write_follows_no_link_that_arrives_after_its_check`.
+`tests/cluster/cases_links.py`: `netcdf_template_follows_no_link_that_arrives_after_its_check`, `one_of_many_netcdf_templates_follows_no_link_that_arrives_after_its_check`,
+`netcdf_write_of_dasks_follows_no_link_that_arrives_after_its_check` and `netcdf_write_follows_no_link_that_arrives_after_its_check`.
+`tests/io/formats/cases_writes.py`: `dasks_workers_fill_their_own_netcdf_file_and_none_that_has_taken_its_name`.

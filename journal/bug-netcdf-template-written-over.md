@@ -15,15 +15,34 @@ And the libraries of NetCDF write over a file by emptying it, which keeps the in
 
 The template is held by a descriptor until it is filled, so no file made on this machine gets its number. Skerry's own writes, and any that rename, were always noticed.
 
-A file that is emptied and written again is still filled. To refuse every template that has changed was tried, and it refused a second group's delayed write, which joins the first's file.
-It would refuse a plain append too. A mark within the file would stay in the user's data. A comparison of coordinates would tell some, but the script's stale handle must first be closed,
-and SciPy's then writes the whole template over the other file. That was not tried.
+To refuse every template that has changed was tried, and it refused a second group's delayed write, which joins the first's file. So a delayed write now notes checksums of its own variables
+and their coordinates, and raises if they differ when it comes to fill them (`api/adapters/pending_fills.py`, `io/formats/contents.py`). They are read from the file, and not through the library's open handle.
+Other variables and groups may come and go. A rewrite that leaves those bytes as they were is not noticed. Nor is any in NetCDF 4 if h5py is missing.
+
+Three siblings went with it:
+
+- SciPy wrote the whole template again as it closed, over whatever was there by then. Its handle now writes nothing until the fill begins.
+- An append to a NetCDF 3 template by plain xarray moved the variables, and the open handle then filled their old places. It is now opened again.
+- The templates of SciPy and h5netcdf were partly left in a buffer, and SciPy's held stray memory. They are now written out, and a new file of SciPy's holds fill values.
+
+## What is left
+
+A NetCDF 4 template that is still open holds HDF5's lock. If a program ignores that and writes over the file, the delayed write is refused. But HDF5 writes its first block again as it closes,
+whether or not the write was ever computed, and the other file then cannot be opened. That is HDF5's own handle, which plain xarray keeps open in the same way.
+
+We tried pointing the library's descriptor at a scratch file upon the refusal. That saved the copied file. But all of a process's handles of one file share that descriptor, so a second group's delayed write
+then returned with its values in the scratch file. That is worse, and it was left out.
+
+One fix is left to try: to close every template as soon as it is made. Then a script that opens its template to look at it could no longer fill it, as HDF5 will not open for writing what it has open for reading.
 
 ## Cost
 
-One more descriptor for each template, until it is filled.
+One more descriptor for each template, until it is filled. The variables of a NetCDF 3 template are read twice, and so are those of NetCDF 4 that an append is to replace. New ones of NetCDF 4 take no room, and are not read.
+A delayed write is refused if another library has meanwhile changed its variables, their coordinates or the coordinates' units, or has added records to them in NetCDF 3.
 
 ## Tests
 
-`tests/io/formats/test_leftovers.py`: `test_a_file_is_not_taken_for_the_template_whose_number_it_has_been_given`.
-`tests/io/formats/cases_writes.py`: `a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_template`, which is expected to fail.
+`tests/io/formats/test_leftovers.py`: `test_a_file_is_not_taken_for_the_template_whose_number_it_has_been_given`, `test_a_template_that_has_been_written_over_is_not_filled`,
+`test_a_second_group_is_not_filled_once_it_has_been_written_over`, `test_a_netcdf_template_may_be_added_to_before_it_is_filled`.
+`tests/io/formats/cases_writes.py`: `a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_template`, and
+`an_open_netcdf_4_template_does_not_damage_a_file_that_was_copied_over_it`, which is expected to fail.

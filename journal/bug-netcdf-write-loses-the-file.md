@@ -36,7 +36,11 @@ whose lock is often turned off.
 A writer on another client of a file server still cannot be seen, and loses what it writes after our rename. To append in
 place was tried, with xarray's own writer and that of the case. The other writer put its old header back as it closed, so the variable whose append had returned was gone.
 Nor can the old variables keep their places, as the header grows over the first of them. And all that we can see of the file is the same with that writer as without.
-Only to refuse every such append would, and that would stop all those that are sound.
+Only a refusal of every such append would save it, and that would stop all those that are sound.
+
+No other fix is possible. That writer takes no lock and has yet to write, so our machine sees the same bytes, times and locks with it as without, and must act alike in both cases.
+An append that returns must leave a longer header under the file's name. If that is in a new inode, the other's writes go to the old one. If it is in the same inode, the other
+writes by the old layout, over variables that have moved, and may put its old header back. Both were tried, and both lose data. A header with room to spare would avoid the move, but not that last step.
 
 ## Cost
 

@@ -47,6 +47,15 @@ Nor would hard links to the source's files: they change the times in our own sta
 Ctrl-C alone could be covered by keeping each operand until its last reader has finished. But the results have no copy either, so every step of such a job would hold both its operand and its result,
 and jobs that only just fit would spill or be refused. An array that the script still has a name for is not consumed, and outlasts Ctrl-C as it is.
 
+Two of these have since been tried:
+
+- With a refusal on every mesh, the two tests in `test_persist.py` of a job that persists with no room for a copy failed. Those are jobs that run rightly today.
+- The source's files were hard-linked, deleted, and put back under their name before `recover()`. It refused them as changed. To accept them, the stamps would have to give up
+  what tells them of a change. And links would still not outlast a write in place, nor serve an object store.
+
+Where no disk has room for a second copy, no fix is possible but the refusal: once the file and a worker have gone, that worker's elements are nowhere. Where the workers' own disks have room,
+a `disks://` store already keeps the copy. All that is left to try is to start such a store unasked, which would make every large `persist()` as slow as a save, and fill disks that nobody has offered.
+
 ## Cost
 
 On a mesh with a store, `persist()` of something that comes from files takes as long as a save, and

@@ -887,7 +887,7 @@ def a_persisted_array_is_recovered_though_the_store_had_no_room():
 def a_persisted_array_with_no_copy_is_recovered_by_hand():
     """Cause: a mesh that does not recover by itself only warns that it has nowhere to keep a copy.
 
-    Fix: have each machine's agent keep its neighbour's shards through a recovery.
+    The journal says why no fix is possible but a refusal.
     """
     with mock.patch("skerry.driver.recovery.copies.MOST_ON_DISK", 0), sk.Mesh(2) as mesh:
         zarr.create_array("ocean.zarr", data=(data := noise(1000, 1000)), chunks=(100, 1000))

@@ -491,7 +491,7 @@ def test_a_netcdf_template_may_be_added_to_before_it_is_filled(
         added = xr.Dataset({"mask": ("x", [1.0, 0.0])})
     added.to_netcdf(mode="a", **options)
     later.compute()
-    xr.testing.assert_equal(xr.load_dataset(options["path"]), dated(OLD).merge(added))
+    xr.testing.assert_identical(xr.load_dataset(options["path"]), dated(OLD).merge(added))
 
 
 def test_two_delayed_writes_of_one_netcdf_variable_are_both_made(mesh, tmp_path):

@@ -44,7 +44,7 @@ class PendingFill:
             file.sync()  # The first one also gives the wrong size for records that were missing.
             file.fp.flush()
             # Or it would write all of the template again as it closed, over whatever was there.
-            self._scipys, file.mode = file, "r"
+            self._scipys, vars(file)["mode"] = file, "r"  # To assign would add a global attribute.
 
     def _read(self) -> dict[str, Any]:
         with self._store.lock:  # HDF5 allows one thread at a time
@@ -56,7 +56,7 @@ class PendingFill:
             self._refuse_if_written_over()
             self._reopen_if_appended_to()
         if self._scipys is not None:
-            self._scipys.mode = "a"
+            vars(self._scipys)["mode"] = "a"
 
     def _refuse_if_written_over(self) -> None:
         if self._digests and not self._digests.items() <= self._read().items():
