@@ -15,6 +15,7 @@ A client may pickle one graph several times, and the write must be made only onc
 ## Fix
 
 `api/adapters/writing.py`. The outcome is kept in that frame, and the write keeps nothing. A write that fails still has its arrays held by the error's traceback, as any call does.
+Dask 2024.8.0 itself keeps any graph's data until the collector runs, with no Skerry in the script. 2024.12.1 does not.
 
 ## Cost
 
