@@ -171,7 +171,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md). **Partly fixed.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
@@ -183,6 +182,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
 - [The claim on a Zarr store let two writers in, or none](bug-claims-let-two-in-or-none.md)
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
+- [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md)
 - [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
@@ -266,7 +266,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Security
 
-- [A colleague who is quick can still lead two kinds of NetCDF write to another of my files](bug-netcdf-opened-by-name.md). **Open.**
 - [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Partly fixed.**
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bug-endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bug-imports-from-current-folder.md)
@@ -276,6 +275,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [One person's made-up metadata ended the store's listing, or forged lines in it](bug-made-up-metadata.md)
 - [One person's strange record broke everybody's listing and repair](bug-made-up-records.md)
 - [A NetCDF write opened private files to colleagues](bug-netcdf-draft-is-open-to-others.md)
+- [A colleague who is quick can still lead two kinds of NetCDF write to another of my files](bug-netcdf-opened-by-name.md)
 - [Another member of a Ray cluster could run code in my own account](bug-pickles-from-the-cluster.md)
 - [A planted Zarr group learns a private store's attributes](bug-planted-group-reads-private-attributes.md)
 - [A Zarr group that a colleague left above my store read its attributes, or stopped my writes](bug-planted-group.md)
@@ -292,6 +292,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bug-write-to-a-silent-store.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bug-cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bug-closing-held-up-the-error.md)
+- [A NetCDF write with Dask's variables hung under a `Client`](bug-dasks-threads-cross-their-locks.md)
 - [A delayed NetCDF write hung for ever under a Dask `Client`](bug-delayed-write-deadlocks-a-client.md)
 - [Disks that copied from one another hung the store](bug-disks-deadlock.md)
 - [A forked child could hang on a lock that another thread had held](bug-fork-inherits-a-held-lock.md)
@@ -352,6 +353,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C left a package half imported on the workers](bug-cancel-left-half-a-package.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
+- [A delayed write under a Dask `Client` kept its arrays until the garbage collector ran](bug-client-keeps-a-delayed-write.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
 - [A sound disk was given up because 512 workers called it at once](bug-crowd-gives-up-a-disk.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
