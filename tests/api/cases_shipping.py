@@ -537,10 +537,9 @@ def option_of_a_singleton_that_takes_arguments_holds():
     assert answer_of_workers(lambda: single.Options().n) == 2
 
 
-@known_bug
 @case("wrong")
 def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
-    """Cause: only a string that is one word is interned, and any other arrives as a copy."""
+    """Python interns only a string that is one word."""
     Path("site-packages").mkdir()
     Path("site-packages/modes.py").write_text(
         "AUTO = '<auto>'\ndef gain(how): return 1 + (how is AUTO)"

@@ -2,6 +2,7 @@
 
 import dis
 import functools
+import itertools
 import os
 import re
 import sys
@@ -112,6 +113,15 @@ def mentions_of(code: CodeType) -> Mentions:
         frozenset(_compared_in(steps)),
     )
     return Mentions(*(frozenset[str]().union(*sets) for sets in zip(own, *inner)))
+
+
+@functools.lru_cache(maxsize=4096)
+def tests_identity(code: CodeType) -> bool:
+    """Whether it uses `is`, other than to test for `None`, `True` or `False`."""
+    pairs = itertools.pairwise(dis.get_instructions(code))
+    operands = {x.argrepr for x, step in pairs if step.opname == "IS_OP"}
+    inner = (x for x in code.co_consts if isinstance(x, CodeType))
+    return bool(operands - {"None", "True", "False"}) or any(map(tests_identity, inner))
 
 
 def _compared_in(steps: list[dis.Instruction]) -> Iterator[str]:

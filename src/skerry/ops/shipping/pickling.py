@@ -32,6 +32,7 @@ import numpy as np
 
 from skerry.ops.shipping import (
     compiled,
+    constants,
     memos,
     namespaces,
     natives,
@@ -41,6 +42,7 @@ from skerry.ops.shipping import (
     views,
 )
 from skerry.ops.shipping.compiled import Attribute
+from skerry.ops.shipping.constants import Constant
 from skerry.ops.shipping.fingerprints import (
     Digester,
     Fingerprints,
@@ -61,6 +63,7 @@ from skerry.ops.shipping.owners import (
     mentions_of,
     package_of,
     serves_others,
+    tests_identity,
     users_modules,
 )
 from skerry.ops.shipping.reach import Reach, is_followed, is_native
@@ -107,11 +110,14 @@ def dumps(function: Any) -> tuple[bytes, list[Any], bool]:
 
 
 def _pickled(function: Any, by_value: bool) -> tuple[bytes, "_Pickler"]:
-    """Only once all its arrays have been met is it known which share memory."""
+    """Only once all that it holds has been met is it known which arrays share memory, and which
+    objects are the constants of packages that it uses."""
     blob = (first := _Pickler(by_value)).pickled(function)
-    if not (spans := views.spans_of(first.arrays.values())):
+    spans = views.spans_of(first.arrays.values())
+    held = {k: x for k, x in first.held_constants.items() if k not in spans}
+    if not (spans or held):
         return blob, first
-    return (second := _Pickler(by_value, spans)).pickled(function), second
+    return (second := _Pickler(by_value, spans)).pickled(function, held), second
 
 
 class _Call:
@@ -165,6 +171,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(self._file)
         self.arrays: dict[int, np.ndarray] = {}  # that the user's code and objects hold
         self.sources: list[Any] = []
+        self.held_constants: dict[int, Constant] = {}  # that it has met, and sent as mere copies
+        self._constants: dict[int, Constant] = {}  # and those that it sends as such
+        self._numbers: dict[int, Any] = {}  # A pickle's memo has none of these.
+        self._repeated: dict[int, Any] = {}  # those of them that it has met twice
+        self._tests_identity = False  # The user's code does.
+        self._places: dict[str, set[str]] = {}  # see `Reach`
         self.has_locks = self.has_hidden_state = False
         self._users = users_modules()
         self._names, self._words = {"__version__", "__getattr__"}, set[str]()  # that code mentions
@@ -198,7 +210,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._taken_apart: set[int] = set()
         self._may_import = not by_value or any(map(serves_others, map(package_of, self._users)))
 
-    def pickled(self, function: Any) -> bytes:
+    def pickled(self, function: Any, held: dict[int, Constant] | None = None) -> bytes:
+        self._dump_constants(held or {})
         self.dump(function)
         float_errors: dict[str, Any] = dict(np.geterr())
         if {"call", "log"} & {*float_errors.values()}:
@@ -219,6 +232,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
                 "script's order. Use `isinstance`"
             )
+        self._find_constants(settings)
         fingerprints: Fingerprints = {}
         digester = Digester({*self._users, "__main__"})
         if self._may_import or not _UNFORESEEABLE.isdisjoint(self._names | self._words):
@@ -250,6 +264,23 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         parents = pickle.dumps(list(self._parents.values()), 5)
         return pickle.dumps(opening, 5) + parents + self._file.getvalue()
 
+    def _dump_constants(self, found: dict[int, Constant]) -> None:
+        """From now on, each of them is referred to in place of its value."""
+        self.dump(_Call(_nothing, [x for k, x in found.items() if k not in self._constants]))
+        self._constants = found | self._constants
+
+    def _find_constants(self, settings: Settings) -> None:
+        """Only modules that workers import in any case are searched."""
+        homes = {str(x.__module__) for x in (*self._functions, *self._hosts)}
+        modules = {"math", "numpy", *self._by_name, *homes, *filter(is_followed, settings)}
+        index = constants.Index(modules, self._places)
+        met = {k for k, (_, x) in self.memo.copy().items() if not _is_interned_word(x)}
+        met = {*met, *self._numbers, *self._sets} - {*_NANS, *self._residents}
+        own = self._repeated if self._tests_identity else {}
+        self.held_constants = {k: Constant(x) for k, x in own.items()} | index.among(met)
+        aliased = index.aliased().items()
+        self._dump_constants({k: x for k, x in aliased if not _is_interned_word(x.value)})
+
     def _dump_settings(self) -> Settings:
         """The user's code that a package has been given may itself reach more."""
         while True:
@@ -257,6 +288,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             modules, held = {*self._by_name, "builtins"}, [*self._functions, *self._hosts]
             reach = Reach(modules, held, names, through_users=not self._by_value)
             self._natives |= reach.natives
+            self._places = reach.places
             has_library = reach.has_library or "ctypes" in self._by_name
             self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
             self.has_hidden_state |= self._is_doubtful
@@ -314,11 +346,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Sets do not come to `reducer_override`. Most of integers need no help."""
         if resident := self._residents.get(id(obj)):
             return resident.found
+        if constant := self._constants.get(id(obj)):
+            return constant
+        if type(obj) is float or (type(obj) is int and not -5 <= obj <= 256):
+            (self._repeated if id(obj) in self._numbers else self._numbers)[id(obj)] = obj
         if type(obj) is float and math.isnan(obj):  # A list or a dict finds it only by identity.
             own = obj, struct.pack("<d", obj)  # A `_Call` for each would take ten times as long.
             return _NANS.get(id(obj)) or self._nans.setdefault(id(obj), own)[1]
         if type(obj) is str:  # A worker interns it too, so that it `is` the same word in any code.
-            return obj if obj.isidentifier() and sys.intern(obj) is obj else None
+            return obj if _is_interned_word(obj) else None
         if type(obj) is dict and "__builtins__" in obj and not _is_of_a_module(obj):
             shared = self.globals_ref.setdefault(id(obj), {})
             return self._namespaces.setdefault(id(obj), _Namespace(obj, shared))
@@ -488,6 +524,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._compared |= mentions.compared
         if reduced is not NotImplemented or is_users(module):
             self._has_users_code = True
+            self._tests_identity |= tests_identity(function.__code__)
             self._note_imports(function)
             self._note_residents(function)
         else:
@@ -662,6 +699,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 name = value.__name__ if type(value) is ModuleType else "sys"
                 if package_of(name) not in SHARED and name in sys.modules and not is_users(name):
                     yield name
+
+
+def _is_interned_word(x: Any) -> bool:
+    return type(x) is str and x.isidentifier() and sys.intern(x) is x
 
 
 def _finds_package_data(function: FunctionType) -> bool:

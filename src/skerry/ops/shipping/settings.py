@@ -12,6 +12,7 @@ import enum
 import functools
 import importlib
 import io
+import operator
 import os
 import pickle
 import re
@@ -317,7 +318,10 @@ def _copied(x: Any, depth: int = 3) -> Any:
         return x
     if kind is dict:
         return {key: _copied(value, depth - 1) for key, value in x.copy().items()}
-    return x.copy() if kind is set else kind(_copied(item, depth - 1) for item in tuple(x))
+    if kind is set:
+        return x.copy()
+    items = kind(_copied(item, depth - 1) for item in tuple(x))
+    return x if kind is tuple and all(map(operator.is_, items, x)) else items  # see `constants`
 
 
 def _alias(module: str, name: str, x: Any) -> _Name | None:

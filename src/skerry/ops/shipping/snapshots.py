@@ -19,6 +19,7 @@ import numpy as np
 
 from skerry.ops.shipping import refusals, transforms
 from skerry.ops.shipping.compiled import Attribute
+from skerry.ops.shipping.constants import Loaded
 from skerry.ops.shipping.fingerprints import Fingerprints, state_of
 from skerry.ops.shipping.holders import Change
 from skerry.ops.shipping.importing import Importer
@@ -62,6 +63,8 @@ class _Unpickler(pickle.Unpickler):
         self._nans: dict[int, float] = {}  # by the `id` of their bits, which the memo keeps alive
 
     def persistent_load(self, made: Any) -> Any:
+        if type(made) is Loaded:
+            return made.value
         if type(made) is bytes:
             return self._nans.setdefault(id(made), struct.unpack("<d", made)[0])
         return sys.intern(made) if type(made) is str else made
@@ -107,6 +110,7 @@ class Snapshot:
         self.sources, self.uses_random = importer.sources, closing.uses_random
 
     def _load(self, unpickler: pickle.Unpickler) -> Closing:
+        unpickler.load()  # the constants, to which the rest refers
         self.function = unpickler.load()
         while not isinstance(more := unpickler.load(), Closing):
             self._attributes += more

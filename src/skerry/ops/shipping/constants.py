@@ -1,0 +1,129 @@
+"""Installed modules' constants that a function holds, which code may know by `is`.
+
+A pickle would give the worker a copy. So the copy goes with the places where the driver has the
+original, and a worker takes its own object from one of those, if that is the same in every bit.
+A place that holds something else there, as a version or a path may, therefore changes no value.
+"""
+
+import contextlib
+import enum
+import hashlib
+import importlib
+import io
+import pickle
+from collections.abc import Collection, Iterable, Iterator
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from skerry.ops.shipping.fingerprints import is_drawn_from
+from skerry.ops.shipping.holders import CACHED, MISSING, parts_of
+from skerry.ops.shipping.owners import attributes_of, is_ordinary, is_users
+from skerry.ops.shipping.reach import is_followed
+from skerry.units import MiB
+
+_LARGEST, _MOST_PARTS = MiB, 2000
+_SENT_BY_NAME = type, ModuleType, FunctionType, CACHED, enum.Enum
+_UNCHANGING = str, bytes, int, float, complex, tuple
+
+Place = tuple[Any, ...]  # a module, one of its globals, and perhaps the key of a part of that
+
+
+class Constant(NamedTuple):
+    """On the driver. It is unpickled as a `Loaded`. With no places, it only stays one object."""
+
+    value: Any
+    places: tuple[Place, ...] = ()
+    digest: bytes = b""
+
+    def __reduce__(self) -> Any:
+        return _loaded, tuple(self)
+
+
+class Loaded(NamedTuple):
+    value: Any
+
+
+class Index:
+    """Where some installed modules have their objects."""
+
+    def __init__(self, modules: Iterable[str], named: dict[str, set[str]]) -> None:
+        """It also looks inside the globals that are `named`, of packages whose code is followed."""
+        self._places: dict[int, tuple[Any, list[Place]]] = {}
+        self._named: dict[int, set[Any]] = {}  # the names by which such code may know an object
+        for module in sorted(x for x in modules if x != "__main__" and not is_users(x)):
+            used = named.get(module, ()) if is_followed(module) else ()
+            for name, x in list(attributes_of(module).items()):
+                self._add(x, (module, name), name in used)
+                for key, part in _parts_of(x).items() if name in used else ():
+                    self._add(part, (module, name, key), True)
+
+    def _add(self, x: Any, place: Place, is_named: bool) -> None:
+        is_labelled = type(place[-1]) is int or is_ordinary(place[-1])
+        if is_labelled and _loses_its_identity(x):
+            self._places.setdefault(id(x), (x, []))[1].append(place)
+            self._named.setdefault(id(x), set()).update(place[-1:] if is_named else ())
+
+    def among(self, identities: Collection[int]) -> dict[int, Constant]:
+        met = ((k, *found) for k, found in self._places.items() if k in identities)
+        return {k: Constant(x, tuple(at), digest) for k, x, at in met if (digest := _digest(x))}
+
+    def aliased(self) -> dict[int, Constant]:
+        """Those that have two names, as after `set_mode(AUTO)`."""
+        twice = (k for k, names in self._named.items() if len(names) > 1)
+        return self.among({k for k in twice if type(self._places[k][0]) in _UNCHANGING})
+
+
+def _loses_its_identity(x: Any) -> bool:
+    """Every process has just one `None`, and one of each small integer."""
+    if x is None or x is ... or type(x) is bool or issubclass(type(x), _SENT_BY_NAME):
+        return False
+    return not (type(x) is int and -5 <= x <= 256)
+
+
+def _parts_of(x: Any) -> dict[Any, Any]:
+    kind = type(x)
+    if kind is CACHED or (kind in (tuple, list, dict) and len(x) > _MOST_PARTS):
+        return {}
+    return dict(enumerate(x)) if kind is tuple else parts_of(x)
+
+
+class _Small(io.BytesIO):
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > _LARGEST:
+            raise OverflowError
+        return super().write(data)
+
+
+class _Describer(pickle.Pickler):
+    def reducer_override(self, obj: Any) -> Any:
+        """The user's code is another object on a worker, and a generator is watched for draws."""
+        home = obj.__module__ if isinstance(obj, type | FunctionType) else type(obj).__module__
+        if home == "__main__" or is_users(home) or is_drawn_from(obj):
+            raise pickle.PicklingError
+        return NotImplemented
+
+
+def _digest(x: Any) -> bytes:
+    """Empty for what cannot be compared."""
+    describer = _Describer(file := _Small(), 5)
+    describer.fast = True  # Otherwise the bytes would depend on which equal parts are one object.
+    try:
+        describer.dump(x)
+    except Exception:
+        return b""
+    return hashlib.sha256(file.getvalue()).digest()[:16]
+
+
+def _loaded(copy: Any, places: tuple[Place, ...], digest: bytes) -> Loaded:
+    return Loaded(next((x for x in _found_at(places) if _digest(x) == digest), copy))
+
+
+def _found_at(places: tuple[Place, ...]) -> Iterator[Any]:
+    for module, name, *keys in places:
+        with contextlib.suppress(ImportError):
+            importlib.import_module(module)
+        found = attributes_of(module).get(name, MISSING)
+        for key in keys:
+            found = _parts_of(found).get(key, MISSING)
+        if found is not MISSING:
+            yield found

@@ -1,0 +1,95 @@
+"""`is` gives on a worker what it gives in the script, for constants that a function holds."""
+
+import functools
+import importlib
+import itertools
+import sys
+
+import numpy as np
+import pytest
+
+import skerry as sk
+
+PACKAGE = """
+import datetime, os
+import numpy as np
+AUTO = {}
+HOME = f"process {{os.getpid()}}"
+mode = None
+class Modes:
+    BEST = {}
+def gain(how): return 1 + (how is AUTO)
+def best(how): return 1 + (how is Modes.BEST)
+def set_mode(how):
+    global mode
+    mode = how
+def current(): return gain(mode)
+"""
+UNCHANGING = ["'<auto>'", "b'<auto>'", "(1, 'a b')", "-9999", "1e20", "float('nan')"]
+OTHERS = ["object()", "[]", "{'a': 1}", "np.arange(3)", "np.float32(1)", "datetime.date.min"]
+_numbers = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def answer():
+    def of_workers(function):
+        y = sk.apply_gufunc(lambda a: a * function(), "()->()", sk.ones(2), output_dtypes=float)
+        return float(y.max())
+
+    with sk.Mesh(1):
+        yield of_workers
+
+
+@pytest.fixture
+def install(tmp_path, monkeypatch):
+    def package_with(constant):
+        (folder := tmp_path / "site-packages").mkdir()
+        (folder / f"{name}.py").write_text(PACKAGE.format(constant, constant))
+        monkeypatch.syspath_prepend(folder)
+        return importlib.import_module(name)
+
+    name = f"modes{next(_numbers)}"
+    yield package_with
+    del sys.modules[name]
+
+
+@pytest.mark.parametrize("constant", UNCHANGING + OTHERS)
+def test_a_packages_constant_is_its_own_wherever_it_is_held(answer, install, constant):
+    modes = install(constant)
+    options, gain = {"how": [modes.AUTO]}, modes.gain
+    assert answer(lambda how=modes.AUTO: modes.gain(how)) == 2
+    assert answer(lambda: gain(*options["how"])) == 2
+    assert answer(functools.partial(modes.best, how=modes.Modes.BEST)) == 2
+
+
+@pytest.mark.parametrize("constant", UNCHANGING)
+def test_an_option_that_is_set_to_a_constant_is_that(answer, install, constant):
+    modes = install(constant)
+    modes.set_mode(modes.AUTO)
+    assert answer(lambda: modes.current()) == 2
+
+
+@pytest.mark.parametrize("other", ["<other>", (2, "c d"), 12345])
+def test_a_constant_that_the_script_has_replaced_is_the_new_one(answer, install, other):
+    modes = install("'<auto>'")
+    modes.AUTO = other
+    assert answer(lambda how=other: modes.gain(how) + 2 * (how != "<auto>")) == 4
+
+
+def test_an_equal_value_is_not_taken_for_the_constant(answer, install):
+    modes = install("'<auto>'")
+    assert answer(lambda how="".join(["<", "auto>"]): modes.gain(how)) == 1
+
+
+def test_what_a_worker_has_otherwise_keeps_the_scripts_value(answer, install):
+    modes = install("[1]")
+    modes.AUTO.append(2)
+    home = modes.HOME.encode()
+    assert answer(lambda x=modes.HOME: modes.gain(0) * (x.encode() == home)) == 1
+    assert answer(lambda x=modes.AUTO: modes.best(0) * sum(x)) == 3
+
+
+def test_numpys_infinity_and_the_scripts_own_numbers_stay_one_object(answer):
+    fill, equal = float("-9999"), float("-9999")
+    assert answer(lambda limit=np.inf: 1 + (limit is np.inf)) == 2
+    assert answer(lambda x=fill: 1 + (x is fill) + 2 * (x is equal)) == 2
