@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import importlib
 import os
 import shutil
@@ -135,10 +136,7 @@ def option_that_the_script_sets_in_c_holds_on_workers():
         assert float(y.max()) == with_a_default(1.0)
 
 
-@case("lost")
-def library_in_c_that_empties_a_file_at_import_is_stopped():
-    """A function needs its module's shared library, so each worker imports the module, and that
-    has the library empty a file."""
+def module_that_empties_a_file_in_c():
     Path("model.py").write_text(
         "import ctypes\n"
         "LIBRARY = ctypes.CDLL(None)\n"
@@ -149,6 +147,14 @@ def library_in_c_that_empties_a_file_at_import_is_stopped():
     sys.path.insert(0, os.getcwd())
     model = importlib.import_module("model")
     Path("results.txt").write_text("a day's work")
+    return model
+
+
+@case("lost")
+def library_in_c_that_empties_a_file_at_import_is_stopped():
+    """A function needs its module's shared library, so each worker imports the module, and that
+    has the library empty a file."""
+    model = module_that_empties_a_file_in_c()
     with sk.Mesh(2), contextlib.suppress(RuntimeError):
         sk.apply_gufunc(model.scaled, "()->()", sk.ones(4)).to_numpy()
     assert Path("results.txt").read_text() == "a day's work"
@@ -394,10 +400,9 @@ def module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped
     assert Path("results.txt").read_text() == "a day's work"
 
 
-@known_bug
 @case("lost")
 def module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopped():
-    """Cause: a rehearsal only seems to make a file, so it ends where it reads that back."""
+    """Its rehearsal must find that file, to go on to the next line."""
     Path("late.py").write_text(
         "import ctypes, os, pathlib\n"
         "(new := pathlib.Path(f'{os.getpid()}.txt')).write_text('ready')\n"
@@ -413,6 +418,23 @@ def module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopp
 
     Path("results.txt").write_text("a day's work")
     answer_of_workers(answer)
+    assert Path("results.txt").read_text() == "a day's work"
+
+
+@known_bug
+@case("lost")
+def library_in_c_that_empties_a_file_is_stopped_where_the_kernel_holds_no_calls():
+    """Cause: before Linux 5.5 there is no rehearsal. A filter makes this kernel refuse one too."""
+    seccomp = {"x86_64": 317, "aarch64": 277}[os.uname().machine]
+    load, if_equal, finish, fail, allow = 0x20, 0x15, 0x06, 0x50000 | errno.EINVAL, 0x7FFF0000
+    steps = (load, 0, 0, 0), (if_equal, 0, 1, seccomp), (finish, 0, 0, fail), (finish, 0, 0, allow)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
+    program, prctl = struct.pack("HP", len(steps), ctypes.addressof(code)), ctypes.CDLL(None).prctl
+    prctl(38, *map(ctypes.c_ulong, (1, 0, 0, 0)))  # PR_SET_NO_NEW_PRIVS
+    if prctl(22, ctypes.c_ulong(2), program):  # PR_SET_SECCOMP, with a filter
+        raise Skipped("it needs seccomp")
+    model = module_that_empties_a_file_in_c()
+    answer_of_workers(lambda: model.scaled(1))
     assert Path("results.txt").read_text() == "a day's work"
 
 

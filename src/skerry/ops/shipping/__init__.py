@@ -10,7 +10,7 @@ The user's own modules are those that are not installed.
 - `namespaces` gives each module a stand-in on the worker. What was not sent raises if it is used.
 - `importing` sees every import of one of them, however it is asked for. It runs the module only if
   the driver has sent its `fingerprints`, and compares the outcome. `harmless` keeps that from
-  changing files, by means of `rehearsals`.
+  changing files, by means of `rehearsals` and their `overlays`.
 
 Installed packages are always imported, and are then given the driver's state.
 

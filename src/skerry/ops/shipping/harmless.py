@@ -114,7 +114,7 @@ def _rehearse_once(
             harms.append(harm)
         return Verdict.STOP if harm else Verdict.ALLOW
 
-    notes = rehearsals.rehearse(run_and_tell, judge, _PATIENCE)
+    notes = rehearsals.rehearse(run_and_tell, judge, _PATIENCE, with_overlay=not is_repeat)
     for harm in harms:
         _refuse(harm)
     return denied, notes
@@ -129,6 +129,8 @@ def _harm_of(call: Call, allowed: set[str]) -> str:
     """`allowed` has the real paths that `_audit` has let through, and whether any program is."""
     if call.act is Act.RUN or not call.is_own:
         return "run another program" if call.act is Act.RUN and _A_PROGRAM not in allowed else ""
+    if call.act is Act.ENTER:
+        return f"make {call.path} and have compiled code go there"
     path = os.path.realpath(call.path)
     if call.act is Act.OPEN or not call.path.startswith("/") or path in allowed:
         return ""

@@ -5,6 +5,8 @@ process has judged it (see `seccomp_unotify`). That takes Linux 5.5, and elsewhe
 
 The copy sends no signals, cannot write to memory that it shares, and has no network unless the
 judge gives it that. Code that needs one of those fails there, and what it would do next is unseen.
+
+It may be given an `Overlay` for its new files. This process then makes the calls on those for it.
 """
 
 import contextlib
@@ -13,6 +15,7 @@ import enum
 import errno
 import faulthandler
 import fcntl
+import functools
 import math
 import mmap
 import os
@@ -29,6 +32,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from skerry.linux import end_with_parent, is_readable, processor_time, stat_of
+from skerry.ops.shipping.overlays import Overlay
 
 
 class Act(enum.Enum):
@@ -40,6 +44,8 @@ class Act(enum.Enum):
     CREATE = "create"
     RUN = "run"
     CONNECT = "connect"
+    EXAMINE = "examine"  # No judge is asked about this.
+    ENTER = "enter"  # a folder of the overlay, which cannot be done for the copy
 
 
 class Call(NamedTuple):
@@ -51,9 +57,7 @@ class Call(NamedTuple):
 class Verdict(enum.Enum):
     ALLOW = enum.auto()
     PREVENT = enum.auto()  # A write seems to succeed, and anything else fails.
-    FEIGN = (
-        enum.auto()
-    )  # A file or a folder seems to be made. Before Linux 5.9, this stops the copy.
+    FEIGN = enum.auto()  # It is made in the overlay. Before Linux 5.9, no file there can be opened.
     STOP = enum.auto()
     CONNECT = enum.auto()  # Only this lets it reach the network.
 
@@ -68,6 +72,8 @@ class _Syscall(NamedTuple):
     files: tuple[tuple[int | None, int | None], ...]
     flags: int | None = None  # the place of `open`'s
     size: int | None = None  # and of the number of bytes
+    status: int | None = None  # and of the buffer that a `stat` fills
+    options: int | None = None  # and of flags such as `AT_SYMLINK_NOFOLLOW`
 
 
 _DESCRIPTOR, _PATH, _PATH_AT = ((0, None),), ((None, 0),), ((0, 1),)
@@ -117,6 +123,34 @@ _CHANGES = {
     ],
     "connect": [_Syscall(_SYSCALLS["connect"].numbers, Act.CONNECT, ())],
 }
+# These are held only if there is an overlay. Its files keep no owners, times or attributes.
+_ON_AN_OVERLAY = {
+    "stat": _Syscall((4, None), Act.EXAMINE, _PATH, status=1),
+    "lstat": _Syscall((6, None), Act.EXAMINE, _PATH, status=1),
+    "newfstatat": _Syscall((262, 79), Act.EXAMINE, _PATH_AT, status=2, options=3),
+    "statx": _Syscall((332, 291), Act.EXAMINE, _PATH_AT, status=4, options=2),
+    "statfs": _Syscall((137, 43), Act.EXAMINE, _PATH, status=1),
+    "access": _Syscall((21, None), Act.EXAMINE, _PATH),
+    "faccessat": _Syscall((269, 48), Act.EXAMINE, _PATH_AT),
+    "faccessat2": _Syscall((439, 439), Act.EXAMINE, _PATH_AT, options=3),
+    "readlink": _Syscall((89, None), Act.EXAMINE, _PATH, size=2, status=1),
+    "readlinkat": _Syscall((267, 78), Act.EXAMINE, _PATH_AT, size=3, status=2),
+    "getdents64": _Syscall((217, 61), Act.EXAMINE, _DESCRIPTOR),
+    "chdir": _Syscall((80, 49), Act.ENTER, _PATH),
+    "link": _Syscall((86, None), Act.CREATE, ((None, 1),)),
+    "linkat": _Syscall((265, 37), Act.CREATE, ((2, 3),)),
+    "symlink": _Syscall((88, None), Act.CREATE, ((None, 1),)),
+    "symlinkat": _Syscall((266, 36), Act.CREATE, ((1, 2),)),
+}
+_WITHOUT_EFFECT = {
+    "chmod": _Syscall((90, None), Act.EXAMINE, _PATH),
+    "fchmodat": _Syscall((268, 53), Act.EXAMINE, _PATH_AT),
+    "chown": _Syscall((92, None), Act.EXAMINE, _PATH),
+    "fchownat": _Syscall((260, 54), Act.EXAMINE, _PATH_AT),
+    "utimensat": _Syscall((280, 88), Act.EXAMINE, _PATH_AT),
+    "setxattr": _Syscall((188, 5), Act.EXAMINE, _PATH),
+    "listxattr": _Syscall((194, 11), Act.EXAMINE, _PATH),
+}
 _FORBIDDEN = {
     "kill": (62, 129),
     "pidfd_send_signal": (424, 424),
@@ -128,6 +162,8 @@ _FEIGNED = {"bind": (49, 200), "listen": (50, 201)}  # They seem to succeed.
 _PROCESSOR = {"x86_64": 0, "aarch64": 1}.get(os.uname().machine)
 _SECCOMP, _ARCHITECTURE = (317, 277), (0xC000003E, 0xC00000B7)
 _BY_NUMBER = {x.numbers[_PROCESSOR or 0]: x for x in _SYSCALLS.values()}
+_ALL = _SYSCALLS | _ON_AN_OVERLAY | _WITHOUT_EFFECT
+_NAMES = {x.numbers[_PROCESSOR or 0]: name for name, x in _ALL.items()}
 _CHANGE_BY_NUMBER = {x.numbers[_PROCESSOR or 0]: (k, x) for k in _CHANGES for x in _CHANGES[k]}
 _SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
 _LOAD, _IF_EQUAL, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
@@ -135,7 +171,9 @@ _ALLOW, _NOTIFY, _SUCCEED, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000, 0x50000 | er
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _ADD_DESCRIPTOR, _ADDITION = 0x40182103, struct.Struct("QIIII")
 _NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
-_AT_FDCWD, _LONGEST_PATH = -100, 4096
+_AT_FDCWD, _AT_SYMLINK_NOFOLLOW, _LONGEST_PATH = -100, 0x100, 4096
+_SIZES_OF_STATUS = {"statx": 256, "statfs": 120}
+_SIZE_OF_STAT = (144, 128)[_PROCESSOR or 0]
 _INTERNET = socket.AF_INET, socket.AF_INET6
 _libc = ctypes.CDLL(None, use_errno=True)
 _notes: socket.socket | None = None  # in the copy
@@ -157,6 +195,7 @@ def rehearse(
     patience: float,
     with_reads: bool = False,
     longest: float = math.inf,
+    with_overlay: bool = False,
 ) -> set[str]:
     """Returns the copy's notes, which `judge` is also given. The copy has none of our other
     threads, and may wait for one of them, so it is given up once it has done nothing for `patience`
@@ -166,13 +205,14 @@ def rehearse(
         return noted
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
         ours, theirs = map(stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET))
+        overlay = stack.enter_context(contextlib.closing(Overlay())) if with_overlay else None
         with warnings.catch_warnings(action="ignore"):  # about forking with threads
             parent, child = os.getpid(), os.fork()
         if not child:
             try:
                 end_with_parent()
                 if os.getppid() == parent:
-                    _be_watched(theirs, with_reads)
+                    _be_watched(theirs, with_reads, overlay)
                     run()
             finally:
                 os._exit(0)
@@ -181,7 +221,10 @@ def rehearse(
         if is_readable(ours, max(patience, 10)):
             for listener in socket.recv_fds(ours, 1, 1)[1]:
                 stack.callback(os.close, listener)
-                _watch(child, listener, ours, noted, judge, patience, time.monotonic() + longest)
+                answer = functools.partial(
+                    _answer, child, listener, lambda call: judge(call, noted), overlay
+                )
+                _watch(child, listener, ours, noted, answer, patience, time.monotonic() + longest)
                 _take_notes(ours, noted)  # It may have ended just after its last.
     return noted
 
@@ -194,14 +237,16 @@ def _end(child: int) -> None:
             os.waitpid(child, 0)
 
 
-def _be_watched(notes: socket.socket, with_reads: bool) -> None:
+def _be_watched(notes: socket.socket, with_reads: bool, overlay: Overlay | None) -> None:
     global _notes
     faulthandler.disable()
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     signal.set_wakeup_fd(-1)
     sys.stdout = sys.stderr = nowhere = open(os.devnull, "r+")  # noqa: SIM115
     _share_nothing(nowhere.fileno(), notes.fileno())
-    listener = _install(_filter(with_reads))
+    if overlay:
+        overlay.enter()
+    listener = _install(_filter(with_reads, bool(overlay)))
     socket.send_fds(notes, [b"."], [listener])  # This raises if the kernel has refused.
     os.close(listener)
     _notes = notes
@@ -267,6 +312,10 @@ def answer_change(listener: int, judge: Callable[[int, str, list[str], int], str
 def _open_for(listener: int, number: int, path: str, flags: int) -> int:
     """Returns its descriptor in the process that has made that call."""
     own = os.open(path, flags & (os.O_ACCMODE | os.O_APPEND | os.O_TRUNC) | os.O_CREAT, 0o600)
+    return _hand_over(listener, number, own, flags)
+
+
+def _hand_over(listener: int, number: int, own: int, flags: int) -> int:
     try:
         addition = bytearray(_ADDITION.pack(number, 0, own, 0, flags & os.O_CLOEXEC))
         return fcntl.ioctl(listener, _ADD_DESCRIPTOR, addition)
@@ -297,10 +346,11 @@ def _share_nothing(nowhere: int, kept: int) -> None:
             raise OSError(ctypes.get_errno(), "shared memory could not be protected")
 
 
-def _filter(with_reads: bool) -> list[tuple[int, int, int, int]]:
+def _filter(with_reads: bool, with_overlay: bool) -> list[tuple[int, int, int, int]]:
     """Each step is an operation, the steps to skip if its test holds and if not, and a constant."""
     processor = _PROCESSOR or 0
     held = [k for k, x in _BY_NUMBER.items() if k is not None and (with_reads or x.act != Act.READ)]
+    held += (k for k in _NAMES if with_overlay and k is not None and k not in _BY_NUMBER)
     outcomes = dict.fromkeys(held, _NOTIFY) | {x[processor]: _FAIL for x in _FORBIDDEN.values()}
     outcomes |= {x[processor]: _SUCCEED for x in _FEIGNED.values()}
     mapping = _SYSCALLS["mmap"].numbers[processor] or 0
@@ -321,7 +371,7 @@ def _watch(
     listener: int,
     notes: socket.socket,
     noted: set[str],
-    judge: Callable[[Call, set[str]], Verdict],
+    answer: Callable[[], bool],
     patience: float,
     end: float,
 ) -> None:
@@ -334,7 +384,7 @@ def _watch(
         if not _take_notes(notes, noted):
             return
         if events.get(listener, 0) & select.POLLIN:
-            if not _answer(child, listener, lambda call: judge(call, noted)):
+            if not answer():
                 return
         elif (state := stat_of(child)[0]) == "Z":
             return
@@ -352,31 +402,160 @@ def _take_notes(notes: socket.socket, noted: set[str]) -> bool:
     return True
 
 
-def _answer(child: int, listener: int, judge: Callable[[Call], Verdict]) -> bool:
+class _Held(NamedTuple):
+    """A call that waits for its answer."""
+
+    listener: int
+    number: int  # of its notice
+    thread: int
+    name: str
+    arguments: list[int]
+
+    @property
+    def syscall(self) -> _Syscall:
+        return _ALL[self.name]
+
+    @property
+    def paths(self) -> list[str]:
+        if self.syscall.act is Act.CONNECT:
+            return _places_of(self.thread, self.syscall, self.arguments)
+        return [_path_of(self.thread, self.arguments, *x) for x in self.syscall.files]
+
+    @property
+    def follows(self) -> bool:
+        """Whether it acts on the file that a link leads to, and not on the link."""
+        syscall = self.syscall
+        if syscall.flags:
+            return not self.arguments[syscall.flags] & (os.O_NOFOLLOW | os.O_EXCL)
+        if syscall.options:
+            return not self.arguments[syscall.options] & _AT_SYMLINK_NOFOLLOW
+        is_on_links = self.name.startswith(("lstat", "readlink"))
+        return not (is_on_links or syscall.act in (Act.REMOVE, Act.CREATE))
+
+
+Answer = tuple[int, int, int]  # a result, an error and flags
+_GO_ON = 0, 0, _CONTINUE
+
+
+def _answer(
+    child: int, listener: int, judge: Callable[[Call], Verdict], overlay: Overlay | None
+) -> bool:
     """Whether the copy is to go on."""
     # The caller may be interrupted at any time, which takes its call back.
     with contextlib.suppress(FileNotFoundError, InterruptedError):
         fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
         number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
-        syscall, is_own = _BY_NUMBER[code], os.path.exists(f"/proc/{child}/task/{thread}")
-        if syscall.act is Act.CONNECT:
-            paths = _places_of(thread, syscall, arguments)
+        held = _Held(listener, number, thread, _NAMES[code], arguments)
+
+        def verdict_on(path: str) -> Verdict:
+            is_own = os.path.exists(f"/proc/{child}/task/{thread}")
+            return judge(Call(_act_of(held.syscall, arguments), path, is_own))
+
+        if overlay and held.syscall.act not in (Act.CONNECT, Act.RUN):
+            answer = _answer_with(overlay, held, verdict_on)
         else:
-            paths = [_path_of(thread, arguments, *x) for x in syscall.files]
-        verdicts = [judge(Call(_act_of(syscall, arguments), path, is_own)) for path in paths]
-        if Verdict.STOP in verdicts:
+            answer = _answer_for(held, [verdict_on(x) for x in held.paths])
+        if not answer:
             return False
-        answer = 0, 0, _CONTINUE
-        if syscall.act is Act.CONNECT and {*verdicts} - {Verdict.CONNECT}:
-            answer = 0, -errno.ENOSYS, 0
-        elif Verdict.FEIGN in verdicts:
-            flags = arguments[syscall.flags] if syscall.flags else os.O_WRONLY
-            is_opening = syscall.act is Act.OPEN or syscall is _SYSCALLS["creat"]
-            answer = _open_for(listener, number, os.devnull, flags) if is_opening else 0, 0, 0
-        elif Verdict.PREVENT in verdicts:
-            answer = (arguments[syscall.size], 0, 0) if syscall.size else (0, -errno.EROFS, 0)
         fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
     return True
+
+
+def _answer_for(held: _Held, verdicts: list[Verdict]) -> Answer | None:
+    """None if the copy is to stop."""
+    syscall = held.syscall
+    if Verdict.STOP in verdicts:
+        return None
+    if syscall.act is Act.CONNECT and {*verdicts} - {Verdict.CONNECT}:
+        return 0, -errno.ENOSYS, 0
+    if Verdict.FEIGN in verdicts:
+        return 0, 0, 0
+    if Verdict.PREVENT in verdicts:
+        return (held.arguments[syscall.size], 0, 0) if syscall.size else (0, -errno.EROFS, 0)
+    return _GO_ON
+
+
+def _answer_with(overlay: Overlay, held: _Held, judge: Callable[[str], Verdict]) -> Answer | None:
+    """The judge is asked only about what lies outside the overlay, by its real path."""
+    is_judged = held.syscall.act not in (Act.EXAMINE, Act.ENTER)
+    if not (is_judged or overlay.is_used):
+        return _GO_ON
+    given, (_, text) = held.paths, held.syscall.files[0]
+    if text is None or not held.arguments[text] or not _text_at(held.thread, held.arguments[text]):
+        return _answer_on_descriptor(overlay, held, given[0], judge)
+    found = [overlay.resolved(x, held.follows) if overlay.is_used else (x, False) for x in given]
+    paths = [path if is_diverted else x for x, (path, is_diverted) in zip(given, found)]
+    is_diverted = any(x for _, x in found)
+    if is_diverted and held.syscall.act is Act.ENTER:
+        return None if judge(paths[0]) is Verdict.STOP else _GO_ON
+    verdicts = [judge(x) for x in paths if is_judged and not overlay.has(x)]
+    if {Verdict.STOP, Verdict.PREVENT} & {*verdicts} or not (
+        is_diverted or Verdict.FEIGN in verdicts
+    ):
+        return _answer_for(held, verdicts)
+    paths = [overlay.resolved(x, held.follows)[0] for x in given]
+    try:
+        is_moved_out = len(paths) > 1 and overlay.has(paths[0]) and not overlay.has(paths[1])
+        if Verdict.FEIGN in verdicts or is_moved_out:
+            overlay.add(paths[-1])
+        if len({*map(overlay.has, paths)}) > 1:
+            return 0, -errno.EXDEV, 0
+        return _carry_out(overlay, held, [overlay.place_of(x) for x in paths]), 0, 0
+    except OSError as error:
+        return 0, -(error.errno or errno.EIO), 0
+
+
+def _answer_on_descriptor(
+    overlay: Overlay, held: _Held, path: str, judge: Callable[[str], Verdict]
+) -> Answer | None:
+    syscall, arguments = held.syscall, held.arguments
+    if overlay.holds(path):
+        is_full = syscall.act is Act.WRITE and not overlay.has_room_for(
+            arguments[syscall.size] if syscall.size else 0
+        )
+        return _answer_for(held, [Verdict.PREVENT] * is_full)
+    if held.name == "getdents64":
+        with open(f"/proc/{held.thread}/fdinfo/{arguments[0]}", "rb") as lines:
+            is_at_start = lines.readline().split()[1] == b"0"
+        if entries := overlay.entries_for(arguments[0], path, is_at_start, arguments[2]):
+            return _write_at(held.thread, arguments[1], entries), 0, 0
+    return _GO_ON if syscall.act in (Act.EXAMINE, Act.ENTER) else _answer_for(held, [judge(path)])
+
+
+def _carry_out(overlay: Overlay, held: _Held, places: list[str]) -> int:
+    """Makes the copy's call on other files than it has named, and returns the result."""
+    syscall, arguments = held.syscall, held.arguments
+    if syscall.flags or held.name == "creat":
+        flags = arguments[syscall.flags] if syscall.flags else os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+        own = os.open(places[0], ctypes.c_int(flags).value & ~os.O_PATH, 0o666)
+        return _hand_over(held.listener, held.number, own, flags)
+    if held.name.startswith("symlink"):
+        os.symlink(_text_at(held.thread, arguments[0]), places[0])
+    elif held.name.startswith("link"):
+        source = _path_of(held.thread, arguments, *(_PATH if held.name == "link" else _PATH_AT)[0])
+        source = overlay.resolved(source, follows=True)[0]
+        # By a hard link, a real file could be changed as if it were the overlay's.
+        (os.link if overlay.has(source) else os.symlink)(overlay.place_of(source), places[0])
+    elif held.name in _WITHOUT_EFFECT:
+        os.lstat(places[0])
+    else:
+        return _call_at(held, places)
+    return 0
+
+
+def _call_at(held: _Held, places: list[str]) -> int:
+    syscall, status = held.syscall, ctypes.create_string_buffer(_LONGEST_PATH)
+    ours: dict[int | None, object] = {syscall.status: status}
+    ours |= {text: os.fsencode(x) for (_, text), x in zip(syscall.files, places, strict=True)}
+    arguments = [ours.get(k, ctypes.c_ulong(x)) for k, x in enumerate(held.arguments)]
+    if (
+        result := _libc.syscall(ctypes.c_long(syscall.numbers[_PROCESSOR or 0] or 0), *arguments)
+    ) < 0:
+        raise OSError(ctypes.get_errno(), places[0])
+    if syscall.status:
+        size = result if syscall.size else _SIZES_OF_STATUS.get(held.name, _SIZE_OF_STAT)
+        _write_at(held.thread, held.arguments[syscall.status], status.raw[:size])
+    return int(result)
 
 
 def _places_of(thread: int, syscall: _Syscall, arguments: list[int]) -> list[str]:
@@ -406,6 +585,14 @@ def _path_of(thread: int, arguments: list[int], descriptor: int | None, text: in
         start = ""
     if text is None or not arguments[text]:
         return start
+    return os.path.join(start, _text_at(thread, arguments[text]))
+
+
+def _text_at(thread: int, address: int) -> str:
     with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
-        path = os.pread(memory.fileno(), _LONGEST_PATH, arguments[text]).partition(b"\0")[0]
-    return os.path.join(start, os.fsdecode(path))
+        return os.fsdecode(os.pread(memory.fileno(), _LONGEST_PATH, address).partition(b"\0")[0])
+
+
+def _write_at(thread: int, address: int, data: bytes) -> int:
+    with open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
+        return os.pwrite(memory.fileno(), data, address)
