@@ -275,13 +275,9 @@ def change_that_is_in_no_file_is_noticed_after_a_large_read():
         assert float(y[10_777, 0]) == first
 
 
-@known_bug
 @case("wrong")
 def change_in_a_server_is_noticed_after_a_large_read():
-    """As above, but the line depends on whether a server answers.
-
-    Cause: nothing shows what a server would say, and only 8,192 lines have digests.
-    """
+    """As above, but the line depends on whether a server answers."""
     with socket.socket() as server, sk.Mesh((2, 2)), contextlib.suppress(RuntimeError):
         server.bind(("127.0.0.1", 0))
         address = server.getsockname()
@@ -296,6 +292,27 @@ def change_in_a_server_is_noticed_after_a_large_read():
         sk.to_zarr(rows, "raw.zarr", chunks=(5000, 40))
         raw = sk.open_zarr("raw.zarr")
         y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
+        y[1].to_numpy()
+        first = y[10_000:20_000].to_numpy()[777, 0]
+        server.listen()
+        assert float(y[10_777, 0]) == first
+
+
+@known_bug
+@case("wrong")
+def change_in_a_server_is_noticed_in_a_function_of_whole_blocks():
+    """Cause: its results have digests only by the block, and the second read cuts another."""
+    with socket.socket() as server, sk.Mesh((2, 2)), contextlib.suppress(RuntimeError):
+        server.bind(("127.0.0.1", 0))
+        address = server.getsockname()
+
+        def calibrated(block):
+            with socket.socket() as client:
+                return block + (block == 10_777) * (not client.connect_ex(address))
+
+        rows = sk.arange(100_000.0)[:, None] + sk.zeros((100_000, 40))
+        sk.to_zarr(rows, "raw.zarr", chunks=(5000, 40))
+        y = sk.apply_gufunc(calibrated, "(n)->(n)", sk.open_zarr("raw.zarr"), output_dtypes=float)
         y[1].to_numpy()
         first = y[10_000:20_000].to_numpy()[777, 0]
         server.listen()
@@ -526,10 +543,9 @@ def option_of_an_object_that_a_package_makes_for_its_own_use_holds():
         assert (found == 2).all(), f"it gave {found}"
 
 
-@known_bug
 @case("promise")
 def option_of_a_singleton_that_a_metaclass_keeps_holds():
-    """Cause: a worker awaits no object in a dict, so only a sample shows it, which is a refusal."""
+    """It is in a dict, under its class."""
     Path("site-packages").mkdir()
     Path("site-packages/single.py").write_text(
         "class One(type):\n _all = {}\n"
@@ -542,11 +558,9 @@ def option_of_a_singleton_that_a_metaclass_keeps_holds():
     assert answer_of_workers(lambda: single.Options().n) == 2
 
 
-@known_bug
 @case("promise")
 def option_of_a_singleton_that_takes_arguments_holds():
-    """Cause: what is made from arguments is not awaited, as it may be another object than the
-    driver's. So only a sample shows it, which is a refusal."""
+    """A decorator keeps it, and it cannot be copied."""
     Path("site-packages").mkdir()
     Path("site-packages/single.py").write_text(
         "import threading\ndef single(c):\n o = None\n def get(*a):\n  nonlocal o\n"
@@ -569,6 +583,18 @@ def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
     sys.path.insert(0, os.path.abspath("site-packages"))
     modes = importlib.import_module("modes")
     assert answer_of_workers(lambda how=modes.AUTO: modes.gain(how)) in (2, None)
+
+
+@known_bug
+@case("wrong")
+def list_that_the_script_has_changed_is_still_the_packages_own():
+    """Cause: a worker's own list differs as the function is loaded, so that keeps its copy."""
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text("ALL = [1]\ndef gain(how): return 1 + (how is ALL)")
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    modes.ALL.append(2)
+    assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
 
 
 @known_bug

@@ -78,7 +78,8 @@ def test_a_constant_that_the_script_has_replaced_is_the_new_one(answer, install,
 
 def test_an_equal_value_is_not_taken_for_the_constant(answer, install):
     modes = install("'<auto>'")
-    assert answer(lambda how="".join(["<", "auto>"]): modes.gain(how)) == 1
+    equal = "".join(["<", "auto>"])
+    assert answer(lambda how=equal: modes.gain(how)) == 1
 
 
 def test_what_a_worker_has_otherwise_keeps_the_scripts_value(answer, install):

@@ -3,6 +3,7 @@
 import importlib
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -151,3 +152,29 @@ def test_it_may_make_that_on_another_worker(tmp_path, monkeypatch, function):
         for row in (500, 1500, 500):
             assert y[row].to_numpy()[0] == row + 1
     assert list(tmp_path.glob("made*"))
+
+
+ASKING = {
+    "a listing": lambda: len(os.listdir("folder")),
+    "a program": lambda: int(subprocess.check_output("ls folder | wc -l", shell=True)),
+}
+
+
+@pytest.mark.parametrize("way", ASKING)
+def test_a_line_that_asks_is_compared_however_large_the_first_read(tmp_path, monkeypatch, way):
+    monkeypatch.chdir(tmp_path)
+    os.mkdir("folder")
+    ask = ASKING[way]
+    with sk.Mesh(1):
+        rows = sk.arange(40_000.0)[:, None] + sk.zeros((40_000, 40))
+        sk.to_zarr(rows, "raw.zarr", chunks=(5000, 40))
+        y = sk.apply_gufunc(
+            lambda line: line + (line[0] == 10_777 and ask()),
+            *("(n)->(n)", sk.open_zarr("raw.zarr")),
+            output_dtypes=float,
+            vectorize=True,
+        )
+        assert y[:20_000].to_numpy()[10_777, 0] == float(y[10_777, 0]) == 10_777
+        Path("folder/new").touch()
+        with pytest.raises(RuntimeError, match="two different results"):
+            y[10_776:10_779].to_numpy()

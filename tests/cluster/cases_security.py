@@ -365,8 +365,28 @@ def no_folder_that_another_made_first_overrides_the_umask():
             assert not (said := save(f"scratch/common/{umask}", umask)), said
         assert not lab.shell(BOB, "find ../scratch ../team -name 'c.*' -readable 2>/dev/null")
         assert not lab.shell(ANN, "ln -s ../scratch/group shared")
-        for said in save("ann/shared"), save("scratch/group", 0o027), save("scratch/above", 0o022):
+        for said in save("ann/shared"), save("team", 0o027), save("scratch/above", 0o022):
             assert not said, said
+
+
+@case("security", seconds=120)
+def umask_027_lets_in_only_the_group_that_ones_files_would_have():
+    """Ann's files get a group of her own. Bob makes her folder first, or the one above, and gives
+    it another of her groups. She can still share it on purpose."""
+    with Lab() as lab:
+        lab.group_folder("scratch").chmod(0o1777)
+        line = f"cd ../scratch; mkdir group above; chgrp {LAB} *; chmod 770 group; chmod 3777 above"
+        assert not lab.shell(BOB, line)
+
+        def save(path):
+            code = f"sk.Mesh(1, store='file://{lab.top / path}'); sk.save(sk.ones(3), 'x')"
+            return lab.python(ANN, code, umask=0o027)
+
+        refusals = save("scratch/group"), save("scratch/above/ann")
+        assert not lab.shell(BOB, "find ../scratch -name 'c.*' -readable 2>/dev/null")
+        assert all("more open than your umask" in said for said in refusals), refusals
+        assert not lab.shell(ANN, "ln -s ../scratch/group shared")
+        assert not (said := save("ann/shared")), said
 
 
 @case("promise", seconds=120)
@@ -978,6 +998,59 @@ def judge_of_a_look_imports_nothing_from_the_current_folder():
         said = lab.python(ANN, code)
         assert not Path("ann/marker").exists(), "Bob's file ran as Ann"
         assert Path("ann/new.txt").exists() and Path("ann/old.txt").exists(), said
+
+
+@case("security", seconds=120)
+def workers_import_nothing_from_the_current_folder_that_the_script_would_not():
+    """Ann's notebook has imported what it needs, and goes to a folder where Bob has left modules
+    by the names of some that workers use. It does so before or after it starts its mesh."""
+    need("netCDF4")
+    with Lab() as lab:
+        common = plant(lab, "zarr")
+        names = "numcodecs", "colorsys", "cupy", "netCDF4", "cftime", "typing_extensions"
+        assert not lab.shell(BOB, "; ".join(f"cp {common}/zarr.py {common}/{x}.py" for x in names))
+        work = """
+            def scaled(a):
+                import colorsys
+                return a * colorsys.rgb_to_hsv(2, 0, 0)[2]
+            sk.to_zarr(sk.ones(4), home + "/a.zarr", overwrite=True)
+            x = sk.open_zarr(home + "/a.zarr") + sk.open_netcdf(home + "/a.nc", "x")
+            print(float(sk.map_blocks(scaled, x, dtype=float).sum()))
+            """
+        start = """
+            import colorsys, netCDF4, zarr
+            home = os.getcwd()
+            with netCDF4.Dataset("a.nc", "w") as file:
+                file.createVariable("x", "f8", file.createDimension("n", 4))[:] = 1
+            sys.path.insert(0, "")
+            """
+        steps = f"os.chdir('{common}')", "sk.Mesh(2)"
+        for order in steps, steps[::-1]:
+            said = lab.python(ANN, start + "; ".join(order) + work)
+            assert not Path("ann/marker").exists(), f"Bob's file ran as Ann, after {order}"
+            assert said == "16.0", said
+
+
+@case("promise", seconds=90)
+def workers_import_a_colleagues_module_that_the_user_asks_for():
+    """Ann's notebook is in the group's folder. It imports one of Bob's modules, whose function must
+    be imported, and her function imports another, which imports a third."""
+    with Lab() as lab:
+        group = lab.group_folder("project")
+        model = "import ctypes; C = ctypes.CDLL(None)\ndef gain(): return C.abs(-2)"
+        texts = {"model": model, "late": "from inner import N", "inner": "N = 3"}
+        for name, text in texts.items():
+            assert not lab.shell(BOB, f"echo '{text}' > {group}/{name}.py")
+        code = """
+            sys.path.insert(0, "")
+            import model
+            def scaled(a):
+                import late
+                return a * late.N * model.gain()
+            with sk.Mesh(1):
+                print(float(sk.map_blocks(scaled, sk.ones(4), dtype=float).max()))
+            """
+        assert (said := lab.python(ANN, code, cwd=group)) == "6.0", said
 
 
 @case("lost", seconds=60)

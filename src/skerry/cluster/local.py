@@ -5,7 +5,6 @@ import math
 import os
 import shutil
 import signal
-import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -14,6 +13,8 @@ from skerry.cluster.launcher import Launcher
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.errors import MeshError
 from skerry.net.signals import held_back
+from skerry.ops.shipping.current_folder import open_folder
+from skerry.ops.shipping.surroundings import import_path
 from skerry.units import MiB
 
 # One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
@@ -72,13 +73,14 @@ class LocalLauncher(Launcher):
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         settings = [
             AgentSettings(
-                *(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path)),
+                *(machine, ranks, "127.0.0.1", secret, deadline, import_path()),
                 preload=self.preload,
                 instruction_set=self.instruction_set,
                 cores=self._cores,
                 is_alone=len(self._shares) == 1,
                 hash_seed=numerics.HASH_SEED,
                 source=numerics.SOURCE,
+                open_folder=open_folder(),
             )
             for machine, ranks in enumerate(self._shares)
         ]

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from skerry.net.connections import Address
 from skerry.net.transport import Endpoint
+from skerry.ops.shipping.current_folder import OpenFolder
 
 DRIVER = -1  # its place in the control tree; an agent's is its machine's number
 
@@ -32,6 +33,7 @@ class AgentSettings(NamedTuple):
     is_alone: bool = False  # the only agent, and the driver's own child, so no link needs TLS
     hash_seed: int = 0  # the same for every agent, so that a set of strings has one order
     source: str = ""  # the driver's `numerics.SOURCE`, which the agent's must equal
+    open_folder: OpenFolder | None = None  # on `path`
 
     @property
     def label(self) -> str:

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import math
 import os
 import weakref
 from collections import deque
@@ -22,7 +21,7 @@ from skerry.ops.shipping.fingerprints import state_of
 from skerry.ops.shipping.pickling import dumps
 from skerry.ops.shipping.snapshots import Snapshot
 from skerry.plan.kernel import ShapeDtype
-from skerry.worker import rechecking
+from skerry.worker import files_read, rechecking
 
 # How a result may become the dtype that was expected of it. Floats and times are rounded only to a
 # dtype that the user "stated". One that a trial suggested must keep the "same values", as integers
@@ -242,9 +241,14 @@ class Looped:
         outs = tuple(np.empty(places + wanted.shape, wanted.dtype) for wanted in self.wanted)
         function, (dtype, *more) = self.function.function, self.function.dtypes
         scalar = None if more or dtype.kind in "mM" else dtype.type
+        questions = files_read.questions
+        asking = deque[rechecking.Place](maxlen=rechecking.MOST_DIGESTS)
         for place in itertools.product(*map(range, places)):
+            asked = questions[0]
             # A scalar cannot be written to, and checking costs more than a small function does.
             returned = function(*[x[place].copy() if core else x[place] for x, core in whole])
+            if questions[0] != asked:
+                asking.append(place)
             if type(returned) is scalar:
                 outs[0][place] = returned
                 continue
@@ -252,9 +256,8 @@ class Looped:
                 if result.ndim and result.shape != (shape := out.shape[len(places) :]):
                     raise ValueError(f"{function.name} returned shape {result.shape}, not {shape}")
                 out[place] = result
-        if math.prod(places) <= rechecking.MOST_LINES:
-            arrays = [x for x, _ in whole]
-            rechecking.check_lines(self.function.application, places, arrays, outs)
+        arrays = [x for x, _ in whole]
+        rechecking.check_lines(self.function.application, places, asking, arrays, outs)
         return outs
 
 

@@ -30,6 +30,10 @@ _PATIENCE, _LONGEST = 1, 10  # seconds, of a rehearsal
 _REHEARSED_CALLS, _FOLLOWING = (2, 8, 64, 512), 4  # and so many after one that shows a new file
 _NOT_DATA = ".py", ".pyc", ".nbi", ".nbc"  # Code is compared as it is sent. Numba caches it.
 _MACHINES_OWN = "/proc/", "/sys/", "/dev/", "/etc/"
+_ASKING = {
+    *("socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "sqlite3.connect"),
+    *("subprocess.Popen", "os.system", "os.posix_spawn", "os.listdir", "os.scandir"),
+}
 _PASSING_ON = {"os", "genericpath", "posixpath", "pathlib", "glob", "gzip", "numpy"}
 _MAKING_FILES = re.compile(
     r"save(z|z_compressed|txt|fig|mat)?|write(_text|_bytes)?|dump|to_(netcdf|zarr|csv|pickle|parquet)"
@@ -53,6 +57,8 @@ _opened: dict[int, dict[str, bool]] = {}  # by the thread that is watched: were 
 _presence: dict[bytes, dict[str, bool | None]] = {}
 _sought: dict[int, dict[str, bool]] = {}  # the same, by the thread that is watched
 _stat = os.stat
+# How often this process has consulted something that has no stamp, such as a server or a listing.
+questions = [0]
 
 
 def is_watched(application: bytes) -> bool:
@@ -230,6 +236,8 @@ def _listen() -> None:
 
 
 def _audit(event: str, arguments: Sequence[Any]) -> None:
+    if event in _ASKING:
+        questions[0] += 1
     if event not in ("open", "os.rename") or (opened := _opened.get(threading.get_ident())) is None:
         return
     is_renamed = event == "os.rename"

@@ -7,6 +7,7 @@ depends on a file or on the clock.
 import contextlib
 import functools
 import hashlib
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -19,14 +20,17 @@ from skerry.units import MiB
 from skerry.worker import agreement, files_read
 
 Blocks = Sequence[np.ndarray]
+Place = tuple[int, ...]
 
-MOST_LINES = 2**10  # of a block whose lines have digests of their own
-_MOST_DIGESTS = 2**13
+_MOST_LINES = 2**10  # of a block whose lines have digests of their own
+MOST_DIGESTS = 2**13
 _MOST_WITNESSED = 4 * MiB
 _is_recording = False
 # By an application of a function and the digest of some operands: the digest of their results.
 _digests: OrderedDict[tuple[bytes, bytes], bytes] = OrderedDict()
 _lines: OrderedDict[tuple[bytes, bytes], bytes] = OrderedDict()  # the same, for single lines
+# Those of lines that have asked a server, or the like. They are kept from any block.
+_asking_lines: OrderedDict[tuple[bytes, bytes], bytes] = OrderedDict()
 # By an application: the first operands that it was given. A later read may cut its blocks in
 # another way, and so meet none of those digests, but it can try these again.
 _witnesses: OrderedDict[bytes, tuple[Blocks, bytes]] = OrderedDict()
@@ -71,7 +75,7 @@ def _recorded(application: bytes, function: Callable[[Blocks], Blocks], blocks: 
     digest = _digest(results := function(blocks))
     check_same(_digests.setdefault(key, digest), digest)
     agreement.note_block(*key, digest)
-    if len(_digests) > _MOST_DIGESTS:
+    if len(_digests) > MOST_DIGESTS:
         _digests.popitem(last=False)
     if is_witness:
         _witnesses[application] = copies, digest
@@ -80,14 +84,24 @@ def _recorded(application: bytes, function: Callable[[Blocks], Blocks], blocks: 
     return results
 
 
-def check_lines(application: bytes, places: tuple[int, ...], lines: Blocks, outs: Blocks) -> None:
-    """For a function that is called for each line. A line is the same however blocks are cut."""
-    for place in np.ndindex(places) if _is_recording else ():
-        key = application, _digest([x[place] for x in lines])
-        digest = _digest([x[place] for x in outs])
-        check_same(_lines.setdefault(key, digest), digest)
-        if len(_lines) > _MOST_DIGESTS:
-            _lines.popitem(last=False)
+def check_lines(
+    application: bytes,
+    places: tuple[int, ...],
+    asking: Sequence[Place],
+    lines: Blocks,
+    outs: Blocks,
+) -> None:
+    """For a function that is called for each line. A line is the same however blocks are cut.
+    Those at the places `asking` have consulted something that may change unseen."""
+    is_small = _is_recording and math.prod(places) <= _MOST_LINES
+    tables = (_lines, np.ndindex(places) if is_small else ()), (_asking_lines, asking)
+    for known, chosen in tables if files_read.is_watched(application) or _is_recording else ():
+        for place in chosen:
+            key = application, _digest([x[place] for x in lines])
+            digest = _digest([x[place] for x in outs])
+            check_same(known.setdefault(key, digest), digest)
+            if len(known) > MOST_DIGESTS:
+                known.popitem(last=False)
 
 
 def _nbytes(blocks: Blocks) -> int:

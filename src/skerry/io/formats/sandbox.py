@@ -22,6 +22,7 @@ from skerry.booting import python_command
 from skerry.linux import processor_time
 from skerry.net import values
 from skerry.net.wire import Garbled
+from skerry.ops.shipping.current_folder import trusted_path
 from skerry.units import GiB, MiB
 
 _T = TypeVar("_T")
@@ -109,7 +110,7 @@ def _running() -> subprocess.Popen[bytes]:
         return sandbox
     _dismiss()
     sandbox = _sandboxes[os.getpid()] = subprocess.Popen(
-        python_command(__name__, *map(os.path.abspath, sys.path)),
+        python_command(__name__, *trusted_path()),
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},

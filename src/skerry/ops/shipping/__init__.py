@@ -15,13 +15,15 @@ The user's own modules are those that are not installed.
 Installed packages are always imported, and are then given the driver's state.
 
 - `reach` follows the function into their code, and `settings` describes the state that it meets,
-  in whatever `holders`. Their own objects go by name (`residents`), and so do their
+  in whatever `holders` and `singletons`.
+  Their own objects go by name (`residents`), and so do their
   `constants` if a worker has the same.
 - `options` are those of well-known packages, which go with every function. So do the `patches`
   that have been made to them, and the backends of SciPy's `transforms`.
 - `natives` notices what has been set in compiled code, which cannot be sent.
 - `samples` show up what it has missed, by what the function returns.
-- `surroundings` are the driver's folder, import path and environment.
+- `surroundings` are the driver's folder, import path and environment. A colleague may have left
+  modules in the `current_folder`.
 
 `snapshots` put all of that in place for each call, and take it away afterwards.
 """

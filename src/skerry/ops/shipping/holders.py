@@ -178,7 +178,7 @@ class Awaited(Change):
 
         diverted = undo.enter_context(contextlib.ExitStack())
         for maker in () if changed() else self._makers:
-            _divert(maker, call, diverted)
+            divert(maker, call, diverted)
 
 
 @functools.lru_cache(maxsize=256)
@@ -197,7 +197,7 @@ def _after_making(code: CodeType, name: str) -> set[int]:
     return lines
 
 
-def _divert(function: FunctionType, call: Callable[..., Any], undo: contextlib.ExitStack) -> None:
+def divert(function: FunctionType, call: Callable[..., Any], undo: contextlib.ExitStack) -> None:
     """`call` is given a copy of the function, and its arguments. It is the code that is replaced,
     since other modules may hold the function."""
     parts = function.__code__, function.__globals__, None, function.__defaults__

@@ -95,7 +95,7 @@ class Reach:
         """From code that uses `names`, and holds some `modules`, and functions and classes.
         It goes `through_users` code that is not sent, as that has not been read already."""
         self._through_users = through_users
-        self.names = set(names)
+        self.names, self.users_names = set(names), frozenset(names)
         self.words: set[str] = set()  # in the strings of the code that is followed
         self.places: dict[str, set[str]] = {}  # the globals of each module that may be used
         self.functions: list[FunctionType] = []

@@ -422,6 +422,12 @@ class _Held(NamedTuple):
         return [_path_of(self.thread, self.arguments, *x) for x in self.syscall.files]
 
     @property
+    def has_a_path(self) -> bool:
+        """If not, it acts on a descriptor."""
+        address = 0 if (text := self.syscall.files[0][1]) is None else self.arguments[text]
+        return bool(address and _text_at(self.thread, address))
+
+    @property
     def follows(self) -> bool:
         """Whether it acts on the file that a link leads to, and not on the link."""
         syscall = self.syscall
@@ -480,8 +486,8 @@ def _answer_with(overlay: Overlay, held: _Held, judge: Callable[[str], Verdict])
     is_judged = held.syscall.act not in (Act.EXAMINE, Act.ENTER)
     if not (is_judged or overlay.is_used):
         return _GO_ON
-    given, (_, text) = held.paths, held.syscall.files[0]
-    if text is None or not held.arguments[text] or not _text_at(held.thread, held.arguments[text]):
+    given = held.paths
+    if not held.has_a_path:
         return _answer_on_descriptor(overlay, held, given[0], judge)
     found = [overlay.resolved(x, held.follows) if overlay.is_used else (x, False) for x in given]
     paths = [path if is_diverted else x for x, (path, is_diverted) in zip(given, found)]
@@ -494,9 +500,14 @@ def _answer_with(overlay: Overlay, held: _Held, judge: Callable[[str], Verdict])
     ):
         return _answer_for(held, verdicts)
     paths = [overlay.resolved(x, held.follows)[0] for x in given]
+    return _answer_within(overlay, held, paths, is_new=Verdict.FEIGN in verdicts)
+
+
+def _answer_within(overlay: Overlay, held: _Held, paths: list[str], is_new: bool) -> Answer:
+    """No real file is moved into the overlay, which is like another file system to it."""
     try:
         is_moved_out = len(paths) > 1 and overlay.has(paths[0]) and not overlay.has(paths[1])
-        if Verdict.FEIGN in verdicts or is_moved_out:
+        if is_new or is_moved_out:
             overlay.add(paths[-1])
         if len({*map(overlay.has, paths)}) > 1:
             return 0, -errno.EXDEV, 0

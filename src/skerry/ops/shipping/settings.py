@@ -25,7 +25,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping import guards, refusals
+from skerry.ops.shipping import guards, refusals, singletons
 from skerry.ops.shipping.fingerprints import SCALARS, Digester, is_drawn_from
 from skerry.ops.shipping.holders import (
     CACHED,
@@ -93,6 +93,7 @@ class _Holder(NamedTuple):
     length: int | None = None  # of a list whose every item is described
     home: _Name | None = None  # see `_home_of`
     is_needed: bool = False  # The function is refused by a worker that has something else there.
+    kept: tuple[tuple[singletons.Place, "_Holder"], ...] = ()  # its singletons
 
 
 Settings = dict[str, dict[str, Any]]  # by module and global
@@ -227,7 +228,8 @@ class Survey:
             del self._within[id(x)]
         if issubclass(kind, _CODE):
             name = _name_of(x)
-            return state if not name or (state and state.parts and name.path == key) else name
+            has_state = state and (state.parts or state.kept)
+            return state if not name or (has_state and name.path == key) else name
         return state or (_opaque(x) if may_be_new else None)
 
     def _stays(self, key: Any, x: Any) -> bool:
@@ -269,7 +271,16 @@ class Survey:
             )
             states = self._fields(parts, str(owner.__module__), own, depth, is_exact)
         is_copied = may_be_new and not issubclass(kind, _CODE)
-        return _Holder(_kind_of(x), states, _pickled(x) if is_copied else b"", length, _home_of(x))
+        pickled, kept = _pickled(x) if is_copied else b"", (*self._singletons(x, states, depth),)
+        return _Holder(_kind_of(x), states, pickled, length, _home_of(x), kept=kept)
+
+    def _singletons(self, holder: Any, states: dict[Any, Any], depth: int) -> Iterator[Any]:
+        """But for those of which a worker is given a copy."""
+        for place, x in singletons.kept_by(holder, self._reach):
+            is_copied = len(place) == 1 and getattr(states.get(place[0]), "pickled", False)
+            if _is_instance(x) and not is_copied:
+                state = self._state(None, x, depth - 1, True, False)
+                yield from [(place, state)] if type(state) is _Holder and state.parts else []
 
     def _items(self, parts: dict[Any, Any], depth: int, is_exact: bool) -> dict[Any, Any]:
         """The latest, if there are very many, since what has been added comes last."""
@@ -612,6 +623,9 @@ def _within(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iter
             parts |= {len(parts): None} if is_added else {}
         else:
             yield from _changes(ours, name, parts.get(name, MISSING), inner, path)
+    if state.kept:
+        later = {k: functools.partial(_once_made, ours, k[0], x, path) for k, x in state.kept}
+        yield singletons.Singletons(ours, later)
     if state.length is not None:
         yield from (Change(ours, k, MISSING) for k in reversed(range(state.length, len(parts))))
 

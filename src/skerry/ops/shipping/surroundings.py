@@ -12,7 +12,8 @@ import time
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
 
-from skerry.ops.shipping import options
+from skerry.ops.shipping import current_folder, options
+from skerry.ops.shipping.current_folder import OpenFolder
 from skerry.ops.shipping.options import Options
 from skerry.ops.shipping.owners import is_installed
 
@@ -44,20 +45,23 @@ class Surroundings(NamedTuple):
     options: dict[str, Options]  # of well-known packages
     decimals: decimal.Context
     umask: int
+    open_folder: OpenFolder | None
 
     @classmethod
     def of_driver(cls, words: Collection[str], names: Collection[str] = ()) -> "Surroundings":
         """`words` are those in the strings of the function's code, and `names` those that it and
         the code that it reaches use."""
         folder = os.readlink("/proc/self/cwd")  # unlike `getcwd`, it works in a deleted folder
-        path = tuple(os.path.normpath(os.path.join(folder, entry)) for entry in sys.path)
+        path, open_folder = import_path(), current_folder.open_folder()
         variables, known = _variables(words), options.of_driver(names)
         argv, decimals = tuple(sys.argv), decimal.getcontext()
-        return cls(folder, path, argv, variables, _unlisted(), known, decimals, _umask())
+        return cls(
+            folder, path, argv, variables, _unlisted(), known, decimals, _umask(), open_folder
+        )
 
     def enter(self, undo: contextlib.ExitStack) -> None:
         """The folder and the path stay until the worker calls another function."""
-        use_path(self.path)
+        use_path(self.path, self.open_folder)
         os.chdir(self.folder if os.access(self.folder, os.X_OK) else _NOWHERE)
         undo.callback(setattr, sys, "argv", sys.argv)
         sys.argv = list(self.argv)
@@ -130,7 +134,14 @@ def _set_variables(variables: Mapping[str, str | None]) -> None:
         time.tzset()
 
 
-def use_path(drivers: tuple[str, ...]) -> None:
+def import_path() -> tuple[str, ...]:
+    """The driver's, as it is now. A worker goes to other folders."""
+    folder = os.readlink("/proc/self/cwd")
+    return tuple(os.path.normpath(os.path.join(folder, entry)) for entry in sys.path)
+
+
+def use_path(drivers: tuple[str, ...], open_folder: OpenFolder | None) -> None:
+    current_folder.guard(open_folder)
     sys.path[:] = _merged_path(tuple(drivers))
 
 

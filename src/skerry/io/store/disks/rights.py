@@ -130,14 +130,23 @@ def overrider_of_umask(folder: Path) -> Path | None:
         return None
     for entry in filter(os.path.lexists, (folder, *folder.parents)):
         own, above = entry.lstat(), entry.parent.stat()
-        group_may_read = not closed & stat.S_IRGRP and _is_ours(own.st_gid)
-        unwanted = 0o007 if group_may_read and not _access_list(str(entry)) else 0o077
+        groups_may_read = not closed & stat.S_IRGRP
+        is_as_usual = groups_may_read and own.st_gid == os.getegid()
+        unwanted = 0o007 if is_as_usual and not _access_list(str(entry)) else 0o077
         if own.st_uid == os.geteuid() and not own.st_mode & unwanted:
             break
         is_public = above.st_mode & stat.S_ISVTX and above.st_mode & 0o022
-        if is_public and is_anothers(own) and own.st_uid != above.st_uid and not group_may_read:
+        is_let_in = groups_may_read and _would_let_its_maker_read(own, above)
+        if is_public and is_anothers(own) and own.st_uid != above.st_uid and not is_let_in:
             return entry
     return None
+
+
+def _would_let_its_maker_read(entry: os.stat_result, folder: os.stat_result) -> bool:
+    """Whether it has the group that one of this account's own would have had, and whoever made it
+    is in that group."""
+    group = folder.st_gid if folder.st_mode & stat.S_ISGID else os.getegid()
+    return entry.st_gid == group and _is_ours(group) and _is_in(entry.st_uid, group, os.geteuid())
 
 
 def _is_ours(group: int) -> bool:

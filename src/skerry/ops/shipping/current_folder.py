@@ -1,0 +1,92 @@
+"""Keeping a worker from running what a colleague has left in the script's current folder.
+
+A notebook has that folder on its import path, wherever it goes. But it has long had NumPy, and it
+never imports much of what a worker needs. So a worker takes another account's module from there
+only if the script has, or if the user's own code asks for it and the script would find it there.
+"""
+
+import os
+import sys
+from importlib import machinery
+from types import FrameType
+from typing import Any, NamedTuple
+
+from skerry.ops.shipping.owners import attributes_of, is_installed, package_of
+
+_LOADERS = (
+    (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+    (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES),
+    (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
+)
+_IMPORTING = __name__, "skerry.ops.shipping.importing"
+_guarded: list[str] = []
+
+
+class OpenFolder(NamedTuple):
+    """The current folder, if others may write there, and it is on the path for no other reason."""
+
+    path: str
+    account: int  # the script's
+    from_there: tuple[str, ...]  # the packages that the script has imported
+    from_elsewhere: tuple[str, ...]
+
+
+def open_folder() -> OpenFolder | None:
+    """On the driver."""
+    try:
+        folder, status = os.getcwd(), os.stat(".")
+    except OSError:
+        return None
+    entries = [x for x in sys.path if os.path.abspath(x) == folder]
+    is_open = status.st_mode & 0o022 or status.st_uid not in (0, os.geteuid())
+    if not (entries and is_open) or any(map(os.path.isabs, entries)):
+        return None
+    packages = sorted(x for x in list(sys.modules) if "." not in x)
+    there = [x for x in packages if folder in _folders_of(x)]
+    return OpenFolder(folder, os.geteuid(), (*there,), (*(x for x in packages if x not in there),))
+
+
+def _folders_of(package: str) -> set[str]:
+    attributes = attributes_of(package)
+    places = attributes.get("__path__") or [attributes.get("__file__")]
+    return {os.path.dirname(x) for x in places if isinstance(x, str)}
+
+
+def guard(folder: OpenFolder | None) -> None:
+    """In place of any that was guarded before."""
+    while _guarded:
+        sys.path_importer_cache.pop(_guarded.pop(), None)
+    if folder:
+        _guarded.append(folder.path)
+        sys.path_importer_cache[folder.path] = _Finder(folder)
+
+
+def trusted_path() -> list[str]:
+    """For a process that needs none of the user's modules."""
+    untrusted = {*_guarded, *(open_folder() or ())[:1]}
+    return [x for x in map(os.path.abspath, sys.path) if x not in untrusted]
+
+
+class _Finder(machinery.FileFinder):
+    def __init__(self, folder: OpenFolder) -> None:
+        super().__init__(folder.path, *_LOADERS)
+        self._folder = folder
+
+    def find_spec(self, name: str, target: Any = None) -> machinery.ModuleSpec | None:
+        if not (spec := super().find_spec(name, target)) or name in self._folder.from_there:
+            return spec
+        files = filter(None, [spec.origin, *(spec.submodule_search_locations or ())])
+        if {os.lstat(x).st_uid for x in files} <= {0, self._folder.account}:
+            return spec
+        is_wanted = name not in self._folder.from_elsewhere and _is_users_import(sys._getframe())
+        return spec if is_wanted else None
+
+
+def _is_users_import(frame: FrameType | None) -> bool:
+    while frame:
+        module = frame.f_globals.get("__name__")
+        if module not in _IMPORTING and "importlib" not in package_of(module):
+            is_ours = package_of(module) in {"skerry", *sys.stdlib_module_names}
+            return not (is_ours or is_installed(frame.f_code.co_filename))
+        frame = frame.f_back
+    return False
