@@ -300,21 +300,23 @@ def change_in_a_server_is_noticed_after_a_large_read():
 
 @known_bug
 @case("wrong")
-def change_in_a_server_is_noticed_in_a_function_of_whole_blocks():
-    """Cause: its results have digests only by the block, and the second read cuts another."""
-    with socket.socket() as server, sk.Mesh((2, 2)), contextlib.suppress(RuntimeError):
+def change_in_a_server_is_noticed_if_every_line_has_asked_it():
+    """Cause: only the last 8,192 such lines have digests, as a worker's memory is bounded."""
+    with socket.socket() as server, sk.Mesh(1), contextlib.suppress(RuntimeError):
         server.bind(("127.0.0.1", 0))
         address = server.getsockname()
 
-        def calibrated(block):
+        def calibrated(line):
             with socket.socket() as client:
-                return block + (block == 10_777) * (not client.connect_ex(address))
+                answers = not client.connect_ex(address if line[0] == 10_777 else ("127.0.0.1", 0))
+            return line + answers
 
         rows = sk.arange(100_000.0)[:, None] + sk.zeros((100_000, 40))
         sk.to_zarr(rows, "raw.zarr", chunks=(5000, 40))
-        y = sk.apply_gufunc(calibrated, "(n)->(n)", sk.open_zarr("raw.zarr"), output_dtypes=float)
+        raw = sk.open_zarr("raw.zarr")
+        y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
         y[1].to_numpy()
-        first = y[10_000:20_000].to_numpy()[777, 0]
+        first = y[10_000:30_000].to_numpy()[777, 0]
         server.listen()
         assert float(y[10_777, 0]) == first
 
@@ -583,18 +585,6 @@ def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
     sys.path.insert(0, os.path.abspath("site-packages"))
     modes = importlib.import_module("modes")
     assert answer_of_workers(lambda how=modes.AUTO: modes.gain(how)) in (2, None)
-
-
-@known_bug
-@case("wrong")
-def list_that_the_script_has_changed_is_still_the_packages_own():
-    """Cause: a worker's own list differs as the function is loaded, so that keeps its copy."""
-    Path("site-packages").mkdir()
-    Path("site-packages/modes.py").write_text("ALL = [1]\ndef gain(how): return 1 + (how is ALL)")
-    sys.path.insert(0, os.path.abspath("site-packages"))
-    modes = importlib.import_module("modes")
-    modes.ALL.append(2)
-    assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
 
 
 @known_bug

@@ -90,6 +90,17 @@ def test_what_a_worker_has_otherwise_keeps_the_scripts_value(answer, install):
     assert answer(lambda x=modes.AUTO: modes.best(0) * sum(x)) == 3
 
 
+@pytest.mark.parametrize("constant", ["[1]", "np.zeros(2**18)", "{'a': lambda: 0}"])
+def test_a_copy_is_refused_only_if_code_tests_for_the_original(answer, install, constant):
+    modes = install(constant)
+    if type(modes.AUTO) is list:
+        modes.AUTO.append(2)
+    assert answer(lambda how=modes.AUTO: modes.best(0) * bool(len(how))) == 1
+    with pytest.raises(RuntimeError, match=r"holds modes\d+\.AUTO, which code tests for by `is`"):
+        answer(lambda how=modes.AUTO: modes.gain(how))
+    assert answer(lambda: modes.gain(modes.AUTO)) == 2
+
+
 def test_numpys_infinity_and_the_scripts_own_numbers_stay_one_object(answer):
     fill, equal = float("-9999"), float("-9999")
     assert answer(lambda limit=np.inf: 1 + (limit is np.inf)) == 2

@@ -3,6 +3,7 @@
 A pickle would give the worker a copy. So the copy goes with the places where the driver has the
 original, and a worker takes its own object from one of those, if that is the same in every bit.
 A place that holds something else there, as a version or a path may, therefore changes no value.
+If a package's code tests for it by `is`, and a worker is left with a copy, the function is refused.
 """
 
 import contextlib
@@ -17,8 +18,9 @@ from typing import Any, NamedTuple
 
 from skerry.ops.shipping.fingerprints import is_drawn_from
 from skerry.ops.shipping.holders import CACHED, MISSING, parts_of
-from skerry.ops.shipping.owners import attributes_of, is_ordinary, is_users
-from skerry.ops.shipping.reach import is_followed
+from skerry.ops.shipping.owners import attributes_of, is_ordinary, is_users, tested_by_identity
+from skerry.ops.shipping.reach import Reach, is_followed
+from skerry.ops.shipping.refusals import refuse
 from skerry.units import MiB
 
 _LARGEST, _MOST_PARTS = MiB, 2000
@@ -33,7 +35,8 @@ class Constant(NamedTuple):
 
     value: Any
     places: tuple[Place, ...] = ()
-    digest: bytes = b""
+    digest: bytes = b""  # empty if it cannot be compared
+    tested: tuple[Place, ...] = ()  # those of its places whose names code tests by `is`
 
     def __reduce__(self) -> Any:
         return _loaded, tuple(self)
@@ -41,17 +44,29 @@ class Constant(NamedTuple):
 
 class Loaded(NamedTuple):
     value: Any
+    doubted: tuple[Place, ...] = ()  # where code tests for it, if it is a copy
+
+    def require_original(self) -> None:
+        """The script may have put it there, and then the driver's settings have too."""
+        if self.doubted and not any(x is self.value for x in _found_at(self.doubted)):
+            name = ".".join(map(str, self.doubted[0]))
+            refuse(
+                f"this function holds {name}, which code tests for by `is`, and a worker can be "
+                f"given only a copy of it. Refer to it by that full name, inside the function"
+            )
 
 
 class Index:
     """Where some installed modules have their objects."""
 
-    def __init__(self, modules: Iterable[str], named: dict[str, set[str]]) -> None:
-        """It also looks inside the globals that are `named`, of packages whose code is followed."""
+    def __init__(self, modules: Iterable[str], reach: Reach, tested: set[str]) -> None:
+        """It also looks inside the globals that are in `reach`, of packages whose code is followed.
+        `tested` has the names that the user's own code tests by `is`."""
+        self._reach, self._tested = reach, tested
         self._places: dict[int, tuple[Any, list[Place]]] = {}
         self._named: dict[int, set[Any]] = {}  # the names by which such code may know an object
         for module in sorted(x for x in modules if x != "__main__" and not is_users(x)):
-            used = named.get(module, ()) if is_followed(module) else ()
+            used = reach.places.get(module, ()) if is_followed(module) else ()
             for name, x in list(attributes_of(module).items()):
                 self._add(x, (module, name), name in used)
                 for key, part in _parts_of(x).items() if name in used else ():
@@ -64,8 +79,14 @@ class Index:
             self._named.setdefault(id(x), set()).update(place[-1:] if is_named else ())
 
     def among(self, identities: Collection[int]) -> dict[int, Constant]:
-        met = ((k, *found) for k, found in self._places.items() if k in identities)
-        return {k: Constant(x, tuple(at), digest) for k, x, at in met if (digest := _digest(x))}
+        met = {k: self._constant(*found) for k, found in self._places.items() if k in identities}
+        return {k: x for k, x in met.items() if x.digest or x.tested}
+
+    def _constant(self, x: Any, places: list[Place]) -> Constant:
+        codes = (function.__code__ for function in self._reach.functions)
+        names = self._named[id(x)] & self._tested.union(*map(tested_by_identity, codes))
+        tested = () if _is_users(x) else tuple(place for place in places if place[-1] in names)
+        return Constant(x, tuple(places), _digest(x), tested)
 
     def aliased(self) -> dict[int, Constant]:
         """Those that have two names, as after `set_mode(AUTO)`."""
@@ -97,10 +118,14 @@ class _Small(io.BytesIO):
 class _Describer(pickle.Pickler):
     def reducer_override(self, obj: Any) -> Any:
         """The user's code is another object on a worker, and a generator is watched for draws."""
-        home = obj.__module__ if isinstance(obj, type | FunctionType) else type(obj).__module__
-        if home == "__main__" or is_users(home) or is_drawn_from(obj):
+        if _is_users(obj) or is_drawn_from(obj):
             raise pickle.PicklingError
         return NotImplemented
+
+
+def _is_users(x: Any) -> bool:
+    home = x.__module__ if issubclass(type(x), type | FunctionType) else type(x).__module__
+    return home == "__main__" or is_users(home)
 
 
 def _digest(x: Any) -> bytes:
@@ -114,8 +139,11 @@ def _digest(x: Any) -> bytes:
     return hashlib.sha256(file.getvalue()).digest()[:16]
 
 
-def _loaded(copy: Any, places: tuple[Place, ...], digest: bytes) -> Loaded:
-    return Loaded(next((x for x in _found_at(places) if _digest(x) == digest), copy))
+def _loaded(
+    copy: Any, places: tuple[Place, ...], digest: bytes, tested: tuple[Place, ...]
+) -> Loaded:
+    same = (Loaded(x) for x in _found_at(places) if digest and _digest(x) == digest)
+    return next(same, Loaded(copy, tested))
 
 
 def _found_at(places: tuple[Place, ...]) -> Iterator[Any]:

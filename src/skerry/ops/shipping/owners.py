@@ -2,7 +2,6 @@
 
 import dis
 import functools
-import itertools
 import os
 import re
 import sys
@@ -116,12 +115,14 @@ def mentions_of(code: CodeType) -> Mentions:
 
 
 @functools.lru_cache(maxsize=4096)
-def tests_identity(code: CodeType) -> bool:
-    """Whether it uses `is`, other than to test for `None`, `True` or `False`."""
-    pairs = itertools.pairwise(dis.get_instructions(code))
-    operands = {x.argrepr for x, step in pairs if step.opname == "IS_OP"}
-    inner = (x for x in code.co_consts if isinstance(x, CodeType))
-    return bool(operands - {"None", "True", "False"}) or any(map(tests_identity, inner))
+def tested_by_identity(code: CodeType) -> frozenset[str]:
+    """The names just before each `is`, other than one that tests for `None`, `True` or `False`."""
+    steps, names = list(dis.get_instructions(code)), set[str]()
+    for k in (k for k, step in enumerate(steps) if step.opname == "IS_OP"):
+        if steps[k - 1].argrepr not in ("None", "True", "False"):
+            names |= {str(x.argval) for x in steps[k - 2 : k]}
+    inner = (tested_by_identity(x) for x in code.co_consts if isinstance(x, CodeType))
+    return frozenset(names.union(*inner))
 
 
 def _compared_in(steps: list[dis.Instruction]) -> Iterator[str]:

@@ -63,7 +63,7 @@ from skerry.ops.shipping.owners import (
     mentions_of,
     package_of,
     serves_others,
-    tests_identity,
+    tested_by_identity,
     users_modules,
 )
 from skerry.ops.shipping.reach import Reach, is_followed, is_native
@@ -175,8 +175,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._constants: dict[int, Constant] = {}  # and those that it sends as such
         self._numbers: dict[int, Any] = {}  # A pickle's memo has none of these.
         self._repeated: dict[int, Any] = {}  # those of them that it has met twice
-        self._tests_identity = False  # The user's code does.
-        self._places: dict[str, set[str]] = {}  # see `Reach`
+        self._tested: set[str] = set()  # the names that the user's code tests by `is`
         self.has_locks = self.has_hidden_state = False
         self._users = users_modules()
         self._names, self._words = {"__version__", "__getattr__"}, set[str]()  # that code mentions
@@ -273,10 +272,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Only modules that workers import in any case are searched."""
         homes = {str(x.__module__) for x in (*self._functions, *self._hosts)}
         modules = {"math", "numpy", *self._by_name, *homes, *filter(is_followed, settings)}
-        index = constants.Index(modules, self._places)
+        index = constants.Index(modules, self._reach, self._tested)
         met = {k for k, (_, x) in self.memo.copy().items() if not _is_interned_word(x)}
         met = {*met, *self._numbers, *self._sets} - {*_NANS, *self._residents}
-        own = self._repeated if self._tests_identity else {}
+        own = self._repeated if self._tested else {}
         self.held_constants = {k: Constant(x) for k, x in own.items()} | index.among(met)
         aliased = index.aliased().items()
         self._dump_constants({k: x for k, x in aliased if not _is_interned_word(x.value)})
@@ -288,7 +287,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             modules, held = {*self._by_name, "builtins"}, [*self._functions, *self._hosts]
             reach = Reach(modules, held, names, through_users=not self._by_value)
             self._natives |= reach.natives
-            self._places = reach.places
+            self._reach = reach
             has_library = reach.has_library or "ctypes" in self._by_name
             self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
             self.has_hidden_state |= self._is_doubtful
@@ -524,7 +523,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._compared |= mentions.compared
         if reduced is not NotImplemented or is_users(module):
             self._has_users_code = True
-            self._tests_identity |= tests_identity(function.__code__)
+            self._tested |= tested_by_identity(function.__code__)
             self._note_imports(function)
             self._note_residents(function)
         else:

@@ -61,9 +61,11 @@ class _Unpickler(pickle.Unpickler):
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file)
         self._nans: dict[int, float] = {}  # by the `id` of their bits, which the memo keeps alive
+        self.doubted: dict[int, Loaded] = {}
 
     def persistent_load(self, made: Any) -> Any:
         if type(made) is Loaded:
+            self.doubted |= {id(made): made} if made.doubted else {}
             return made.value
         if type(made) is bytes:
             return self._nans.setdefault(id(made), struct.unpack("<d", made)[0])
@@ -91,7 +93,7 @@ class Snapshot:
             if not opening.by_value:
                 importer.reuse()
             pickle.load(file)  # the stand-ins for packages that have compiled modules
-            closing = self._load(_Unpickler(file))
+            closing = self._load(unpickler := _Unpickler(file))
             filters = list(_with_categories(closing.filters, opening.users))
             changes = changes_for(closing.settings)
             if not opening.by_value:
@@ -108,6 +110,9 @@ class Snapshot:
             self._patches.append((sys.modules, "__main__", closing.script))
         importer.sources += ((x, state_of(x)) for x in closing.sources)
         self.sources, self.uses_random = importer.sources, closing.uses_random
+        for constant in unpickler.doubted.values():
+            with self.entered():
+                constant.require_original()
 
     def _load(self, unpickler: pickle.Unpickler) -> Closing:
         unpickler.load()  # the constants, to which the rest refers
