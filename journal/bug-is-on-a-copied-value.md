@@ -1,26 +1,36 @@
 # `is` on a string is true in the script and false on a worker
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 ## How it showed
 
 A function had `how=package.AUTO` as a default, and the package tested `how is AUTO`, where `AUTO` was `"auto"`. Workers took the other branch, as they did at 212931b.
+So they did for `"<auto>"`, a tuple, a number or `object()`, for `limit is np.inf`, for an option after `set_mode(AUTO)`, and for the script's own `fill is FILL`.
 
 ## Cause
 
-A pickle copies a string, and does not note that Python had interned it.
+A pickle copies a value. It does not note that Python had interned a string, nor that two numbers were one object.
 
 ## Fix
 
 A string that is one word, and is interned on the driver, is interned on the worker too.
 
-What is left is a package's constant that Python does not intern: a phrase, a tuple or a number. Sending it by name, as we do the package's other objects, does not work. Equal constants are often one object
-by accident, so the name that has it may belong to a module that the function never uses, or hold something else on a worker, as a version or a path does. That would turn right answers into wrong ones.
+Anything else that the function holds is looked for among the globals of the modules that it uses, and one level inside those that their code names (`ops/shipping/constants.py`).
+Sending it by name alone would not do: equal constants are often one object by accident, and the name may hold something else on a worker, as a version or a path does. So the copy
+goes too, and a worker takes its own object only if that pickles to the same bytes. No value can change by this.
+
+A worker may be left with the copy: the script has changed the list, or the array passes 1 MiB, or the set has another order there. If code tests for that name by `is`, the function is
+then refused. A global that the code which is reached assigns to is a cache, as in `if grid is not _last_grid`, and does not count.
+
+If the user's own code uses `is`, a number that the function holds twice stays one object.
+
+The test for a refusal reads the names beside each `is`, in the user's code and in the packages whose code is followed. It does not see a copy that is tested under another name.
 
 ## Cost
 
-One byte for each such string. From Python 3.12 an interned string is never freed, and the test interns those words of a function that were not yet.
+One byte for each interned word. From Python 3.12 an interned string is never freed, and the test interns those words of a function that were not yet.
+A function that holds such a constant, be it only `np.pi`, is pickled twice. On a busy machine, pickling a small function went from about 3 ms to 6, and one with a list of 200,000 floats from 50 ms to 135.
 
 ## Tests
 
-`tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`, as a known bug: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`.
+`tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`.

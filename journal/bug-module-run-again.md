@@ -29,17 +29,21 @@ rehearsed again with that server open. So is one that [only reads](bug-lines-bef
 the function is refused. On a kernel older than 5.5 nothing is seen, and the module's lines are only traced for NetCDF's and HDF5's calls.
 
 A module that the driver has not imported is run for the first time, so it may call any server and make new files. Its rehearsal has the network from the start.
-It only seems to make a file or a folder (from Linux 5.9, and before that it ends there), as the real import would find that.
+The real import must not find what the rehearsal has made. At first a file only seemed to be made, so a rehearsal ended where it read that back, and what followed in C was unseen.
+Now the worker makes it in a temporary folder, and carries out there the copy's calls that open, examine, list, link, rename or remove it (`ops/shipping/overlays.py`). That needs no mount namespace,
+which users seldom may make. No process can change another's current folder, so `os.chdir` is replaced in the copy, and a module whose compiled code goes into a new folder is refused.
 
-What is left: such a rehearsal fails if it goes on to read or examine its new file, and what follows in C is unseen. Really making the file and removing it would take it
-from another worker's import. Refusing whenever that happens would stop a module that builds its cache. A private view of the files needs a mount namespace, which users seldom may make.
-The harm is one that the function's first call would do in the script too, but a worker does it later.
+What is left: before Linux 5.5 nothing that is done in C is seen. Before 5.9 a rehearsal cannot open its new files, and on any kernel it keeps only 256 MiB of them, so it may end early there.
+We tried Landlock, as above. `ptrace` is closed to ordinary accounts on many clusters, and a library that is loaded first does not see the C library's own calls. Refusing every import on such
+a kernel would stop each module that holds a shared library, nearly all of which do no harm. A larger overlay would fill the disk that spill needs, on every worker at once. We know of no fix that is left to try.
 
 ## Cost
 
 Such a module is refused where its import used to overwrite files. It may still ask git for a version. Each import that a
 worker makes of the user's modules takes about twice as long, and the fork needs memory for it, which no limit counts. One that uses the network, or looks up a name, is rehearsed
 up to a few times more, and a server can see each worker's request more than once. That includes a request that changes something, if only the function imports the module.
+The rehearsal of such a module takes up to 256 MiB of the temporary folder, which stay if the worker is killed just then, and its every `stat` waits for the worker.
+The first read of a function whose module imports SciPy and pandas took about 5 s on a busy machine, where it took 3.8.
 
 ## Tests
 
@@ -49,4 +53,5 @@ up to a few times more, and a server can see each worker's request more than onc
 `tests/ops/test_rehearsals.py`. `tests/api/cases_shipping.py`: `library_in_c_that_empties_a_file_at_import_is_stopped`,
 `library_that_empties_a_file_after_a_call_to_a_server_is_stopped`, `library_that_empties_a_file_only_if_its_server_answers_is_stopped`,
 `library_that_empties_a_file_only_if_a_local_server_answers_is_stopped`, `module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped`,
-and as a known bug, `module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopped`.
+`module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopped`,
+and as a known bug, `library_in_c_that_empties_a_file_is_stopped_where_the_kernel_holds_no_calls`. `tests/api/test_imports_that_make_files.py`.

@@ -31,15 +31,22 @@ Nor is it in a dry run, or while another of the script's threads may be computin
 
 That leaves those functions, `local_map` and registered kernels, and a setting that matters only to other data than the sample. No fix is possible for that: the setting
 cannot be read, and only the driver's process has it, so the driver would have to compute every block. Refusing all unknown compiled code would stop work that is right.
+We measured whether a library's variables could be compared instead. With nothing set, and all that looks like an address left out, 55 words of the C library's differed between the driver and a worker, and 22 of Arrow's.
+Nothing tells those from a setting, so comparing would refuse every function, and copying them would give a worker the driver's counts and descriptors. A setting on the heap is not among them at all.
+More samples, or real blocks as samples, would only narrow the range that is missed. No fix is left to try.
 
 An object that a package makes when first needed is changed on a worker as soon as it has been made. The maker's lines are traced, so that holds even if it goes straight on to use the object.
-It may be kept by a module, a class, another object or a closure. A maker is a function that tests or returns it. One that makes it from its arguments counts only if a module or a class hands it out. A function that has arguments is taken to do so if it assigns from any local variable, so the setting of a singleton behind `get(*args)` may be refused as the metaclass's below is. The change waits for the end of its `if`, or for a `return`.
+It may be kept by a module, a class, another object or a closure. A maker is a function that tests or returns it. One that makes it from its arguments counts only if a module or a class hands it out. A function that has arguments is taken to do so if it assigns from any local variable. The change waits for the end of its `if`, or for a `return`.
 At first any function that assigned to it counted, and the change came on the next line. Defaults that were loaded after that line then undid the script's setting, and an object that the
 user's function had set up for itself was given the driver's old values. Both had been right before.
 A number that a package's code only ever resets to another constant is a setting, and no longer taken for a flag.
 
+A singleton that a metaclass or a decorator keeps, in a variable or in a dict by its class, is changed as soon as its maker returns, whatever the arguments (`ops/shipping/singletons.py`). The script's function would
+get the script's object too. That holds only if the maker asks nothing but whether it has the object, and does nothing to one that it has, and if no other code that is reached names the place, as that could empty it.
+
 These rules go by the shape of code, and will miss some. So a function is also tried on made-up data if it reaches a package that is not well known, and any of that package's numbers, strings
-or objects stay behind. A setting in a singleton that a metaclass keeps in a dict is refused in that way, though it ran at 212931b if a module made it. A copy of the object would skip its constructor.
+or objects stay behind. A setting in a singleton whose maker does more than the above is refused in that way, if the sample shows it. A copy of the object would skip its constructor.
+More shapes could be taught, one at a time, but no rule can tell every setting from a package's own state.
 Memory that a function leaves unfilled has other contents in two of the driver's tries, so it is no longer taken for a result, which refused a sound function.
 
 The environment is read from the C library too, so what `os.putenv` or `setenv` has set is sent. So are the backends of SciPy's transforms, for which a script was refused.
@@ -62,5 +69,5 @@ Functions of NumPy, SciPy, gsw and xarray alone are not tried.
 `tests/api/test_options_set_at_import.py`, `test_state_of_packages.py` and `test_hidden_state.py`. `tests/api/cases_shipping.py`:
 `option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
 `setting_that_the_script_makes_in_c_by_any_name_holds`, `setting_in_c_that_matters_only_to_real_data_holds`,
-`option_of_an_object_that_a_package_makes_for_its_own_use_holds`, and as known bugs, `setting_in_c_that_matters_only_to_a_narrow_range_holds`, `option_of_a_singleton_that_takes_arguments_holds` and
-`option_of_a_singleton_that_a_metaclass_keeps_holds`. `tests/api/test_samples.py`, `test_patches_and_aliases.py`.
+`option_of_an_object_that_a_package_makes_for_its_own_use_holds`, `option_of_a_singleton_that_takes_arguments_holds`,
+`option_of_a_singleton_that_a_metaclass_keeps_holds`, and as a known bug, `setting_in_c_that_matters_only_to_a_narrow_range_holds`. `tests/api/test_samples.py`, `test_singletons.py`, `test_patches_and_aliases.py`.

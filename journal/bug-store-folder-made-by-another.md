@@ -15,7 +15,7 @@ A store is as open as its folder, whatever the umask, since that is how a group 
 
 Only Ann can tell the two apart, so she is asked. Once the store is founded, and before a save writes anything, `rights.overrider_of_umask` looks at the way
 to each disk. If it passes an entry that another person made in a folder with the sticky bit, where one of her own would have followed her umask, the save
-is refused. It goes ahead if her umask lets others read, or lets groups read and the entry has one of hers (which need not be the group that her files would get), if a folder of her own below that entry keeps him out, or if she comes by a link of her own.
+is refused. It goes ahead if her umask lets others read, or lets groups read and the entry has [the one that her files would get](bug-umask-027-let-in-any-group.md), if a folder of her own below that entry keeps him out, or if she comes by a link of her own.
 
 ## Cost
 

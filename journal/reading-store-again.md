@@ -42,5 +42,6 @@ What held:
 - By reading alone: `check_kind`, the order of repair, the driver's copies, leases and rehearsals.
 
 A worker imports by the script's `sys.path`, so it runs a colleague's file if that has the current folder. So would the script, and [the page on security](../docs/security.md#not-protected) now says so.
+[That has since been narrowed](bug-workers-import-a-colleagues-file.md) to what the script itself would import.
 
 The first reading changed no test's body. It took `known_bug` off two cases, and shortened the docstring of one.

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.ops.shipping import pickling
 
 PACKAGE = """
 import datetime, os
@@ -23,6 +24,12 @@ def best(how): return 1 + (how is Modes.BEST)
 def set_mode(how):
     global mode
     mode = how
+_last, _seen = None, {{}}
+def total(grid):
+    global _last, _total
+    if grid is not _last or grid is not _seen.get("grid"):
+        _last, _seen["grid"], _total = grid, grid, grid.sum()
+    return _total
 def current(): return gain(mode)
 """
 UNCHANGING = ["'<auto>'", "b'<auto>'", "(1, 'a b')", "-9999", "1e20", "float('nan')"]
@@ -99,6 +106,19 @@ def test_a_copy_is_refused_only_if_code_tests_for_the_original(answer, install, 
     with pytest.raises(RuntimeError, match=r"holds modes\d+\.AUTO, which code tests for by `is`"):
         answer(lambda how=modes.AUTO: modes.gain(how))
     assert answer(lambda: modes.gain(modes.AUTO)) == 2
+
+
+def test_what_a_package_only_remembers_by_its_identity_is_no_constant(answer, install):
+    modes = install(0)
+    for size in 5, 2**18, 2**18 + 1:
+        assert modes.total(grid := np.ones(size)) == size
+        assert answer(functools.partial(modes.total, grid)) == size
+
+
+def test_a_credential_that_has_two_names_is_still_not_sent(install):
+    modes = install("'<auto>'")
+    vars(modes).update(mode={"password": "open sesame", "token": "open sesame"})
+    assert b"open sesame" not in pickling.dumps(modes.current)[0]
 
 
 def test_numpys_infinity_and_the_scripts_own_numbers_stay_one_object(answer):

@@ -174,7 +174,8 @@ def test_a_line_that_asks_is_compared_however_large_the_first_read(tmp_path, mon
             output_dtypes=float,
             vectorize=True,
         )
-        assert y[:20_000].to_numpy()[10_777, 0] == float(y[10_777, 0]) == 10_777
+        y[1].to_numpy()
+        assert y[10_000:20_000].to_numpy()[777, 0] == y[:20_000].to_numpy()[10_777, 0] == 10_777
         Path("folder/new").touch()
         with pytest.raises(RuntimeError, match="two different results"):
             y[10_776:10_779].to_numpy()

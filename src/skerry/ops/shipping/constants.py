@@ -13,18 +13,20 @@ import importlib
 import io
 import pickle
 from collections.abc import Collection, Iterable, Iterator
-from types import FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple
+
+import numpy as np
 
 from skerry.ops.shipping.fingerprints import is_drawn_from
 from skerry.ops.shipping.holders import CACHED, MISSING, parts_of
 from skerry.ops.shipping.owners import attributes_of, is_ordinary, is_users, tested_by_identity
-from skerry.ops.shipping.reach import Reach, is_followed
+from skerry.ops.shipping.reach import Reach, is_followed, stores_of
 from skerry.ops.shipping.refusals import refuse
 from skerry.units import MiB
 
 _LARGEST, _MOST_PARTS = MiB, 2000
-_SENT_BY_NAME = type, ModuleType, FunctionType, CACHED, enum.Enum
+_SENT_BY_NAME = type, ModuleType, FunctionType, BuiltinFunctionType, np.ufunc, CACHED, enum.Enum
 _UNCHANGING = str, bytes, int, float, complex, tuple
 
 Place = tuple[Any, ...]  # a module, one of its globals, and perhaps the key of a part of that
@@ -63,6 +65,8 @@ class Index:
         """It also looks inside the globals that are in `reach`, of packages whose code is followed.
         `tested` has the names that the user's own code tests by `is`."""
         self._reach, self._tested = reach, tested
+        stores = (stores_of(x.__code__) for x in reach.functions)
+        self._variables = {name for x in stores for names in x for name in names}
         self._places: dict[int, tuple[Any, list[Place]]] = {}
         self._named: dict[int, set[Any]] = {}  # the names by which such code may know an object
         for module in sorted(x for x in modules if x != "__main__" and not is_users(x)):
@@ -74,7 +78,8 @@ class Index:
 
     def _add(self, x: Any, place: Place, is_named: bool) -> None:
         is_labelled = type(place[-1]) is int or is_ordinary(place[-1])
-        if is_labelled and _loses_its_identity(x):
+        # A cache, as in `if grid is not _last_grid`, is no constant, and a worker fills its own.
+        if is_labelled and _loses_its_identity(x) and self._variables.isdisjoint(place[1:]):
             self._places.setdefault(id(x), (x, []))[1].append(place)
             self._named.setdefault(id(x), set()).update(place[-1:] if is_named else ())
 
@@ -88,10 +93,21 @@ class Index:
         tested = () if _is_users(x) else tuple(place for place in places if place[-1] in names)
         return Constant(x, tuple(places), _digest(x), tested)
 
-    def aliased(self) -> dict[int, Constant]:
-        """Those that have two names, as after `set_mode(AUTO)`."""
-        twice = (k for k, names in self._named.items() if len(names) > 1)
-        return self.among({k for k in twice if type(self._places[k][0]) in _UNCHANGING})
+    def aliased(self, settings: Any) -> dict[int, Constant]:
+        """Those among the `settings` that have two names, as after `set_mode(AUTO)`."""
+        twice = (k for k in _identities_in(settings) if len(self._named.get(k, ())) > 1)
+        found = self.among({k for k in twice if type(self._places[k][0]) in _UNCHANGING})
+        return {k: x._replace(tested=()) for k, x in found.items()}
+
+
+def _identities_in(collection: Any) -> set[int]:
+    seen, due = set[int](), [collection]
+    while due:
+        if id(x := due.pop()) not in seen:
+            seen.add(id(x))
+            is_sequence = type(x) is list or issubclass(type(x), tuple)
+            due += x.values() if type(x) is dict else x if is_sequence else ()
+    return seen
 
 
 def _loses_its_identity(x: Any) -> bool:

@@ -19,7 +19,7 @@ _LOADERS = (
     (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
 )
 _IMPORTING = __name__, "skerry.ops.shipping.importing"
-_guarded: list[str] = []
+_guarded: set[str] = set()
 
 
 class OpenFolder(NamedTuple):
@@ -52,12 +52,14 @@ def _folders_of(package: str) -> set[str]:
     return {os.path.dirname(x) for x in places if isinstance(x, str)}
 
 
-def guard(folder: OpenFolder | None) -> None:
-    """In place of any that was guarded before."""
-    while _guarded:
-        sys.path_importer_cache.pop(_guarded.pop(), None)
+def guard(folder: OpenFolder | None, path: tuple[str, ...]) -> None:
+    """Before `path` is used. Another thread may be importing, so an earlier folder stays guarded
+    until it is on the path by name."""
+    for trusted in _guarded.intersection(path) - {folder and folder.path}:
+        _guarded.remove(trusted)
+        sys.path_importer_cache.pop(trusted, None)
     if folder:
-        _guarded.append(folder.path)
+        _guarded.add(folder.path)
         sys.path_importer_cache[folder.path] = _Finder(folder)
 
 

@@ -152,6 +152,8 @@ class Awaited(Change):
             return True
 
         def call(maker: FunctionType, /, *arguments: Any, **keywords: Any) -> Any:
+            if is_over:
+                return maker(*arguments, **keywords)
             uses, tracer, is_done = _after_making(maker.__code__, self._key), sys.gettrace(), False
 
             def trace(frame: FrameType, event: str, _: Any) -> Any:
@@ -173,12 +175,15 @@ class Awaited(Change):
             finally:
                 stop_tracing()
             if is_done or changed():
-                diverted.close()
+                is_over.append(True)
+                if codes == [x.__code__ for x in self._makers]:  # Or else another has diverted one.
+                    diverted.close()
             return result
 
-        diverted = undo.enter_context(contextlib.ExitStack())
+        diverted, is_over = undo.enter_context(contextlib.ExitStack()), list[bool]()
         for maker in () if changed() else self._makers:
             divert(maker, call, diverted)
+        codes = [x.__code__ for x in self._makers]
 
 
 @functools.lru_cache(maxsize=256)

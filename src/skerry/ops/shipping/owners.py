@@ -116,11 +116,15 @@ def mentions_of(code: CodeType) -> Mentions:
 
 @functools.lru_cache(maxsize=4096)
 def tested_by_identity(code: CodeType) -> frozenset[str]:
-    """The names just before each `is`, other than one that tests for `None`, `True` or `False`."""
+    """The globals and attributes just before each `is`, and "" for anything else there. A test for
+    `None`, `True` or `False` does not count."""
     steps, names = list(dis.get_instructions(code)), set[str]()
     for k in (k for k, step in enumerate(steps) if step.opname == "IS_OP"):
         if steps[k - 1].argrepr not in ("None", "True", "False"):
-            names |= {str(x.argval) for x in steps[k - 2 : k]}
+            names |= {
+                x.argval if x.opname in ("LOAD_GLOBAL", "LOAD_ATTR") else ""
+                for x in steps[k - 2 : k]
+            }
     inner = (tested_by_identity(x) for x in code.co_consts if isinstance(x, CodeType))
     return frozenset(names.union(*inner))
 

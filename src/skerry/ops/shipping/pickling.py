@@ -277,7 +277,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         met = {*met, *self._numbers, *self._sets} - {*_NANS, *self._residents}
         own = self._repeated if self._tested else {}
         self.held_constants = {k: Constant(x) for k, x in own.items()} | index.among(met)
-        aliased = index.aliased().items()
+        aliased = index.aliased(settings).items()
         self._dump_constants({k: x for k, x in aliased if not _is_interned_word(x.value)})
 
     def _dump_settings(self) -> Settings:

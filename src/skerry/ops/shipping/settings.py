@@ -275,10 +275,11 @@ class Survey:
         return _Holder(_kind_of(x), states, pickled, length, _home_of(x), kept=kept)
 
     def _singletons(self, holder: Any, states: dict[Any, Any], depth: int) -> Iterator[Any]:
-        """But for those of which a worker is given a copy."""
+        """But for those of which a worker is given a copy, or that it awaits in any case."""
         for place, x in singletons.kept_by(holder, self._reach):
-            is_copied = len(place) == 1 and getattr(states.get(place[0]), "pickled", False)
-            if _is_instance(x) and not is_copied:
+            is_copied = getattr(states.get(place[0]), "pickled", False)
+            is_served = len(place) == 1 and (is_copied or guards.makers_of(holder, place[0]))
+            if _is_instance(x) and not is_served:
                 state = self._state(None, x, depth - 1, True, False)
                 yield from [(place, state)] if type(state) is _Holder and state.parts else []
 

@@ -141,7 +141,7 @@ def import_path() -> tuple[str, ...]:
 
 
 def use_path(drivers: tuple[str, ...], open_folder: OpenFolder | None) -> None:
-    current_folder.guard(open_folder)
+    current_folder.guard(open_folder, drivers)
     sys.path[:] = _merged_path(tuple(drivers))
 
 
