@@ -1,6 +1,6 @@
 # `is` on a string is true in the script and false on a worker
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 ## How it showed
 
@@ -24,7 +24,9 @@ then refused. A global that the code which is reached assigns to is a cache, as 
 
 If the user's own code uses `is`, a number that the function holds twice stays one object.
 
-The test for a refusal reads the names beside each `is`, in the user's code and in the packages whose code is followed. It does not see a copy that is tested under another name.
+What is left is such a copy, if it is tested under another name, or by a package whose code is not followed. So is a constant that lies two levels deep. Refusing every copy would stop a function that merely
+holds a package's large table, and taking the worker's own would lose the script's change if that is not among the settings that are sent. Following each value through a package's code would take an analysis
+of any program's data flow. Looking deeper, or following a name through one assignment, is left to try, and would narrow this without closing it.
 
 ## Cost
 
@@ -33,4 +35,5 @@ A function that holds such a constant, be it only `np.pi`, is pickled twice. On 
 
 ## Tests
 
-`tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`.
+`tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`,
+and as a known bug, `changed_list_that_a_package_tests_under_another_name_is_its_own`.

@@ -32,6 +32,7 @@ A module that the driver has not imported is run for the first time, so it may c
 The real import must not find what the rehearsal has made. At first a file only seemed to be made, so a rehearsal ended where it read that back, and what followed in C was unseen.
 Now the worker makes it in a temporary folder, and carries out there the copy's calls that open, examine, list, link, rename or remove it (`ops/shipping/overlays.py`). That needs no mount namespace,
 which users seldom may make. No process can change another's current folder, so `os.chdir` is replaced in the copy, and a module whose compiled code goes into a new folder is refused.
+What the rehearsal appends to an existing file through Python is thrown away, as the real import adds that.
 
 What is left: before Linux 5.5 nothing that is done in C is seen. Before 5.9 a rehearsal cannot open its new files, and on any kernel it keeps only 256 MiB of them, so it may end early there.
 We tried Landlock, as above. `ptrace` is closed to ordinary accounts on many clusters, and a library that is loaded first does not see the C library's own calls. Refusing every import on such

@@ -70,4 +70,4 @@ Functions of NumPy, SciPy, gsw and xarray alone are not tried.
 `option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
 `setting_that_the_script_makes_in_c_by_any_name_holds`, `setting_in_c_that_matters_only_to_real_data_holds`,
 `option_of_an_object_that_a_package_makes_for_its_own_use_holds`, `option_of_a_singleton_that_takes_arguments_holds`,
-`option_of_a_singleton_that_a_metaclass_keeps_holds`, and as a known bug, `setting_in_c_that_matters_only_to_a_narrow_range_holds`. `tests/api/test_samples.py`, `test_singletons.py`, `test_patches_and_aliases.py`.
+`option_of_a_singleton_that_a_metaclass_keeps_holds`, and as known bugs, `setting_in_c_that_matters_only_to_a_narrow_range_holds` and `option_of_a_singleton_that_can_be_made_again_holds`. `tests/api/test_samples.py`, `test_singletons.py`, `test_patches_and_aliases.py`.

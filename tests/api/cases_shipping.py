@@ -588,6 +588,37 @@ def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
 
 
 @known_bug
+@case("wrong")
+def changed_list_that_a_package_tests_under_another_name_is_its_own():
+    """Cause: a worker's list differs, so the function keeps its copy, and no `is` names `ALL`."""
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "ALL = [1]\ndef gain(how):\n every = ALL\n return 1 + (how is every)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    modes.ALL.append(2)
+    assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
+
+
+@known_bug
+@case("promise")
+def option_of_a_singleton_that_can_be_made_again_holds():
+    """Cause: its maker may give another object than the driver's, so only a sample shows the
+    setting, which is a refusal."""
+    Path("site-packages").mkdir()
+    Path("site-packages/single.py").write_text(
+        "class One(type):\n _all = {}\n def __call__(c, fresh=False):\n"
+        "  if fresh or c not in c._all: c._all[c] = super().__call__()\n  return c._all[c]\n"
+        "class Options(metaclass=One):\n def __init__(s): s.n = 1"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    single = importlib.import_module("single")
+    single.Options().n = 2
+    assert answer_of_workers(lambda: single.Options().n) == 2
+
+
+@known_bug
 @case("promise")
 def table_that_c_reads_without_checking_the_index_is_no_setting():
     """Cause: made-up data index past the table's end, where the script has other bytes."""

@@ -116,6 +116,12 @@ def test_a_harm_by_way_of_a_new_file_is_seen(run, lines):
     assert os.listdir() == ["work.txt"]
 
 
+def test_a_line_that_it_adds_to_a_log_is_added_once(run):
+    Path("log").write_text("a")
+    assert run(SET_UPS["read back"] + "\nwith open('log', 'a') as log: log.write('b')") == 2
+    assert Path("log").read_text() == "ab"
+
+
 @pytest.mark.skipif(not find_spec("netCDF4"), reason="it needs netCDF4")
 def test_a_harm_after_netcdf_has_read_its_new_file_is_seen(run):
     lines = """

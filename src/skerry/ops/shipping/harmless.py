@@ -38,6 +38,7 @@ _WRITING_IN_C = {"to_netcdf", "save_mfdataset", "to_hdf"}
 _OPENING_IN_C = {"Dataset", "File", "HDFStore", "open_file"}  # with the mode "w"
 _running: list[str] = []  # the user's modules whose set-up is under way, the innermost last
 _A_PROGRAM, _FAILED = "a program", "a failure"
+_APPENDED_TO = "a log "
 _CALLING = "use the network"
 _BY_A_READER, _READ_AT = "a reader's failure", "a reader's port "
 _LOOKING_UP = {rehearsals.DATAGRAMS, "53", "0"}  # The C library sorts addresses by trying port 0.
@@ -110,6 +111,8 @@ def _rehearse_once(
             denied.add(call.path)
         if not is_repeat and _makes_a_file(call):  # The real import would find it there.
             return Verdict.FEIGN
+        if call.act is Act.WRITE and not is_repeat and _APPENDED_TO + call.path in allowed:
+            return Verdict.PREVENT  # The real import will add those lines.
         if harm := _harm_of(call, allowed):
             harms.append(harm)
         return Verdict.STOP if harm else Verdict.ALLOW
@@ -217,7 +220,9 @@ def _audit(event: str, arguments: Sequence[Any]) -> None:
         rehearsals.note(_A_PROGRAM)
     elif not (is_users_doing and event == "open" and builtins.open.__module__ == __name__):
         for path in (x for x in paths if not isinstance(x, int)):
-            rehearsals.note(os.path.realpath(os.fsdecode(path)))
+            rehearsals.note(real := os.path.realpath(os.fsdecode(path)))
+            if event == "open" and arguments[2] & os.O_APPEND:
+                rehearsals.note(_APPENDED_TO + real)
 
 
 def _require_reading(event: str, arguments: Sequence[Any], frame: FrameType) -> None:
