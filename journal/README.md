@@ -282,8 +282,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save that was committing undid `sk.share`](bug-save-undoes-sharing.md)
 - [A store's folder that someone else made first counted as shared](bug-store-folder-made-by-another.md)
 - [Others could read or delete saves that were closed to them](bug-store-more-open-than-made.md)
+- [The umask 027 let a member of any of one's groups read one's saves](bug-umask-027-let-in-any-group.md)
 - [With both systemd units, every analyst could read everybody's saves](bug-units-share-a-secret.md)
 - [An upgrade gave a save back to a reader who had been shut out](bug-upgrade-undid-a-revocation.md)
+- [Workers ran a colleague's file that the script never would](bug-workers-import-a-colleagues-file.md)
 
 ### Hangs
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import importlib
 import os
 import shutil
@@ -135,10 +136,7 @@ def option_that_the_script_sets_in_c_holds_on_workers():
         assert float(y.max()) == with_a_default(1.0)
 
 
-@case("lost")
-def library_in_c_that_empties_a_file_at_import_is_stopped():
-    """A function needs its module's shared library, so each worker imports the module, and that
-    has the library empty a file."""
+def module_that_empties_a_file_in_c():
     Path("model.py").write_text(
         "import ctypes\n"
         "LIBRARY = ctypes.CDLL(None)\n"
@@ -149,6 +147,14 @@ def library_in_c_that_empties_a_file_at_import_is_stopped():
     sys.path.insert(0, os.getcwd())
     model = importlib.import_module("model")
     Path("results.txt").write_text("a day's work")
+    return model
+
+
+@case("lost")
+def library_in_c_that_empties_a_file_at_import_is_stopped():
+    """A function needs its module's shared library, so each worker imports the module, and that
+    has the library empty a file."""
+    model = module_that_empties_a_file_in_c()
     with sk.Mesh(2), contextlib.suppress(RuntimeError):
         sk.apply_gufunc(model.scaled, "()->()", sk.ones(4)).to_numpy()
     assert Path("results.txt").read_text() == "a day's work"
@@ -269,13 +275,9 @@ def change_that_is_in_no_file_is_noticed_after_a_large_read():
         assert float(y[10_777, 0]) == first
 
 
-@known_bug
 @case("wrong")
 def change_in_a_server_is_noticed_after_a_large_read():
-    """As above, but the line depends on whether a server answers.
-
-    Cause: nothing shows what a server would say, and only 8,192 lines have digests.
-    """
+    """As above, but the line depends on whether a server answers."""
     with socket.socket() as server, sk.Mesh((2, 2)), contextlib.suppress(RuntimeError):
         server.bind(("127.0.0.1", 0))
         address = server.getsockname()
@@ -292,6 +294,29 @@ def change_in_a_server_is_noticed_after_a_large_read():
         y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
         y[1].to_numpy()
         first = y[10_000:20_000].to_numpy()[777, 0]
+        server.listen()
+        assert float(y[10_777, 0]) == first
+
+
+@known_bug
+@case("wrong")
+def change_in_a_server_is_noticed_if_every_line_has_asked_it():
+    """Cause: only the last 8,192 such lines have digests, as a worker's memory is bounded."""
+    with socket.socket() as server, sk.Mesh(1), contextlib.suppress(RuntimeError):
+        server.bind(("127.0.0.1", 0))
+        address = server.getsockname()
+
+        def calibrated(line):
+            with socket.socket() as client:
+                answers = not client.connect_ex(address if line[0] == 10_777 else ("127.0.0.1", 0))
+            return line + answers
+
+        rows = sk.arange(100_000.0)[:, None] + sk.zeros((100_000, 40))
+        sk.to_zarr(rows, "raw.zarr", chunks=(5000, 40))
+        raw = sk.open_zarr("raw.zarr")
+        y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
+        y[1].to_numpy()
+        first = y[10_000:30_000].to_numpy()[777, 0]
         server.listen()
         assert float(y[10_777, 0]) == first
 
@@ -394,10 +419,9 @@ def module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped
     assert Path("results.txt").read_text() == "a day's work"
 
 
-@known_bug
 @case("lost")
 def module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopped():
-    """Cause: a rehearsal only seems to make a file, so it ends where it reads that back."""
+    """Its rehearsal must find that file, to go on to the next line."""
     Path("late.py").write_text(
         "import ctypes, os, pathlib\n"
         "(new := pathlib.Path(f'{os.getpid()}.txt')).write_text('ready')\n"
@@ -413,6 +437,23 @@ def module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopp
 
     Path("results.txt").write_text("a day's work")
     answer_of_workers(answer)
+    assert Path("results.txt").read_text() == "a day's work"
+
+
+@known_bug
+@case("lost")
+def library_in_c_that_empties_a_file_is_stopped_where_the_kernel_holds_no_calls():
+    """Cause: before Linux 5.5 there is no rehearsal. A filter makes this kernel refuse one too."""
+    seccomp = {"x86_64": 317, "aarch64": 277}[os.uname().machine]
+    load, if_equal, finish, fail, allow = 0x20, 0x15, 0x06, 0x50000 | errno.EINVAL, 0x7FFF0000
+    steps = (load, 0, 0, 0), (if_equal, 0, 1, seccomp), (finish, 0, 0, fail), (finish, 0, 0, allow)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
+    program, prctl = struct.pack("HP", len(steps), ctypes.addressof(code)), ctypes.CDLL(None).prctl
+    prctl(38, *map(ctypes.c_ulong, (1, 0, 0, 0)))  # PR_SET_NO_NEW_PRIVS
+    if prctl(22, ctypes.c_ulong(2), program):  # PR_SET_SECCOMP, with a filter
+        raise Skipped("it needs seccomp")
+    model = module_that_empties_a_file_in_c()
+    answer_of_workers(lambda: model.scaled(1))
     assert Path("results.txt").read_text() == "a day's work"
 
 
@@ -504,10 +545,9 @@ def option_of_an_object_that_a_package_makes_for_its_own_use_holds():
         assert (found == 2).all(), f"it gave {found}"
 
 
-@known_bug
 @case("promise")
 def option_of_a_singleton_that_a_metaclass_keeps_holds():
-    """Cause: a worker awaits no object in a dict, so only a sample shows it, which is a refusal."""
+    """It is in a dict, under its class."""
     Path("site-packages").mkdir()
     Path("site-packages/single.py").write_text(
         "class One(type):\n _all = {}\n"
@@ -520,11 +560,9 @@ def option_of_a_singleton_that_a_metaclass_keeps_holds():
     assert answer_of_workers(lambda: single.Options().n) == 2
 
 
-@known_bug
 @case("promise")
 def option_of_a_singleton_that_takes_arguments_holds():
-    """Cause: what is made from arguments is not awaited, as it may be another object than the
-    driver's. So only a sample shows it, which is a refusal."""
+    """A decorator keeps it, and it cannot be copied."""
     Path("site-packages").mkdir()
     Path("site-packages/single.py").write_text(
         "import threading\ndef single(c):\n o = None\n def get(*a):\n  nonlocal o\n"
@@ -537,10 +575,9 @@ def option_of_a_singleton_that_takes_arguments_holds():
     assert answer_of_workers(lambda: single.Options().n) == 2
 
 
-@known_bug
 @case("wrong")
 def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
-    """Cause: only a string that is one word is interned, and any other arrives as a copy."""
+    """Python interns only a string that is one word."""
     Path("site-packages").mkdir()
     Path("site-packages/modes.py").write_text(
         "AUTO = '<auto>'\ndef gain(how): return 1 + (how is AUTO)"
@@ -548,6 +585,37 @@ def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
     sys.path.insert(0, os.path.abspath("site-packages"))
     modes = importlib.import_module("modes")
     assert answer_of_workers(lambda how=modes.AUTO: modes.gain(how)) in (2, None)
+
+
+@known_bug
+@case("wrong")
+def changed_list_that_a_package_tests_under_another_name_is_its_own():
+    """Cause: a worker's list differs, so the function keeps its copy, and no `is` names `ALL`."""
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "ALL = [1]\ndef gain(how):\n every = ALL\n return 1 + (how is every)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    modes.ALL.append(2)
+    assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
+
+
+@known_bug
+@case("promise")
+def option_of_a_singleton_that_can_be_made_again_holds():
+    """Cause: its maker may give another object than the driver's, so only a sample shows the
+    setting, which is a refusal."""
+    Path("site-packages").mkdir()
+    Path("site-packages/single.py").write_text(
+        "class One(type):\n _all = {}\n def __call__(c, fresh=False):\n"
+        "  if fresh or c not in c._all: c._all[c] = super().__call__()\n  return c._all[c]\n"
+        "class Options(metaclass=One):\n def __init__(s): s.n = 1"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    single = importlib.import_module("single")
+    single.Options().n = 2
+    assert answer_of_workers(lambda: single.Options().n) == 2
 
 
 @known_bug
