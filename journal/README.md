@@ -219,6 +219,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A script gives other bits inside a Slurm job than on the login node](bug-bits-in-a-slurm-job.md)
 - [Bits depend on the collector, the mesh or fusion](bug-bits-that-varied.md)
 - [A function that changes an argument spoils later blocks](bug-blocks-share-their-arguments.md)
+- [Ctrl-C left a package half imported on the workers](bug-cancel-left-half-a-package.md)
 - [A chunk that is missing for a moment reads as the fill value](bug-chunk-away-for-a-moment.md)
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
@@ -352,7 +353,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
-- [Ctrl-C left a package half imported on the workers](bug-cancel-left-half-a-package.md)
+- [Ctrl-C could leave a function's finder of modules on a worker](bug-cancel-left-a-snapshot-in-place.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A delayed write under a Dask `Client` kept its arrays until the garbage collector ran](bug-client-keeps-a-delayed-write.md)

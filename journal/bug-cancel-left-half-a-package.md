@@ -1,12 +1,13 @@
 # Ctrl-C left a package half imported on the workers
 
-Kind: promise. State: fixed.
+Kind: wrong. State: fixed.
 
 Found by a tester of the core.
 
 ## How it showed
 
-Ctrl-C came in the first second of a mesh's first `interp`. Every later one raised "partially initialized module 'pandas'". It did not show at 212931b.
+Ctrl-C came in the first second of a mesh's first `interp`. Every later one raised "partially initialized module 'pandas'".
+A function with `except Exception: return np.nan` gave NaN instead, with no error. It did not show at 212931b.
 
 ## Cause
 

@@ -390,3 +390,29 @@ def test_a_cancel_spares_code_that_would_leave_a_worker_unfit(tmp_path, place):
         assert float(sk.arange(4).sum()) == 6
         assert (tmp_path / "left").exists()
         assert (x.to_numpy() == DATA + 1).all()
+
+
+def test_a_cancel_waits_while_a_functions_surroundings_are_put_in_place(tmp_path):
+    """Each would otherwise be left there for every later function, if the signal came just then."""
+
+    def make_that_slow(comm):
+        from skerry.ops.shipping import snapshots
+
+        def use_filters(*arguments, original=snapshots._use_filters):
+            if not (tmp_path / "left").exists():
+                (tmp_path / "reached").touch()
+                time.sleep(1)
+                (tmp_path / "left").touch()
+            original(*arguments)
+
+        snapshots._use_filters = use_filters
+        return np.zeros(())
+
+    with sk.Mesh(1) as mesh:
+        sk.local_map(make_that_slow, placements=(sk.Replicate(),)).to_numpy()
+        x = sk.apply_gufunc(lambda b: b + 1, "(i)->(i)", sk.asarray(DATA), output_dtypes=float)
+        with cut_short(tmp_path, mesh):
+            float(x.sum())
+        assert float(sk.arange(4).sum()) == 6
+        assert (tmp_path / "left").exists()
+        assert (x.to_numpy() == DATA + 1).all()

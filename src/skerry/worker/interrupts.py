@@ -24,7 +24,7 @@ SIGNAL = signal.SIGURG  # it is ignored until there is a handler, and few librar
 _OURS = f"{Path(__file__).parents[1]}/"
 _KERNELS = f"{_OURS}ops/"  # which keep no state from one instruction to the next
 _DELICATE = ("/weakref.py", "/threading.py", "/xarray/backends/locks.py")
-_IMPORTING = "<frozen importlib"
+_IMPORTING, _MANAGING = "<frozen importlib", ("__enter__", "__exit__")
 _LOOP = dis.opmap["FOR_ITER"]
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _SWALLOWED = (
@@ -87,7 +87,7 @@ def _is_tidying(frames: list[FrameType]) -> bool:
     """Python would drop an exception in a finaliser. One at the start or end of a `with`, in the
     context manager itself, could leave its lock held."""
     names = [frame.f_code.co_name for frame in frames]
-    return "__del__" in names or names[:1] in (["__enter__"], ["__exit__"])
+    return "__del__" in names or any(name in _MANAGING for name in names[:1])
 
 
 def _users_frames(frame: FrameType | None) -> list[FrameType]:
@@ -98,12 +98,19 @@ def _users_frames(frame: FrameType | None) -> list[FrameType]:
 
 
 def _is_in_a_kernel(frame: FrameType | None) -> bool:
-    """An exception at any line of the buffer pool, say, could leave it inconsistent. One that
-    unwinds an import leaves half a package, and imports call finders and hooks of our own."""
-    if frame and any(_IMPORTING in x.f_code.co_filename for x, _ in traceback.walk_stack(frame)):
+    """An exception at any line of the buffer pool, say, could leave it inconsistent."""
+    if frame and any(_must_finish(x) for x, _ in traceback.walk_stack(frame)):
         return False
     while frame and not (file := frame.f_code.co_filename).startswith(_OURS):
         if any(part in file for part in _DELICATE):
             return False
         frame = frame.f_back
     return frame is not None and file.startswith(_KERNELS)
+
+
+def _must_finish(frame: FrameType) -> bool:
+    """An import would leave half a package, whatever it is calling just now. So would one of our
+    context managers leave half of what it puts in place for a function, or takes away."""
+    file, caller = frame.f_code.co_filename, frame.f_back
+    is_managing = caller is not None and caller.f_code.co_name in _MANAGING
+    return _IMPORTING in file or (is_managing and file.startswith(_KERNELS))

@@ -204,7 +204,7 @@ _undo = contextlib.ExitStack()
 
 
 def _switch_to(snapshot: Snapshot | None) -> None:
-    """A cancellation may break in at any point, so it begins by undoing whatever is left."""
+    """An error may have broken in at any point, so it begins by undoing whatever is left."""
     global _current, _thread
     _current = None
     _undo.close()
