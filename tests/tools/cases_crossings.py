@@ -323,10 +323,9 @@ def a_server_that_a_look_has_started_may_write_for_a_real_job():
     assert Path("old.txt").read_text() == "real", "it was refused"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_table_that_was_open_before_a_look_gets_no_zeros():
-    """Cause: only openings are judged. Fix: none, as it cannot be told from a log."""
+    """The look has not seen it opened."""
     with open("totals.csv", "w") as table, sk.Mesh(1), contextlib.suppress(*REFUSALS):
         sk.explain(lambda: print(float(sk.ones(4).sum()), file=table), past_reads=True, show=False)
     assert not Path("totals.csv").read_text(), "it has a total that was made up"
@@ -342,10 +341,9 @@ def a_file_that_was_open_before_a_look_gets_no_zeros():
     assert np.load("totals.npy").all(), "the last output has gone"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_block_leaves_no_new_note_that_planned_work_is_finished():
-    """Cause: a block keeps its new files, such as a report. Fix: a way to say which it is."""
+    """A block keeps its new files, but not text that follows a planned write."""
     with sk.Mesh(1, dry_run=True):
         sk.to_zarr(sk.ones(4), "1998.zarr")
         Path("progress.json").write_text("[1998]")
@@ -363,11 +361,9 @@ def a_block_adds_no_planned_year_to_the_list_of_finished_ones():
     assert Path("done.txt").read_text() == "1997\n", "the real job will skip that year"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_look_that_is_killed_leaves_nothing_that_seems_to_be_output():
-    """Cause: new files are real until a look ends, as is a planned store's folder once a program
-    has been started. Fix: none, since other programs must be able to see them."""
+    """A planned store has a real folder once a program has been started."""
     script = """if True:
         import os, skerry as sk, xarray as xr
         with sk.Mesh(1, dry_run=True):
@@ -398,10 +394,9 @@ def a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing():
     assert os.path.exists("old.txt"), "the last output has gone"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_mapping_that_a_look_has_made_swallows_no_later_write():
-    """Cause: it is of the private copy. Fix: none, as closing it under an array would crash."""
+    """It is a mapping of the private copy."""
     Path("old.raw").write_bytes(b"old")
     with sk.Mesh(1, dry_run=True), open("old.raw", "r+b") as file:
         mapping = mmap.mmap(file.fileno(), 0)
@@ -423,10 +418,9 @@ def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
         assert h5py.File("old.h5")["sst"][0] == 7, "the write returned, but is not there"
 
 
-@known_bug
 @case("lost", seconds=60)
 def the_initialiser_of_a_pool_of_processes_changes_nothing_in_a_look():
-    """Cause: what it opens must outlast any one task's look. Fix: none is known."""
+    """It is the look's work, though it comes with no task."""
     Path("old.txt").write_text("old")
     with sk.Mesh(1, dry_run=True), ProcessPoolExecutor(1, None, os.unlink, ["old.txt"]) as pool:
         pool.submit(int).result()

@@ -14,6 +14,7 @@ import functools
 import io
 import itertools
 import logging
+import mmap
 import os
 import pkgutil
 import shutil
@@ -25,10 +26,14 @@ import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from types import FrameType
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
+from skerry.driver import look_handles
 from skerry.errors import PlanError
 from skerry.units import MiB
+
+if TYPE_CHECKING:
+    from skerry.driver.look_programs import Sweeper
 
 Function = Callable[..., Any]
 _Caller = Literal["job", "log", "memmap", "exempt"]
@@ -37,6 +42,11 @@ _MOST_COPIED = 256 * MiB
 _MOST_WARNINGS = 10  # for one look
 EXPLAINED = "is only being explained"
 _IN_A_BLOCK = "is a dry run's block. To really change it, do so after the block"
+_KEPT = "nothing was written, since {} was opened during a dry run or sk.explain. Open it again"
+_SET_ASIDE = (
+    "skerry: %s was moved to %s, since it follows a write that a dry run only planned, and a real "
+    "job could take it for finished work. To keep it in place, write it after the block"
+)
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _VOUCHING = os.O_PATH | os.O_WRONLY  # No program has a use for both.
 _NO_REPLACE, _EXCHANGE = 1, 2  # flags of `renameat2`
@@ -66,6 +76,7 @@ _LOSSES = "open", "os.remove", "os.rename", "os.rmdir", "os.truncate"
 _log = logging.getLogger("skerry")
 _is_ours: ContextVar[bool] = ContextVar("is_ours", default=False)  # Our own work is not guarded.
 _heres: list["_Here"] = []  # what gives the record of the calling code's look
+mapping_guards: list[Callable[[], None]] = []  # called before a private copy can be mapped
 _vouchers: list[Function] = []  # libc's `open`, if another process is judging this one
 
 
@@ -82,10 +93,12 @@ class Files:
         self.is_measured = False  # A block has asked for `stats()` since it last planned a write.
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
+        self.has_databases = False  # It has made an old SQLite database read-only.
         self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
         self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
         self._drafts: set[str] = set()  # of those, what it stamps only if that is renamed
+        self._notes: set[str] = set()  # new files of text that may say that planned work is done
         self._temporary: set[str] = set()  # folders that nobody else knows of
         self._emptied: set[str] = set()  # files that were there already, but had nothing to lose
         self._linked: set[object] = set()  # old files, by inode, that a program has given new names
@@ -97,8 +110,39 @@ class Files:
         self._remove_copies: Callable[[], object] = bool  # only once, as anybody may reuse its name
         self._numbers = itertools.count()
         self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+        self._guards = contextlib.ExitStack()  # on the files that were open already
+        self._guarded: set[int] = set()  # the descriptors whose writes are judged one by one
+        self._searched: set[int] = set()  # those whose file objects have been looked for
+        self.sweeper: Sweeper | None = None
         self._warned: set[str] = set()
         self._pid = os.getpid()
+
+    def _groups(self) -> tuple[set[str], ...]:
+        """With `made`, these say what becomes of a file as the look ends."""
+        return self.unwanted, self._parents, self._late, self._notes
+
+    def _tell_sweeper(self, *paths: str) -> None:
+        """It is started once there is something that the look would remove."""
+        if not (self.sweeper and self.pretends):
+            return
+        own = (x for x in paths if self.made.get(x) is not None)
+        if any(self.explains or any(x in group for group in self._groups()) for x in own):
+            with _unguarded():
+                paths = tuple(self.made) if self.sweeper.start() else paths
+        for path in paths if self.sweeper.is_running else ():
+            groups = [path in group for group in self._groups()]
+            self.sweeper.tell((self.explains, path, self.made.get(path), groups))
+
+    def replay(self, change: tuple[bool, str, object, list[bool]]) -> None:
+        """In the sweeper."""
+        self.explains, path, stamp, groups = change
+        self.made[path] = stamp
+        for group, is_member in zip(self._groups(), groups, strict=True):
+            (group.add if is_member and stamp is not None else group.discard)(path)
+
+    def note_template(self, path: str) -> None:
+        self.unwanted.add(path)
+        self._tell_sweeper(path)
 
     def is_removed(self, path: str) -> bool:
         is_within = bool(self.removed) and not self.removed.isdisjoint(_upwards(path))
@@ -130,6 +174,7 @@ class Files:
                             os.mkdir(path)
                             self.made[path] = _EMPTY
                             (self.unwanted if f"{path}/" == root else self._parents).add(path)
+                            self._tell_sweeper(path)
 
     def imagine(self, path: str) -> None:
         """A file that was only planned is an empty private copy, to be renamed or removed."""
@@ -175,12 +220,14 @@ class Files:
                 self._late.add(path)
         elif path in self.made and not self._is_as_left(path):
             self.made[path] = None
+        self._tell_sweeper(path)
 
         def end_change() -> None:
             if self.made.get(path) is not None:
                 self.made[path] = _stamp(path)
                 if is_true and not self.has_pretended:
                     self._true.add(path)
+                self._tell_sweeper(path)
 
         is_true = path in self._true or self.made.get(path) == _EMPTY
         self._true.discard(path)
@@ -192,11 +239,76 @@ class Files:
             more = ". Later ones will not be named" * (len(self._warned) > _MOST_WARNINGS)
             _log.warning("skerry: %s was left as it is, since this %s%s", place, self.why, more)
 
+    def begin_pretending(self) -> None:
+        """It has planned a write or made up a value. From now on, an explanation is kept from the
+        old files that are open already."""
+        was_true, self.has_pretended = not self.has_pretended, True
+        if was_true and self.explains:
+            self.guard_open_files()
+
+    def guard_open_files(self) -> None:
+        """This comes before any pretence, since `file.write(total())` looks its method up first."""
+        paths = {k: x for k, x in self._open_already().items() if k not in self._searched}
+        self._searched.update(paths)
+        files = look_handles.file_objects(paths) if paths else {}
+        texts = [x for x in files if isinstance(x, io.TextIOWrapper) and not x.readable()]
+        tables = [*texts, *(x.buffer for x in texts if type(x.buffer) is io.BufferedWriter)]
+        for file, descriptor in files.items():
+            with _unguarded(), contextlib.suppress(OSError, ValueError):  # It has just been closed.
+                self._guard(file, paths[descriptor], is_table=file in tables)
+                self._guarded.add(descriptor)
+        for connection, path in look_handles.databases().items() if paths else ():
+            if path in paths.values():
+                self._guard_database(connection)
+                self._guarded.update(k for k, x in paths.items() if x.startswith(path))
+
+    def _guard_database(self, connection: Any) -> None:
+        self._guards.enter_context(look_handles.only_querying(connection))
+        self.has_databases = True
+
+    def _open_already(self) -> dict[int, str]:
+        """What is printed goes on reaching its file, as a log's lines do."""
+        printed = {1, 2}
+        for stream in sys.stdout, sys.stderr:
+            with _unguarded(), contextlib.suppress(AttributeError, OSError, ValueError):
+                printed.add(stream.fileno())
+        return {
+            descriptor: path
+            for descriptor, path in look_handles.being_written().items()
+            if descriptor not in printed and os.path.dirname(path) != self._folder
+            if os.path.isfile(path) and self._resolved(path) and self.is_spared(path)
+        }
+
+    def _guard(self, file: Any, path: str, is_table: bool) -> None:
+        """Lines of text are left out. Anything else is refused, as a gap could damage the file."""
+
+        def may_call(is_left_out: bool) -> bool:
+            is_jobs = not _is_ours.get() and self._is_callers() and _caller() in ("job", "memmap")
+            if not (is_jobs and self.has_pretended):
+                return True
+            if not is_left_out:
+                raise refusal(path)
+            self.warn(path)
+            return False
+
+        if isinstance(file, io.TextIOWrapper):
+            self._guards.enter_context(look_handles.writing_through(file))
+        # NumPy's `tofile` writes to the descriptor.
+        for method in ("write", "truncate") if is_table else ("write", "truncate", "fileno"):
+            ask = functools.partial(may_call, is_table and method == "write")
+            self._guards.enter_context(look_handles.asking_first(file, method, ask))
+
+    def _is_callers(self) -> bool:
+        return self.pretends and any(here() is self for here in _heres)
+
     def check_zeros(self) -> None:
-        """A write to a file that was opened before the look cannot be stopped. Only the names of
-        arrays' files are looked for, since most scripts have a log or a database open."""
-        for path in sorted(_being_written()):
-            if path.endswith(_OF_ARRAYS) and os.path.isfile(path) and self.is_spared(path):
+        """Nothing can stop a write to a mapping, or by a C library, if it has its file already."""
+        self.begin_pretending()
+        for descriptor, path in sorted(self._open_already().items()):
+            is_packages = "/." in path or path.startswith("/dev/shm/")
+            is_unguarded = descriptor not in self._guarded and not is_packages
+            is_unguarded = is_unguarded and look_handles.is_updated_in_place(descriptor)
+            if is_unguarded or path.endswith(_OF_ARRAYS):
                 raise PlanError(
                     f"{path} is open for writing, so made-up zeros could really reach it. Open it "
                     f"inside the job or only for reading, or leave out past_reads"
@@ -208,7 +320,9 @@ class Files:
             if self.pretends:  # or else the look has ended, and this is another's folder
                 with _unguarded(), contextlib.suppress(OSError):
                     os.rmdir(path)
+        forgotten = list(self.made)
         self.made.clear()
+        self._tell_sweeper(*forgotten)
         self.written.clear()
         self._emptied.clear()
         self._temporary.clear()
@@ -228,15 +342,19 @@ class Files:
         going |= set() if keeps_all else self._untrue()
         self.blocks.clear()
         with _unguarded():
+            self._guards.close()
             self._close_handles(going)
             if self._folder and "h5py" in sys.modules:
                 _close_hdf5_parts(self._folder)
+            self._revoke_duplicates()
             for path in _being_written() if going else ():
                 going.difference_update(_upwards(path))
             for root in sorted(going):
                 with contextlib.suppress(OSError):
                     if all(map(self._is_as_left, _downwards(root))):
                         self._remove_own(root)
+            if self._notes and not (self.explains or keeps_all):
+                self._set_notes_aside()
             for path in sorted(self._parents & self.made.keys(), reverse=True):
                 with contextlib.suppress(OSError):
                     os.rmdir(path)
@@ -248,13 +366,40 @@ class Files:
             if handle is sys.stdout or handle is sys.stderr:  # There is more to print.
                 going.difference_update(_upwards(path))
                 if path in self._copies:
-                    _go_on_in(path, handle)
+                    with contextlib.suppress(OSError, ValueError):
+                        handle.flush()
+                        _go_on_in(path, handle.fileno())
             elif path in self._copies or not going.isdisjoint(_upwards(path)):
                 with contextlib.suppress(Exception):
                     # netCDF4 would close whichever file has since been given a closed one's number.
                     if not hasattr(type(handle), "isopen") or handle.isopen():
                         handle.close()
                     _forget_numbers(handle)
+
+    def _revoke_duplicates(self) -> None:
+        """What still writes to a private copy would do so in vain, and in silence."""
+        if not self._folder or _vouchers:  # All that follows `skerry explain` is pretended too.
+            return
+        for descriptor, copy in look_handles.being_written().items():
+            if (path := self._spared_by(copy)) and descriptor not in self._guarded:
+                if descriptor in (1, 2) and path != copy:
+                    _go_on_in(path, descriptor)
+                else:
+                    look_handles.make_read_only(descriptor)
+
+    def _spared_by(self, copy: str) -> str | None:
+        """The old file, if this is a private copy. One that has been removed stands for itself."""
+        if os.path.dirname(copy) != self._folder:
+            return None
+        return next((path for path, x in list(self._copies.items()) if x == copy), copy)
+
+    def _set_notes_aside(self) -> None:
+        """They are moved and not removed, since one may be a report that the user wants."""
+        notes = [x for x in self._notes - _being_written() if self._is_as_left(x)]
+        for path in sorted(filter(os.path.isfile, notes)):
+            with contextlib.suppress(OSError):
+                aside = shutil.move(path, tempfile.mkdtemp(prefix="skerry-dry-run-"))
+                _log.warning(_SET_ASIDE, path, aside)
 
     def _untrue(self) -> set[str]:
         """The files that followed a pretence, which must go even if their folder stays. Of a
@@ -334,6 +479,7 @@ class Files:
     def _note_moved_by_program(self, old: str, new: str) -> None:
         self._note_moved(old, new, stamps := self._moved(old, new))
         self.made.update(dict.fromkeys(stamps.keys() - self.unwanted))
+        self._tell_sweeper(*stamps)
 
     def _copy_for_program(self, path: str, flags: int) -> str | None:
         """None if it may open the file itself."""
@@ -366,15 +512,15 @@ class Files:
 
     def _copy_to_add_to(self, path: str) -> str | None:
         """None if the calling code may really add to it."""
-        is_jobs = self.pretends and any(here() is self for here in _heres) and _caller() == "job"
+        is_jobs = self._is_callers() and _caller() == "job"
         if not (is_jobs and (path in self._copies or self._follows_a_plan())):
             return None
         with _unguarded():
             return self._copy_for(path, path, "a")
 
-    def _check_pretends(self, path: str) -> None:
+    def _check_pretends(self, path: str, why: str | None = None) -> None:
         if not self.pretends:
-            raise refusal(path)
+            raise PlanError(why.format(path)) if why else refusal(path)
 
     def _spare_from_program(self, act: str, paths: list[str], flags: int) -> bool:
         self._check_pretends(paths[0])
@@ -426,6 +572,7 @@ class Files:
     def _new_copy(self, path: str) -> str:
         if not self._folder:
             self._folder = tempfile.mkdtemp(prefix="skerry-look-")
+            self._folder = os.path.realpath(self._folder)  # as the kernel will name it
             self._remove_copies = weakref.finalize(self, _remove_folder, self._folder, os.getpid())
         self._copies[path] = os.path.join(self._folder, str(next(self._numbers)))
         return self._copies[path]
@@ -466,6 +613,9 @@ class Files:
             return self._watched(handle, path, end_change)
         if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
             raise refusal(path)
+        if "+" in mode:
+            for guard in mapping_guards:
+                guard()
         with _unguarded():
             _vouch(copy := self._copy_for(path, file, mode))
             opener = lambda _, flags: os.open(copy, flags, 0o600)  # noqa: E731
@@ -496,12 +646,59 @@ class Files:
         return handle
 
     def open_database(self, original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
-        """SQLite notices if the kernel gives it a copy, and will not write. So it is told."""
-        path = self._resolved(database, follow=True) if _vouchers else None
-        if path and os.path.isfile(path) and not self._may_write(path):
+        """SQLite notices if the kernel gives it a copy, and will not write. So it is told. Outside
+        `skerry explain` a real job may keep the connection, which must then have the real file."""
+        path = self._resolved(database, follow=True) if _vouchers or self.explains else None
+        if not (path and os.path.isfile(path) and not self._may_write(path)):
+            return original(database, *args, **kwargs)
+        if _vouchers:
             with _unguarded(), contextlib.suppress(PlanError):  # A large one can only be read.
                 _vouch(database := self._copy_for(path, database, "a"))
-        return original(database, *args, **kwargs)
+        connection = original(database, *args, **kwargs)
+        if not _vouchers:
+            self._guard_database(connection)
+        return connection
+
+    def map(self, original: Function, *args: Any, **kwargs: Any) -> Any:
+        """For `mmap.mmap`."""
+        names = "fileno", "length", "flags", "prot", "access", "offset"
+        call = dict(zip(names, args, strict=False)) | kwargs
+        with _unguarded():
+            mapping = original(*args, **kwargs)
+            is_shared = not call.get("flags", 0) & mmap.MAP_PRIVATE
+            is_shared = is_shared and call.get("access") != mmap.ACCESS_COPY
+            path = self._spared_through(call["fileno"])
+            if not (path and is_shared and not memoryview(mapping).readonly):
+                return mapping
+            check = functools.partial(self._check_pretends, path, _KEPT)
+            return look_handles.CopyMapping(mapping, call["fileno"], call.get("offset", 0), check)
+
+    def audit_mapping(self, descriptor: int, length: int, access: int, offset: int) -> None:
+        """The class may have been imported by name, and so be the bare one."""
+        is_writable = access in (mmap.ACCESS_DEFAULT, mmap.ACCESS_WRITE)
+        if is_writable and (path := self._spared_through(descriptor)):
+            raise refusal(path)
+
+    def _spared_through(self, descriptor: int) -> str | None:
+        """The old file, if this descriptor can write to a private copy of one."""
+        copy = look_handles.written_through(descriptor) if self._folder else None
+        return self._spared_by(copy) if copy else None
+
+    def lend_text_files(self, is_looking: Callable[[], object]) -> None:
+        """Private copies of text stay open as this record ends, but only for other looks."""
+
+        def write(original: Function, path: str, data: Any) -> Any:
+            if not is_looking():
+                raise PlanError(_KEPT.format(path))
+            return original(data)
+
+        for handle, path in list(self._handles.items()):
+            if path in self._copies and type(handle) is io.TextIOWrapper and not handle.closed:
+                handle.reconfigure(write_through=True)
+                buffer: Any = handle.buffer
+                buffer.write = functools.partial(write, buffer.write, path)
+                self._guarded.add(handle.fileno())
+                del self._handles[handle]
 
     def _copy_for(self, path: str, file: Any, mode: str) -> str:
         exists = self._exists(path)
@@ -533,6 +730,9 @@ class Files:
                 # Otherwise another may have written to it, or replaced it, while it was open.
                 if _stamp(path) == (status.st_ino, written, status.st_mtime_ns):
                     end_change()
+                if type(own) is io.TextIOWrapper and self._temporary.isdisjoint(_upwards(path)):
+                    (self._notes.add if self._follows_a_plan() else self._notes.discard)(path)
+                    self._tell_sweeper(path)
 
         handle.close = close
         if not isinstance(handle, _Appender):  # which may go on after the block
@@ -615,9 +815,11 @@ class Files:
             is_true = (was := old + path[len(new) :]) in self._true and not self.has_pretended
             (self._true.add if is_true else self._true.discard)(path)
             (self._late.add if was in self._late else self._late.discard)(path)
+            (self._notes.add if was in self._notes else self._notes.discard)(path)
             (self.unwanted.add if was in self.unwanted else self.unwanted.discard)(path)
         self._move_imagined(old, new)
         self.made.update(stamps)
+        self._tell_sweeper(*stamps)
 
     def _rename_in_pretence(self, old: str, new: str, moves: bool, src: Any, dst: Any) -> None:
         if not self._exists(old) or (self._exists(new) and not moves):
@@ -819,6 +1021,8 @@ def listen(here: _Here) -> None:
     def hook(event: str, arguments: Sequence[Any]) -> None:
         if event == "shutil.rmtree" and not _is_ours.get() and (files := here()):
             files.make_folders(_resolved(arguments[0]) or "")
+        elif event == "mmap.__new__" and not _is_ours.get() and (files := here()):
+            files.audit_mapping(*arguments)
         elif event in _EVENTS and (event != "open" or arguments[2] & WRITING):
             files = None if _is_ours.get() else here()
             if files:
@@ -866,7 +1070,8 @@ def _caller(frame: Any = None) -> _Caller:
             return _CALLERS[package]
         if frame.f_code.co_qualname == "_wrap.<locals>.wrapped":
             continue
-        if module != __name__ and (package not in sys.stdlib_module_names or module == "__main__"):
+        is_guard = module in (__name__, look_handles.__name__)
+        if not is_guard and (package not in sys.stdlib_module_names or module == "__main__"):
             if frame.f_code.co_qualname == "memmap.__new__":
                 return "memmap"
             return "exempt" if package == "skerry" and not module.startswith(_RUN_JOBS) else "job"
@@ -889,20 +1094,13 @@ def users_frame() -> FrameType | None:
 
 
 def _being_written() -> set[str]:
-    """The files that this process has open for writing, however it has opened them."""
-    paths = set()
-    for name in os.listdir("/proc/self/fd"):
-        with contextlib.suppress(OSError):
-            if os.lstat(link := f"/proc/self/fd/{name}").st_mode & stat.S_IWUSR:
-                paths.add(os.readlink(link))
-    return paths
+    return set(look_handles.being_written().values())
 
 
-def _go_on_in(path: str, handle: Any) -> None:
+def _go_on_in(path: str, descriptor: int) -> None:
     """What is printed after the look is added to the real file, as a log's lines are."""
-    with contextlib.suppress(OSError, ValueError), open(path, "ab") as real:
-        handle.flush()
-        os.dup2(real.fileno(), handle.fileno(), os.get_inheritable(handle.fileno()))
+    with contextlib.suppress(OSError), open(path, "ab") as real:
+        os.dup2(real.fileno(), descriptor, os.get_inheritable(descriptor))
 
 
 def _close_hdf5_parts(folder: str) -> None:

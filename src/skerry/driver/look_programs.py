@@ -11,6 +11,7 @@ A filter cannot be lifted, so the thread that began a look has none. The excepti
 import contextlib
 import errno
 import functools
+import io
 import multiprocessing.util
 import os
 import pickle
@@ -44,6 +45,22 @@ from skerry.driver.look_programs import judge_apart
 if not os.fork():
     os.setsid()
     judge_apart(*arguments)
+"""
+# It waits for its look's end or its process's, and loads the library only if that came first.
+_SWEEPER = """
+import os, select, sys
+library, (process, dismissal, journal) = sys.argv[1], map(int, sys.argv[2:])
+if not os.fork():
+    os.setsid()
+    poller = select.poll()
+    poller.register(process, select.POLLIN)
+    poller.register(dismissal, select.POLLIN)
+    poller.poll()
+    if os.fstat(journal).st_size:
+        os.environ.pop("SKERRY_LOOKING", None)
+        sys.path.insert(0, library)
+        from skerry.driver.look_programs import sweep
+        sweep(journal)
 """
 # These hand work or files to another machine, where nothing knows of the look.
 _CLIENTS = {
@@ -136,6 +153,81 @@ class Launcher:
             _start_judge(self._files.for_later(), lambda: listener)
         finally:
             os.close(listener)
+
+
+class Sweeper:
+    """A small process that ends a look's record in its stead, if the look's process is killed. It
+    is told of each change through a journal in memory, so the look never waits for it."""
+
+    def __init__(self) -> None:
+        self._pid, self._lock, self._is_tried = os.getpid(), threading.RLock(), False
+        self._journal: io.FileIO | None = None
+        self._dismissal = -1
+
+    @property
+    def is_running(self) -> bool:
+        return self._journal is not None
+
+    def start(self) -> bool:
+        """Whether this call has started it. A look goes on without one if none can be had."""
+        if os.getpid() != self._pid:
+            return False
+        with self._lock:
+            if self._is_tried:
+                return False
+            self._is_tried = True
+        if self._pid not in _unconfined:
+            self._spawn()
+        else:  # The judge would refuse it once `skerry explain` had gone.
+            has_run = threading.Event()
+            _unconfined[self._pid].put(
+                threading.Thread(None, lambda: self._spawn(has_run.set), "skerry-look", daemon=True)
+            )
+            has_run.wait()
+        return self.is_running
+
+    def _spawn(self, then: Callable[[], None] = lambda: None) -> None:
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError, AttributeError):
+            stack.callback(then)
+            stack.callback(os.close, process := os.pidfd_open(self._pid))
+            stack.callback(os.close, dismissal := os.eventfd(0))
+            stack.callback(os.close, journal := os.memfd_create("skerry-look"))
+            library, given = str(Path(__file__).parents[2]), (process, dismissal, journal)
+            subprocess.run(
+                [sys.executable, "-I", "-S", "-c", _SWEEPER, library, *map(str, given)],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                pass_fds=given,
+                cwd="/",
+                env={k: x for k, x in os.environ.items() if not k.startswith("SKERRY_")},
+            )
+            self._dismissal, self._journal = os.dup(dismissal), io.FileIO(os.dup(journal), "w")
+
+    def tell(self, change: object) -> None:
+        if os.getpid() == self._pid:
+            with self._lock, contextlib.suppress(OSError):
+                if self._journal:
+                    self._journal.write(pickle.dumps(change))
+
+    def dismiss(self) -> None:
+        if os.getpid() != self._pid:
+            return
+        with self._lock, contextlib.suppress(OSError):
+            journal, self._journal, self._is_tried = self._journal, None, True
+            if journal:
+                with journal:
+                    journal.truncate(0)
+                os.eventfd_write(self._dismissal, 1)
+                os.close(self._dismissal)
+
+
+def sweep(journal: int) -> None:
+    files = Files(False)
+    with open(journal, "rb") as changes, contextlib.suppress(EOFError, pickle.UnpicklingError):
+        changes.seek(0)
+        while True:
+            files.replay(pickle.load(changes))
+    files.end(keeps_all=False)
 
 
 def _start(thread: threading.Thread) -> None:

@@ -19,7 +19,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextvars import ContextVar, copy_context
 from importlib import import_module
 from importlib.machinery import SourceFileLoader
@@ -30,7 +30,7 @@ from typing import TYPE_CHECKING, Any, Literal
 from skerry import linux
 from skerry.driver import look_files, look_remote
 from skerry.driver.graph import next_serial
-from skerry.driver.look_programs import Launcher
+from skerry.driver.look_programs import Launcher, Sweeper
 from skerry.errors import PlanError
 
 if TYPE_CHECKING:
@@ -85,6 +85,7 @@ class Look:
         self.is_inherited = False  # from a parent process, in which it may still be open
         self.began = next_serial()
         self._ended = mmap.mmap(-1, 1)  # which forked processes share
+        self.has_ended_here = False  # A forked process keeps this as it was at the fork.
         self._pid = os.getpid()
 
     @property
@@ -103,7 +104,7 @@ class Look:
     def end(self) -> None:
         if os.getpid() != self._pid:  # A forked process leaves the block only for itself.
             self._ended = mmap.mmap(-1, 1)
-        self._ended[0] = 1
+        self._ended[0], self.has_ended_here = 1, True
 
 
 def _identity(pid: object) -> str | None:
@@ -176,6 +177,8 @@ def enter(mesh: "Mesh") -> None:
     look = explanation()
     if mesh.dry_run:
         look = Look("block", mesh, here())
+        if look.owns_files:
+            look.files.sweeper = Sweeper()
         try:
             _begin(look)
         except BaseException:  # such as Ctrl-C
@@ -205,8 +208,15 @@ def explaining(kind: Kind, keeps_files: bool = False) -> Iterator[Look]:
         os.environ[_EXPLAINER] = _identity(os.getpid()) or ""
     try:
         _begin(look)
+        if look.owns_files and not keeps_files:
+            look.files.sweeper = Sweeper()
+            look.files.guard_open_files()
         with _within(look):
             yield look
+    except Exception as error:
+        if look.files.has_databases and "readonly database" in f"{error} {error.__cause__}":
+            error.add_note("sk.explain may only read an old database. Try `skerry explain`")
+        raise
     finally:
         _finish(look, keeps_files)
 
@@ -232,7 +242,8 @@ def check_write(program: "Program") -> None:
             )
         return
     check_is_open(look)
-    look.files.has_pretended, look.files.is_measured = True, False
+    look.files.begin_pretending()
+    look.files.is_measured = False
     if program.session is not None:
         raise _refusal(look, "write")
 
@@ -298,8 +309,6 @@ def _begin(look: Look) -> None:
             if module.partition(".")[0] in sys.stdlib_module_names:
                 __import__(module)
         _guard_files_and_programs()
-        _wrap(sys.modules["multiprocessing.pool"].Pool, "__init__", _making_pool)
-        _wrap(ThreadPoolExecutor, "__init__", _making_pool)
         _wrap(import_module("multiprocessing.popen_forkserver").Popen, "__init__", _from_server)
 
 
@@ -309,6 +318,7 @@ def _guard_files_and_programs() -> None:
         sys.meta_path.insert(0, _Latecomers)
     for module, name, methods in _POOLS if _open else ():
         if pool := getattr(sys.modules.get(module), name, None):
+            _wrap(pool, "__init__", _making_pool)
             for method in methods.split():
                 _wrap(pool, method, _submit)
     if openers := getattr(sys.modules.get("numpy.lib._datasource"), "_FileOpeners", None):
@@ -345,6 +355,15 @@ def _guard_files_and_programs() -> None:
         _wrap(os, name, _spawning)
     for name in ("spawnv", "spawnve", "spawnvp", "spawnvpe"):
         _wrap(os, name, _watching)
+
+
+def _guard_mappings() -> None:
+    """The class needs a stand-in, which is put in only once there is a private copy to map."""
+    with _lock:
+        if _originals and (mmap, "mmap") not in _originals:
+            _originals[mmap, "mmap"] = mmap.mmap
+            vars(mmap)["mmap"] = look_files.Wrapper(mmap, "mmap", look_files.Files.map, _files_here)
+            _wrap_imported([mmap.mmap])
 
 
 def _can_be_changed(kind: object) -> bool:
@@ -424,12 +443,17 @@ def _finish(look: Look, keeps_files: bool = False) -> None:
             _open.remove(look)
         _tell_children()
         _unwrap_if_idle()
-    if look.owns_files:
+    if not look.owns_files:
+        return
+    try:
         look.launcher.end()
         look.files.pretends = False
         if look.kind == "script":  # Nothing will remember them.
             look.files.has_input = False
         look.files.end(keeps_files)
+    finally:  # Even after Ctrl-C, or it would sweep once a real job had been there.
+        if look.files.sweeper:
+            look.files.sweeper.dismiss()
 
 
 def _unwrap_if_idle() -> None:
@@ -599,13 +623,56 @@ def _drawn_within(look: Look, items: Iterator[Any]) -> Iterator[Any]:
 
 
 def _making_pool(original: Callable[..., None], pool: Any, /, *args: Any, **kwargs: Any) -> None:
-    """The initialiser of a pool of threads is within the look, for as long as that is open."""
-    if (look := here()) and _is_of_threads(pool):
+    """A pool's initialiser is within the look, in each worker that starts while that is open."""
+    if (look := here()) and (_is_of_threads(pool) or look.kind != "script"):
         call = inspect.signature(original).bind(pool, *args, **kwargs)
         if callable(given := call.arguments.get("initializer")):
-            call.arguments["initializer"] = functools.partial(_initialise, look, given)
+            if _is_of_threads(pool):
+                call.arguments["initializer"] = functools.partial(_initialise, look, given)
+            else:
+                call.arguments["initializer"] = _ProcessInitialiser(look, given, pool)
             args, kwargs = call.args[1:], call.kwargs
     _starting_workers(original, pool, *args, **kwargs)
+
+
+class _ProcessInitialiser:
+    """A worker gets it by a fork or a pickle, and so learns whether the look was open just then."""
+
+    def __init__(self, look: Look, initialiser: Callable[..., Any], pool: Any) -> None:
+        self._look, self._initialiser = look, initialiser
+        self._pool = None if hasattr(pool, "submit") else weakref.ref(pool)
+
+    def _chosen(self) -> Callable[..., Any]:
+        if self._look.has_ended_here:
+            return self._initialiser
+        queues = (pool._inqueue, pool._outqueue) if (pool := self._pool and self._pool()) else None
+        return functools.partial(_initialise_process, guards, queues, self._initialiser)
+
+    def __call__(self, *args: Any) -> Any:
+        return self._chosen()(*args)
+
+    def __reduce__(self) -> Any:
+        return functools.partial, (self._chosen(),)
+
+
+def _initialise_process(
+    parents: _Guards, queues: Any, initialiser: Callable[..., Any], /, *args: Any
+) -> None:
+    """What it sets up may go on to serve real tasks. So it has the rules of a block, which leave it
+    real meshes, new files and logs. `queues` are those of a pool of `multiprocessing`."""
+    _guard(parents)
+    try:
+        with explaining("block", keeps_files=True) as look:
+            _guarded(initialiser)(*args)
+            look.files.lend_text_files(lambda: (other := here()) and other.is_open)
+    except PlanError as refusal:
+        if not queues:
+            raise
+        # Such a pool would start new workers for ever, so this one stays and fails each task.
+        tasks, results = queues
+        while task := tasks.get():
+            results.put((*task[:2], (False, refusal)))
+        sys.exit()
 
 
 def _initialise(look: Look, initialiser: Callable[..., Any], /, *args: Any) -> Any:
@@ -683,6 +750,7 @@ def _finish_blocks() -> None:
 # Python calls the last first, and the private copies must not have been removed by then.
 weakref.finalize(Look, int)
 atexit.register(_finish_blocks)
+look_files.mapping_guards.append(_guard_mappings)
 os.register_at_fork(after_in_child=_after_fork)
 if _of_process:
     _guard_files_and_programs()

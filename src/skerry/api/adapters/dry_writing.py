@@ -62,7 +62,7 @@ def _arrays_of(data: Any) -> list[Any]:
 def _begin_pretending(look: looks.Look, arrays: list[Any], place: Any) -> None:
     """NumPy's data may be the job's template, but in a block also a table of the sizes tried."""
     looks.check_is_open(look)
-    look.files.has_pretended = True
+    look.files.begin_pretending()
     if not arrays:
         look.files.warn(place)
 
@@ -122,7 +122,7 @@ def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any])
             return original(**call)
     _begin_pretending(look, arrays, place)
     if arrays and path in look.files.made and not are_read_from(arrays, f"{path}/"):
-        look.files.unwanted.add(path)  # It was the job's template.
+        look.files.note_template(path)  # It was the job's template.
     look.files.written[root], store.check = store, functools.partial(_check_is_planned, look)
     store.lacks_values |= bool(arrays)
     if call["mode"] == "w":
@@ -157,7 +157,7 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
     look.files.restore(real)
     look.files.imagine(real)
     if arrays and real in look.files.made and not are_read_from(arrays, f"{real}/"):
-        look.files.unwanted.add(real)
+        look.files.note_template(real)
 
     def check() -> None:
         """A delayed write may be asked for after the look, when it must not pretend."""

@@ -139,7 +139,6 @@ class _Run:
             self.look.files.check_zeros()
         self.reads += 1
         self.look.made_up[:] = [True]
-        self.look.files.has_pretended = True
         if "xarray" not in sys.modules:
             return
         for frame, _ in traceback.walk_stack(sys._getframe()):

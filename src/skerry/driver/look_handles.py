@@ -1,0 +1,154 @@
+"""What a look does about files that are open as it begins or ends.
+
+`look_files` judges a file as it is opened. That misses one that was opened before the look, and
+whatever the job makes from a private copy's handle and keeps for later.
+"""
+
+import contextlib
+import fcntl
+import functools
+import gc
+import io
+import mmap
+import os
+import stat
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any, Self
+
+
+def being_written() -> dict[int, str]:
+    """The files that this process has open for writing, by descriptor, however it opened them."""
+    descriptors = map(int, os.listdir("/proc/self/fd"))
+    return {x: path for x in descriptors if (path := written_through(x))}
+
+
+def written_through(descriptor: int) -> str | None:
+    with contextlib.suppress(OSError):
+        if os.lstat(link := f"/proc/self/fd/{descriptor}").st_mode & stat.S_IWUSR:
+            return os.readlink(link)
+    return None
+
+
+def is_updated_in_place(descriptor: int) -> bool:
+    """As a mapping or a C library's file of data is. A log is write-only, and a lock is empty."""
+    with contextlib.suppress(OSError):
+        flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+        return (
+            flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR and os.fstat(descriptor).st_size > 0
+        )
+    return False
+
+
+def make_read_only(descriptor: int) -> None:
+    """A later write raises. Closing it would hand its number to the next file to be opened."""
+    with contextlib.suppress(OSError), io.FileIO(f"/proc/self/fd/{descriptor}") as reader:
+        reader.seek(os.lseek(descriptor, 0, os.SEEK_CUR))
+        os.dup2(reader.fileno(), descriptor, os.get_inheritable(descriptor))
+
+
+def _instances_of(kind: type) -> list[Any]:
+    """It asks nothing of the objects themselves, since a proxy would run code to answer."""
+    kinds, unseen = set[int](), [kind]
+    while unseen:
+        kinds.add(id(subclass := unseen.pop()))
+        unseen += type.__subclasses__(subclass)
+    return [x for x in gc.get_objects() if id(type(x)) in kinds]
+
+
+def file_objects(paths: dict[int, str]) -> dict[Any, int]:
+    """Python's files on these descriptors, but for the raw ones that lie beneath a buffer."""
+    descriptors = {}
+    for file in _instances_of(io.IOBase.__base__):  # type: ignore[arg-type]
+        with contextlib.suppress(Exception):
+            # A spooled file would go to disk if it were asked for its descriptor.
+            if type(file).__module__ != "tempfile" and file.fileno() in paths:
+                descriptors[file] = file.fileno()
+    for file in list(descriptors):
+        if type(file) in (io.BufferedWriter, io.BufferedRandom):
+            descriptors.pop(file.raw, None)
+    return descriptors
+
+
+@contextlib.contextmanager
+def asking_first(file: Any, method: str, may_call: Callable[[], bool]) -> Iterator[None]:
+    """For the time, a call that is not allowed only seems to be made, unless `may_call` raises."""
+    original, previous = getattr(file, method), vars(file).get(method)
+
+    def ask(*args: Any, **kwargs: Any) -> Any:
+        return original(*args, **kwargs) if may_call() else len(args[0])
+
+    vars(file)[method] = ask
+    try:
+        yield
+    finally:
+        if vars(file).get(method) is ask:
+            del vars(file)[method]
+            vars(file).update({method: previous} if previous else {})
+
+
+@contextlib.contextmanager
+def writing_through(text: io.TextIOWrapper) -> Iterator[None]:
+    """A writer such as `csv`'s has kept the file's own method, and so is met at the buffer."""
+    was_so = text.write_through
+    text.reconfigure(write_through=True)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(OSError, ValueError):  # It has been closed.
+            text.reconfigure(write_through=was_so)
+
+
+def databases() -> dict[Any, str]:
+    """The SQLite connections that this thread may use, with their files."""
+    paths = {}
+    if sqlite := sys.modules.get("sqlite3"):
+        for connection in _instances_of(sqlite.Connection):
+            with contextlib.suppress(sqlite.Error):
+                paths[connection] = os.fsdecode(_pragma(connection, "database_list")[2])
+    return paths
+
+
+def _pragma(connection: Any, text: str) -> Any:
+    """A cursor that is made in this way gives plain rows, whatever the connection's factory."""
+    return sys.modules["sqlite3"].Cursor(connection).execute(f"PRAGMA {text}").fetchone()
+
+
+@contextlib.contextmanager
+def only_querying(connection: Any) -> Iterator[None]:
+    (was_so,) = _pragma(connection, "query_only")
+    _pragma(connection, "query_only = 1")
+    try:
+        yield
+    finally:
+        with contextlib.suppress(sys.modules["sqlite3"].Error):  # It has been closed.
+            _pragma(connection, f"query_only = {was_so}")
+
+
+class CopyMapping(mmap.mmap):
+    """A mapping of a private copy. An array that is made from it could outlast the look, so it is
+    read-only. Its own methods write through a second mapping, for as long as `check` lets them."""
+
+    _writable: mmap.mmap
+    _check: Callable[[], None]
+
+    def __new__(
+        cls, writable: mmap.mmap, descriptor: int, offset: int, check: Callable[[], None]
+    ) -> Self:
+        self = super().__new__(
+            cls, descriptor, len(writable), access=mmap.ACCESS_READ, offset=offset
+        )
+        self._writable, self._check = writable, check
+        return self
+
+    def _change(self, method: str, /, *args: Any) -> Any:
+        self._check()
+        self._writable.seek(self.tell())
+        outcome = getattr(self._writable, method)(*args)
+        self.seek(self._writable.tell())
+        return outcome
+
+    __setitem__: Any = functools.partialmethod(_change, "__setitem__")
+    move: Any = functools.partialmethod(_change, "move")
+    write: Any = functools.partialmethod(_change, "write")
+    write_byte: Any = functools.partialmethod(_change, "write_byte")

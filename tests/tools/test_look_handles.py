@@ -1,0 +1,336 @@
+"""What is open as a look begins, what it leaves open, and what it leaves if it is killed."""
+
+import contextlib
+import csv
+import gzip
+import logging
+import mmap
+import multiprocessing
+import os
+import sqlite3
+import subprocess
+import sys
+import textwrap
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from mmap import mmap as imported_by_name
+from pathlib import Path
+
+import numpy as np
+import pytest
+from joblib.externals import loky
+
+import skerry as sk
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*fork")
+OLD = Path("old.txt")
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    (work := tmp_path / "work").mkdir()
+    monkeypatch.chdir(work)
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    OLD.write_text("old")
+
+
+def total():
+    return float(sk.ones(4).sum())
+
+
+def planned():
+    sk.to_zarr(sk.ones(4), "planned.zarr")
+
+
+def explained(job):
+    return sk.explain(job, past_reads=True, show=False)
+
+
+def in_a_block(job):
+    with sk.Mesh(2, dry_run=True):
+        job()
+
+
+# Files that were open before an explanation
+
+
+@pytest.mark.parametrize("pretence", [total, planned])
+def test_lines_for_a_table_that_was_open_are_left_out(mesh, caplog, pretence):
+    def job():
+        table.write(f" {pretence()}")
+        rows.writerow([1998])
+
+    with open(OLD, "a") as table:
+        table.write(" before")
+        rows = csv.writer(table)
+        assert not explained(job).stopped
+        table.write(" after")
+        assert not table.write_through and "write" not in vars(table)
+    assert OLD.read_text() == "old before after" and "old.txt was left as it is" in caplog.text
+
+
+OTHER_WRITERS = {
+    "bytes": ("ab", lambda file: lambda: file.write(b"%f" % total())),
+    "in place": ("r+", lambda file: lambda: file.write(str(total()))),
+    "truncate": ("a", lambda file: lambda: file.truncate(int(total()))),
+    "save": ("r+b", lambda file: lambda: np.save(file, total())),
+    "tofile": ("r+b", lambda file: lambda: np.array([total()]).tofile(file)),
+    "added by tofile": ("ab", lambda file: lambda: np.array([total()]).tofile(file)),
+}
+
+
+@pytest.mark.parametrize("writer", OTHER_WRITERS)
+def test_other_writes_to_it_are_refused(mesh, writer):
+    mode, job_for = OTHER_WRITERS[writer]
+    with open(OLD, mode) as file:
+        assert "would really change" in str(explained(job_for(file)))
+    assert OLD.read_text() == "old"
+
+
+def test_a_compressor_keeps_no_zeros_for_later(mesh):
+    with gzip.open("totals.gz", "wt") as table:
+        explained(lambda: print(total(), file=table))
+        table.write("real")
+    assert gzip.decompress(Path("totals.gz").read_bytes()) == b"real"
+
+
+def test_but_a_log_and_a_real_thread_go_on_writing_to_it(mesh):
+    has_zeros = threading.Event()
+    with open(OLD, "a") as file, ThreadPoolExecutor(1) as pool:
+        real = pool.submit(lambda: has_zeros.wait(60) and file.write(" real"))
+
+        def job():
+            file.write(str(total()))
+            has_zeros.set()
+            real.result()
+            logging.StreamHandler(file).emit(logging.makeLogRecord({"msg": " logged"}))
+
+        explained(job)
+    assert OLD.read_text() == "old real logged\n"
+
+
+def test_zeros_are_refused_while_a_file_of_any_name_is_mapped_for_writing(mesh):
+    totals = np.memmap(OLD)
+    assert "old.txt is open for writing" in str(explained(lambda: totals.fill(total())))
+    assert OLD.read_text() == "old"
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_database_is_read_but_gets_no_zeros(mesh, is_open):
+    connections, rows = [sqlite3.connect("old.db", isolation_level=None)], []
+    connections[0].executescript("CREATE TABLE totals (total); INSERT INTO totals VALUES (4)")
+
+    def job():
+        zero = total()
+        if not is_open:
+            connections.append(sqlite3.connect("old.db", isolation_level=None))
+        rows.extend(connections[-1].execute("SELECT * FROM totals"))
+        connections[-1].execute("UPDATE totals SET total = ?", [zero])
+
+    with pytest.raises(sqlite3.OperationalError, match="may only read an old database"):
+        explained(job)
+    connections[-1].execute("INSERT INTO totals VALUES (5)")
+    assert rows + list(connections[0].execute("SELECT * FROM totals")) == [(4,), (4,), (5,)]
+    for connection in connections:
+        connection.close()
+
+
+# What is made from a private copy's handle
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("kind", [lambda: mmap.mmap, lambda: imported_by_name])
+def test_a_mapping_of_a_private_copy_is_written_only_during_the_look(mesh, look, kind):
+    kept = []
+
+    def job():
+        with open(OLD, "r+b") as file:
+            kept.append(mapping := kind()(file.fileno(), 0))
+        mapping.write(b"b")
+        mapping[2:] = b"a"
+        assert isinstance(mapping, mmap.mmap) and mapping.read() == b"la"
+        assert OLD.read_text() == "bla"
+
+    look(job)
+    with pytest.raises(sk.PlanError, match="nothing was written"):
+        kept[0][:] = b"new"
+    with pytest.raises(ValueError, match="read-only"):
+        np.ndarray(3, "u1", kept[0])[0] = 1
+    assert OLD.read_text() == "old" and mmap.mmap is imported_by_name is type(kept[0]).__base__
+
+
+def test_a_class_of_mappings_that_a_package_has_kept_is_refused():
+    kinds = [mmap.mmap]
+    with sk.Mesh(2, dry_run=True), open(OLD, "r+b") as file:
+        assert kinds[0](file.fileno(), 0, access=mmap.ACCESS_READ)[:] == b"old"
+        with pytest.raises(sk.PlanError, match="would really change"):
+            kinds[0](file.fileno(), 0)
+
+
+def test_a_duplicate_descriptor_swallows_no_later_write():
+    with sk.Mesh(2, dry_run=True), open(OLD, "w") as file:
+        descriptor = os.dup(file.fileno())
+    with pytest.raises(OSError, match="Bad file descriptor"):
+        os.write(descriptor, b"new")
+    os.close(descriptor)
+
+
+def test_but_standard_output_goes_on_in_the_real_file():
+    script = """if True:
+        import os, skerry as sk
+        with sk.Mesh(2, dry_run=True), open("old.txt", "w") as log:
+            os.dup2(log.fileno(), 1)
+        print("er")
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert OLD.read_text() == "older\n"
+
+
+# A block's new notes
+
+
+def replaced_atomically():
+    planned()
+    Path("draft").write_text("1998")
+    os.replace("draft", "progress.txt")
+
+
+def opened_first():
+    with open("progress.txt", "w") as progress:
+        planned()
+        progress.write("1998")
+
+
+@pytest.mark.parametrize("job", [replaced_atomically, opened_first])
+def test_a_blocks_new_note_is_set_aside_and_not_lost(tmp_path, caplog, job):
+    in_a_block(job)
+    (aside,) = tmp_path.glob("skerry-dry-run-*/progress.txt")
+    assert os.listdir() == ["old.txt"] and aside.read_text() == "1998"
+    assert f"was moved to {aside}" in caplog.text
+
+
+def test_but_its_input_its_report_and_a_real_meshs_result_stay():
+    with sk.Mesh(2, dry_run=True):
+        planned()
+        with sk.Mesh(1):
+            Path("result.txt").write_text(str(total()))
+    with sk.Mesh(2, dry_run=True) as mesh:
+        Path("input.txt").write_text("1998")
+        planned()
+        np.save("download.npy", np.ones(4))
+        with open("report.txt", "w") as report:
+            print(mesh.stats(), file=report)
+    assert set(os.listdir()) == {"old.txt", "input.txt", "download.npy", "report.txt", "result.txt"}
+
+
+# The initialiser of a pool of processes
+
+_logs = {}
+
+
+def set_up(folder):
+    os.chdir(folder)
+    os.remove("stale.txt")
+    _logs.update(anew=open(OLD, "w"), added=open("log.txt", "a"))  # noqa: SIM115
+
+
+def log(name, line):
+    print(line, file=_logs[name], flush=True)
+
+
+def open_a_descriptor():
+    os.open(OLD, os.O_WRONLY | os.O_TRUNC)
+
+
+@contextlib.contextmanager
+def pool_of(kind, method, *initialiser):
+    """It gives a function that runs one task."""
+    context = multiprocessing.get_context(method)
+    if kind == "multiprocessing":
+        with context.Pool(1, *initialiser) as pool:
+            yield lambda task, *args: pool.apply_async(task, args).get(60)
+    else:
+        options = dict(zip(("initializer", "initargs"), initialiser, strict=False))
+        if kind == "loky":
+            pool = loky.ProcessPoolExecutor(1, **options)
+        else:
+            pool = ProcessPoolExecutor(1, context, **options)
+        with pool:
+            yield lambda task, *args: pool.submit(task, *args).result(60)
+
+
+POOLS = [(x, y) for x in ("multiprocessing", "futures") for y in ("fork", "spawn")]
+
+
+@pytest.mark.parametrize(("kind", "method"), [*POOLS, ("loky", None)])
+def test_an_initialiser_pretends_and_its_pool_goes_on_to_real_tasks(mesh, kind, method):
+    for name in "stale.txt", "log.txt":
+        Path(name).write_text("old")
+    runs = []
+
+    def job():
+        runs.append(stack.enter_context(pool_of(kind, method, set_up, [os.getcwd()])))
+        runs[0](log, "anew", "planned")
+
+    with contextlib.ExitStack() as stack:
+        assert not explained(job).stopped
+        runs[0](log, "added", "er")
+        with pytest.raises(sk.PlanError, match="nothing was written"):
+            runs[0](log, "anew", "real")
+    texts = [Path(name).read_text() for name in (OLD, "stale.txt", "log.txt")]
+    assert texts == ["old", "old", "older\n"]
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_it_is_real_in_a_worker_that_starts_after_the_look(method):
+    with contextlib.ExitStack() as stack:
+        with sk.Mesh(2, dry_run=True):
+            run = stack.enter_context(pool_of("futures", method, os.remove, [OLD]))
+        run(int)
+    assert not OLD.exists()
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_refusal_in_it_fails_each_task_and_hangs_none(method):
+    with contextlib.ExitStack() as stack:
+        with sk.Mesh(2, dry_run=True):
+            run = stack.enter_context(pool_of("multiprocessing", method, open_a_descriptor))
+        for _ in range(2):
+            with pytest.raises(sk.PlanError, match="would really change"):
+                run(int)
+    assert OLD.read_text() == "old"
+
+
+# A look that is killed
+
+KILLED_JOB = """
+    import os, pathlib, skerry as sk
+    def job():
+        sk.to_zarr(sk.ones(4), "1998.zarr")
+        pathlib.Path("1998.done").touch()
+        pathlib.Path("draft").write_text("[1998]")
+        os.rename("draft", "progress.json")
+        pathlib.Path("shared.txt").write_text("imagined")
+        print("ready", flush=True, file=__import__("sys").__stdout__)
+        input()
+"""
+LOOKS = {
+    "block": ([], "with sk.Mesh(2, dry_run=True): job()"),
+    "function": ([], "with sk.Mesh(2, dry_run=True): sk.explain(job)"),
+    "command": (["-m", "skerry", "explain", "--mesh", "2"], "job()"),
+}
+
+
+@pytest.mark.parametrize("look", LOOKS)
+def test_a_look_that_is_killed_leaves_only_what_another_has_written(tmp_path, look):
+    words, last_line = LOOKS[look]
+    (script := tmp_path / "job.py").write_text(textwrap.dedent(KILLED_JOB) + last_line)
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([sys.executable, *words, script], **pipes) as job:
+        assert job.stdout.readline() == b"ready\n"
+        Path("shared.txt").write_text("real")
+        job.kill()
+        job.wait()
+        job.communicate(timeout=60)  # The sweeper has its standard error.
+    assert sorted(os.listdir()) == ["old.txt", "shared.txt"]
