@@ -17,6 +17,10 @@ from mmap import mmap as imported_by_name
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
+import pyarrow.csv
+import pyarrow.orc
+import pyarrow.parquet
 import pytest
 from joblib.externals import loky
 
@@ -134,6 +138,55 @@ def test_a_database_is_read_but_gets_no_zeros(mesh, is_open):
     assert rows + list(connections[0].execute("SELECT * FROM totals")) == [(4,), (4,), (5,)]
     for connection in connections:
         connection.close()
+
+
+# Arrow, which opens its files in C++
+
+TABLE = pd.DataFrame({"total": [0.0]})
+ARROWS_WRITERS = {
+    "parquet": TABLE.to_parquet,
+    "feather": TABLE.to_feather,
+    "orc": lambda path: pyarrow.orc.write_table(pyarrow.table(TABLE), path),
+    "table": lambda path: pyarrow.parquet.write_table(pyarrow.table(TABLE), path),
+    "csv": lambda path: pyarrow.csv.write_csv(data=pyarrow.table(TABLE), output_file=path),
+    "stream": lambda path: pyarrow.ipc.new_file(path, pyarrow.table(TABLE).schema).close(),
+}
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("writer", ARROWS_WRITERS)
+def test_arrows_writers_spare_an_old_file_but_make_a_new_one(mesh, look, writer):
+    def job():
+        for name in "old.txt", "new", "new":
+            ARROWS_WRITERS[writer](name)
+        sizes.append(os.path.getsize("new"))
+
+    sizes = []
+    look(job)
+    assert OLD.read_bytes() == b"old" and sizes[0]
+
+
+def test_nor_does_arrow_add_to_an_old_dataset():
+    write = lambda name: TABLE.assign(year=1998).to_parquet(name, partition_cols=["year"])  # noqa: E731
+    write("old")
+    with sk.Mesh(2, dry_run=True):
+        for _ in range(2):
+            write("new")
+        with pytest.raises(sk.PlanError, match="would really change"):
+            write("old")
+    assert (len(pd.read_parquet("old")), len(pd.read_parquet("new"))) == (1, 2)
+
+
+def test_even_if_the_job_is_the_first_to_import_it():
+    script = """if True:
+        import skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            import pandas as pd
+            pd.DataFrame({"total": [0]}).to_parquet("old.txt")
+            pd.DataFrame({"total": [0]}).to_feather("old.txt")
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert OLD.read_bytes() == b"old"
 
 
 # What is made from a private copy's handle

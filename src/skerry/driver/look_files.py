@@ -613,9 +613,11 @@ class Files:
             return self._watched(handle, path, end_change)
         if caller == "memmap":  # It could not be closed, and later writes would be lost in silence.
             raise refusal(path)
-        if "+" in mode:
-            for guard in mapping_guards:
-                guard()
+        return self._open_copy(call, path, file, mode)
+
+    def _open_copy(self, call: Function, path: str, file: Any, mode: str) -> Any:
+        for guard in mapping_guards if "+" in mode else ():
+            guard()
         with _unguarded():
             _vouch(copy := self._copy_for(path, file, mode))
             opener = lambda _, flags: os.open(copy, flags, 0o600)  # noqa: E731
@@ -623,12 +625,12 @@ class Files:
         return handle
 
     def open_in_c(self, original: Function, *args: Any, **kwargs: Any) -> Any:
-        """The classes of netCDF4 and h5py raise no audit event, and are given the copy's name."""
-        names = [name for name in ("filename", "name") if name in kwargs]
+        """netCDF4, h5py and Arrow raise no audit event, and are given the copy's name."""
+        names = [name for name in ("filename", "name", "path") if name in kwargs]
         file = args[0] if args else kwargs[names[0]] if names else None
         mode = str(args[1] if len(args) > 1 else kwargs.get("mode", "r"))
         path = self._resolved(file, follow=True) if _caller() == "job" else None
-        is_read = mode in ("r", "rs")
+        is_read = mode in ("r", "rs", "rb")
         if not path or (path not in self._copies if is_read else self._may_write(path)):
             if path:
                 (self._note_read if is_read else self.begin_change)(path)
@@ -641,7 +643,7 @@ class Files:
             _vouch(copy)
             kwargs |= dict.fromkeys(names, copy)
             handle = original(*[copy][: len(args)], *args[1:], **kwargs)
-        if not (is_read and copy in self._input_copies):
+        if handle is not None and not (is_read and copy in self._input_copies):
             self._handles[handle] = path
         return handle
 
@@ -969,6 +971,29 @@ def initialise(
     files.open_in_c(opened, *args, **kwargs) if files else opened(*args, **kwargs)
 
 
+def write_by_arrow(
+    here: "_Here", name: str, original: Function, /, *args: Any, **kwargs: Any
+) -> Any:
+    """For a writer whose second parameter, called `name`, is its file or its folder."""
+    target, system = args[1] if len(args) > 1 else kwargs.get(name), kwargs.get("filesystem")
+    is_local = system is None or type(system).__name__ == "LocalFileSystem"
+    files = here() if is_local and not _is_ours.get() else None
+    if not (files and (path := _resolved(target, follow=True))):
+        return original(*args, **kwargs)
+    if os.path.isdir(path) and os.listdir(path) and files.is_spared(path):
+        raise refusal(path)
+
+    def write(file: Any, mode: str) -> Any:
+        if len(args) > 1:
+            original(args[0], file, *args[2:], **kwargs)
+        else:
+            original(*args, **kwargs | {name: file})
+        return args[0] if original.__name__ == "__init__" else None
+
+    files.open_in_c(write, target, "w")
+    return None
+
+
 def map_file(here: "_Here", original: Function, kind: type, /, *args: Any, **kwargs: Any) -> Any:
     """`np.memmap` opens for writing unless told not to. An old file gives a read-only array."""
     call = dict(zip(("filename", "dtype", "mode"), args, strict=False)) | kwargs
@@ -1005,12 +1030,23 @@ WRAPPED: list[tuple[str, str, Function]] = [
     ("IPython.core.interactiveshell", "io_open", Files.open),
     ("netCDF4", "Dataset", Files.open_in_c),
     ("h5py", "File", Files.open_in_c),
+    ("pyarrow", "OSFile", Files.open_in_c),
     *((name, "connect", Files.open_database) for name in ("sqlite3", "sqlite3.dbapi2")),
     ("os", "mkdir", Files.mkdir),
     ("os", "symlink", Files.symlink),
     *(("os", name, Files.remove) for name in ("remove", "unlink", "rmdir")),
     *(("os", name, Files.alter) for name in ("chmod", "chown", "utime")),
     *(("os", name, Files.rename) for name in ("rename", "replace", "link")),
+]
+
+# By module, class and name, each with what it calls its target.
+ARROWS_WRITERS: list[tuple[str, str | None, str, str]] = [
+    ("pyarrow.csv", None, "write_csv", "output_file"),
+    ("pyarrow.dataset", None, "write_dataset", "base_dir"),
+    ("pyarrow.feather", None, "write_feather", "dest"),
+    ("pyarrow.ipc", "RecordBatchFileWriter", "__init__", "sink"),
+    ("pyarrow.orc", "ORCWriter", "__init__", "where"),
+    ("pyarrow.parquet", "ParquetWriter", "__init__", "where"),
 ]
 
 

@@ -59,6 +59,7 @@ _IMMUTABLE = 1 << 8  # among the flags of a class
 _LATECOMERS = (
     *("joblib", "loky", "netCDF4", "h5py", "sqlite3"),
     *("zarr", "fsspec", "fsspec.asyn", "obstore", "botocore.client", "aiobotocore.client"),
+    *("pyarrow", *(module for module, *_ in look_files.ARROWS_WRITERS)),
 )
 
 
@@ -342,9 +343,10 @@ def _guard_files_and_programs() -> None:
             if guard is look_files.Files.open_in_c:
                 unaudited.append(vars(owner)[name])
     for module, kind, name, check in look_remote.CHECKED:
-        owner = getattr(sys.modules.get(module), kind, None) if kind else sys.modules.get(module)
-        if name in getattr(owner, "__dict__", ()):
-            _wrap(owner, name, functools.partial(_checking, check))
+        _wrap_if_loaded(module, kind, name, functools.partial(_checking, check))
+    for module, kind, name, target in look_files.ARROWS_WRITERS:
+        write = functools.partial(look_files.write_by_arrow, _files_here, target)
+        _wrap_if_loaded(module, kind, name, write)
     _wrap(subprocess.Popen, "__init__", _start_program)
     if (os, "system") not in _originals and os.system is not _system:
         _originals[os, "system"] = vars(_system)["__wrapped__"] = os.system
@@ -355,6 +357,12 @@ def _guard_files_and_programs() -> None:
         _wrap(os, name, _spawning)
     for name in ("spawnv", "spawnve", "spawnvp", "spawnvpe"):
         _wrap(os, name, _watching)
+
+
+def _wrap_if_loaded(module: str, kind: str | None, name: str, wrapper: Callable[..., Any]) -> None:
+    owner = getattr(sys.modules.get(module), kind, None) if kind else sys.modules.get(module)
+    if name in getattr(owner, "__dict__", ()):
+        _wrap(owner, name, wrapper)
 
 
 def _guard_mappings() -> None:
