@@ -127,34 +127,54 @@ An eighth reading mended these:
 - `skerry explain` let through the calls of a script that had made itself undumpable. They all fail with `EROFS`.
 - A block within an explanation kept its function's frame, and so all its arrays, until the explanation ended. They were then counted as results: 70.5 TiB read, for 35.3.
 
-Still open:
+A ninth reading took up the cases that were left:
 
-- **C libraries in `sk.explain` and in a block.** A filter cannot be lifted, and would leave the user's process for ever without `sudo` and dependent on a judge.
+- **A table that was open before an explanation** got its zeros. Python's file objects on such descriptors are now found through the collector, and each write is judged
+  (`driver/look_handles.py`). Once something has been pretended, the job's lines of text are left out and its other writes refused, while real threads and `logging` go on.
+  The guards go on as the explanation begins, since `file.write(total())` looks its method up before any zero is made. A mapping, or a file that netCDF4 or h5py has open, cannot be judged, so
+  `past_reads` is refused while there is one, whatever its file's name. An old SQLite database is `query_only` for the time.
+- **A block's new note** of planned work stayed. New files of text now have the rule of appended lines. Such a file may be a report, so it is moved to a temporary folder and not removed.
+  One that the block has read since is its input, and stays with all that is beside it in a new folder.
+- **A mapping of a private copy** swallowed later writes. `mmap.mmap` now gives one that is read-only to arrays, and whose own methods write only while the look is open.
+  Putting the real file beneath it as the look ends was set aside, as the look's unfinished threads would then write to that. A duplicate descriptor is made read-only, and standard output goes on in the real file.
+- **The initialiser of a pool of processes** now has a look of its own, with a block's rules. Unlike in the earlier attempt, its files of text stay open. A log is really added to, and a private copy raises in a real task.
+  If it is refused, a worker of `multiprocessing` fails each task, since its pool would otherwise start new workers for ever.
+- **A look that is killed** is now ended by a sweeper: a small process that is started once there is something to remove, and told of each change to the record. It runs the same `Files.end`.
+- **Arrow's** `OSFile`, and its writers of Parquet, Feather, ORC, CSV and IPC files, get a private copy, which covers pandas. `write_dataset` is refused an old folder.
+
+Still open, each with what was tried and whether a fix is left to try:
+
+- **Other C libraries in `sk.explain` and in a block**, and SQLite in a block or through a connection that threads share. A filter cannot be lifted, and would leave the user's process for ever without `sudo` and dependent on a judge.
   A block has no other thread to run in. Running `sk.explain`'s function in one was tried: `signal.signal`, an open SQLite connection and thread-local
-  data all failed in it. Wrapping Arrow's `ParquetWriter` was tried too, and pandas went round it by `OSFile`. Each library has several such doors.
+  data all failed in it. Tracing the calling thread with `ptrace`, which can be lifted, was tried in a prototype. It stopped the case's `unlink`. But Arrow's `write_dataset` still replaced
+  an old file, from threads that were already running and that real jobs share, and a `stat` took 35 times as long. It was left out.
+  *A fix is left to try, in part:* that tracer, for libraries that write in the calling thread. None is known for a library's own threads, but to wrap each library.
 - **A server that was already running.** All that the look does is send it bytes, and a job cannot be told from a question, such as a read of the job's input.
   Refusing all would stop every read of a remote archive. Taking each Python that starts beneath a process with an open look to be within it would refuse real jobs
   that run beside a notebook, and miss every server that is not our child. So only the usual clients are refused.
+  Sending the look with the tasks of Dask's `Client.submit` and `map` was tried. Those then pretended, but `delayed(...).compute()` and `Client.run` still removed the file, and a real task with the key of a pretended one
+  was never run, which is a new lost write. It was left out. *No general fix is possible:* `test_what_a_real_job_has_put_in_the_looks_folder_is_spared` sends a waiting shell a command
+  from a look just as the case does, and needs it to be obeyed. Only wrappers of single clients are left.
 - **A server that a look starts cannot change old files for a real job.** Its case and that of the job left under `setsid` make the same calls in the same
   order, a shell that is given a command after the look, and ask for opposite outcomes. The one that loses no data was chosen. Pools of
   `concurrent.futures`, `multiprocessing` and joblib are not affected, since the look goes with each task.
 - Programs are unwatched before Linux 5.9, and outside `skerry explain` if `os.exec*`, Ray, a C library or a spawned child that has not imported Skerry starts them.
   Where Yama forbids reading another's memory, a judge in another process sees only the calls of `skerry explain` itself. A program that
   the look has started is unwatched if it makes itself undumpable, as `ssh-agent` does. If the judge is killed, the script's writes fail. Changes of modes and times are real.
-- **Notes of work that was only planned.** New files of a block, of a child process, of a C library, of an import and of `tempfile` stay, and a block's own lines really append after `stats()`,
-  as does a descriptor or a file of bytes that was opened before the first planned write. A job that resumes from such notes skips work. A block's table of sizes is made by the same calls in the same order. Telling them apart by whose lines make the calls was tried for reports, and lost data.
-- **A look that is killed** leaves all its new files, and a planned store's empty folder if it had started a program. Another job can see those while it runs, too.
-  Making that folder only when a program tries to change it was tried, and `rm -r stage.zarr` then failed, as it first asks what is there. Making it only if the command names it
-  passed the tests, but `mv *.zarr final` failed. Neither does anything for new files.
+- **Some notes of work that was only planned.** A block's new files of bytes stay, since a download or a plot is written in the same way. So do those of a child process, of a C library, of an import and of `tempfile`.
+  A block's own lines really write after `stats()`, as does a descriptor or a file of bytes that was opened before the first planned write. A job that resumes from such notes skips work.
+  A block's table of sizes is made by the same calls in the same order. Telling them apart by whose lines make the calls was tried for reports, and lost data. *No fix is left* but a way for the user to say which is meant.
+- **A look that is killed along with its sweeper**, as by Slurm or a loss of power, leaves its new files. A file that it was still writing stays in any case, and another job can see them all while it runs.
+  Making a planned store's folder only when a program tries to change it was tried, and `rm -r stage.zarr` then failed, as it first asks what is there. Making it only if the command names it
+  passed the tests, but `mv *.zarr final` failed. *No fix is left,* as other programs must be able to see new files.
 - **A daemon thread** that a look has started may be a server for real jobs, and so can change old files afterwards, unless the look made up zeros. So can
   an asyncio task. What an unfinished thread or generator of joblib's gives to a pool after the look is real too, as is what a late callback does by a program or a C library, as are the `atexit` functions of packages and of modules that it imports, outside `skerry explain`.
   Refusing old files to every daemon was tried. A job that keeps one thread to write its results then hung in its real run, as that thread died of the refusal.
-- **The initialiser of a pool of processes** runs for real, outside `skerry explain`. Giving it a look of its own, as a task has, was tried: the log that it had opened was closed
-  as that look ended, and every task failed.
-- **What is made from a private copy's handle**, such as a mapping or a duplicate descriptor, goes on writing to that copy after the look.
-  A mapping cannot be closed under an array that uses it, and refusing it would stop each job that maps its input in the default way.
-- **A file that was open for writing before the look** is really written to, with zeros under `past_reads` unless its name is an array's. A write to a mapping makes no call that could be held, and
-  swapping descriptors for copies would swallow the writes of real threads and logs, as descriptors belong to the whole process.
+  Refusing them only until the thread has taken something from a queue or a socket was tried too, with a profile hook. That stopped a thread like the case's. But three of six servers died of it
+  (an event with a dict, `iter(queue.get, None)` and polling), and what the look had left in a queue was still really written.
+  *No fix can serve both:* the case and `test_but_a_daemon_thread_and_a_pool_go_on_to_real_work` each wait for an event and then change an old file, and ask for opposite outcomes.
+- **A file that was open for writing before the look** is really written to by a block, whose table of sizes it usually is, and by an explanation until that has pretended something or after it has ended.
+  So it is through its descriptor, or a method for bytes that was looked up before the look. Swapping descriptors for copies would swallow the writes of real threads and logs, as descriptors belong to the whole process.
 - A real run that has cached the name of a folder that its explanation made finds it gone. Keeping it would break the promise that an explanation leaves nothing.
 - A block that reopens an old store that it has planned to replace finds the old one, since its own code may want the last output's values. An explanation finds the planned one.
 
@@ -185,15 +205,19 @@ A helper that a look starts, and that a real job goes on using, gets `EROFS` for
 A program that a look starts cannot gain privileges, as `sudo` does, and waits for the driver at each change of a file. A look refuses
 even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is writing it.
 
+While an old file is open for writing, `sk.explain` goes through the collector's objects a few times. What its job prints to such a file after a pretence is left out, with a line in the log.
+`past_reads` is refused while any old file is mapped for writing, even if the job only reads it. A job that writes to an old SQLite database raises under `sk.explain`.
+A new report of text that a block writes after a planned write is moved away, unless its own lines write it after `stats()`. An array on an `mmap` of an old file is read-only in a look.
+An old file that a pool's initialiser opens for writing is closed as that returns, unless it is text. A look that has something to remove starts one more small process.
+
 ## Tests
 
-`tests/tools/test_looks.py`, `test_look_files.py` and `test_look_remote.py`; the cases on looks in `tests/tools/cases_crossings.py`;
+`tests/tools/test_looks.py`, `test_look_files.py`, `test_look_handles.py` and `test_look_remote.py`; the cases on looks in `tests/tools/cases_crossings.py`;
 `explaining_a_script_leaves_its_last_output_alone`, `a_dry_run_appends_nothing` and `another_client_of_s3_deletes_nothing_in_a_look` in
 `tests/io/formats/cases_files.py`.
-Expected to fail, in `tests/tools/cases_crossings.py`: `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
+Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_in_bytes_that_planned_work_is_finished`, `a_block_adds_no_planned_year_to_a_list_that_was_open_before_it`,
+`a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
-`a_block_leaves_no_new_note_that_planned_work_is_finished`, `a_look_that_is_killed_leaves_nothing_that_seems_to_be_output`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
-`the_initialiser_of_a_pool_of_processes_changes_nothing_in_a_look`,
-`a_mapping_that_a_look_has_made_swallows_no_later_write`, `a_table_that_was_open_before_a_look_gets_no_zeros`, `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
+`a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

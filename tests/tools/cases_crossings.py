@@ -267,7 +267,7 @@ _WRITE = "import skerry as sk; sk.to_zarr(sk.ones(4), 'out.zarr')"
 @known_bug
 @case("lost", seconds=60)
 def a_c_library_that_is_not_wrapped_changes_nothing_in_a_look():
-    """Cause: one such as Arrow raises no audit event, and a seccomp filter cannot be lifted from
+    """Cause: such a library raises no audit event, and a seccomp filter cannot be lifted from
     the caller's thread. Fix: only `skerry explain` has one. Another thread broke ordinary jobs."""
     Path("old.txt").write_text("old")
     with sk.Mesh(1), contextlib.suppress(*REFUSALS):
@@ -348,6 +348,26 @@ def a_block_leaves_no_new_note_that_planned_work_is_finished():
         sk.to_zarr(sk.ones(4), "1998.zarr")
         Path("progress.json").write_text("[1998]")
     assert not os.path.exists("progress.json"), "the real job will skip that year"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_block_leaves_no_note_in_bytes_that_planned_work_is_finished():
+    """Cause: a download is written in the same way. Fix: a way to say which it is."""
+    with sk.Mesh(1, dry_run=True):
+        sk.to_zarr(sk.ones(4), "1998.zarr")
+        np.save("progress.npy", [1998])
+    assert not os.path.exists("progress.npy"), "the real job will skip that year"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_block_adds_no_planned_year_to_a_list_that_was_open_before_it():
+    """Cause: a table of sizes is written in the same way. Fix: a way to say which it is."""
+    with open("done.txt", "a") as done, sk.Mesh(1, dry_run=True):
+        sk.to_zarr(sk.ones(4), "1998.zarr")
+        print(1998, file=done)
+    assert not Path("done.txt").read_text(), "the real job will skip that year"
 
 
 @case("lost", seconds=60)

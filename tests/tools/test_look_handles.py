@@ -16,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from mmap import mmap as imported_by_name
 from pathlib import Path
 
+import h5py
 import numpy as np
 import pandas as pd
 import pyarrow.csv
@@ -120,6 +121,14 @@ def test_zeros_are_refused_while_a_file_of_any_name_is_mapped_for_writing(mesh):
     assert OLD.read_text() == "old"
 
 
+def test_or_is_open_in_hdf5(mesh):
+    with h5py.File("totals.dat", "w") as file:
+        totals = file.create_dataset("totals", data=[4.0])
+        file.flush()
+        assert "is open for writing" in str(explained(lambda: totals.__setitem__(0, total())))
+        assert totals[0] == 4
+
+
 @pytest.mark.parametrize("is_open", [False, True])
 def test_a_database_is_read_but_gets_no_zeros(mesh, is_open):
     connections, rows = [sqlite3.connect("old.db", isolation_level=None)], []
@@ -138,6 +147,16 @@ def test_a_database_is_read_but_gets_no_zeros(mesh, is_open):
     assert rows + list(connections[0].execute("SELECT * FROM totals")) == [(4,), (4,), (5,)]
     for connection in connections:
         connection.close()
+
+
+def test_but_a_connection_that_threads_share_goes_on_serving_them(mesh):
+    has_zeros = threading.Event()
+    shared = sqlite3.connect("old.db", isolation_level=None, check_same_thread=False)
+    with contextlib.closing(shared), ThreadPoolExecutor(1) as pool:
+        shared.execute("CREATE TABLE history (line)")
+        insert = "INSERT INTO history VALUES (1)"
+        real = pool.submit(lambda: has_zeros.wait(60) and shared.execute(insert))
+        assert not explained(lambda: (total(), has_zeros.set(), real.result())).stopped
 
 
 # Arrow, which opens its files in C++
@@ -255,7 +274,13 @@ def opened_first():
         progress.write("1998")
 
 
-@pytest.mark.parametrize("job", [replaced_atomically, opened_first])
+def in_a_folder_of_its_own():
+    planned()
+    os.makedirs("done/1998")
+    Path("done/1998/progress.txt").write_text("1998")
+
+
+@pytest.mark.parametrize("job", [replaced_atomically, opened_first, in_a_folder_of_its_own])
 def test_a_blocks_new_note_is_set_aside_and_not_lost(tmp_path, caplog, job):
     in_a_block(job)
     (aside,) = tmp_path.glob("skerry-dry-run-*/progress.txt")
@@ -272,9 +297,14 @@ def test_but_its_input_its_report_and_a_real_meshs_result_stay():
         Path("input.txt").write_text("1998")
         planned()
         np.save("download.npy", np.ones(4))
+        os.mkdir("months")
+        for month in range(12):
+            Path(f"months/{month}.csv").write_text("1")
+        Path("months/0.csv").read_text()
         with open("report.txt", "w") as report:
             print(mesh.stats(), file=report)
-    assert set(os.listdir()) == {"old.txt", "input.txt", "download.npy", "report.txt", "result.txt"}
+    assert all(map(os.path.exists, ["input.txt", "download.npy", "report.txt", "result.txt"]))
+    assert len(os.listdir("months")) == 12
 
 
 # The initialiser of a pool of processes

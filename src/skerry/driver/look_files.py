@@ -11,6 +11,7 @@ import contextlib
 import ctypes
 import errno
 import functools
+import gc
 import io
 import itertools
 import logging
@@ -93,7 +94,7 @@ class Files:
         self.is_measured = False  # A block has asked for `stats()` since it last planned a write.
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
-        self.has_databases = False  # It has made an old SQLite database read-only.
+        self.databases: set[int] = set()  # by `id`, the SQLite connections that it made read-only
         self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
         self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
@@ -111,8 +112,8 @@ class Files:
         self._numbers = itertools.count()
         self._handles: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
         self._guards = contextlib.ExitStack()  # on the files that were open already
-        self._guarded: set[int] = set()  # the descriptors whose writes are judged one by one
-        self._searched: set[int] = set()  # those whose file objects have been looked for
+        self._searched: set[int] = set()  # the descriptors whose file objects have been looked for
+        self._lent: set[int] = set()  # those of private copies that stay open for later looks
         self.sweeper: Sweeper | None = None
         self._warned: set[str] = set()
         self._pid = os.getpid()
@@ -256,15 +257,13 @@ class Files:
         for file, descriptor in files.items():
             with _unguarded(), contextlib.suppress(OSError, ValueError):  # It has just been closed.
                 self._guard(file, paths[descriptor], is_table=file in tables)
-                self._guarded.add(descriptor)
         for connection, path in look_handles.databases().items() if paths else ():
             if path in paths.values():
                 self._guard_database(connection)
-                self._guarded.update(k for k, x in paths.items() if x.startswith(path))
 
     def _guard_database(self, connection: Any) -> None:
-        self._guards.enter_context(look_handles.only_querying(connection))
-        self.has_databases = True
+        if look_handles.forbid_changes(connection):
+            self.databases.add(id(connection))
 
     def _open_already(self) -> dict[int, str]:
         """What is printed goes on reaching its file, as a log's lines do."""
@@ -304,15 +303,28 @@ class Files:
     def check_zeros(self) -> None:
         """Nothing can stop a write to a mapping, or by a C library, if it has its file already."""
         self.begin_pretending()
-        for descriptor, path in sorted(self._open_already().items()):
-            is_packages = "/." in path or path.startswith("/dev/shm/")
-            is_unguarded = descriptor not in self._guarded and not is_packages
-            is_unguarded = is_unguarded and look_handles.is_updated_in_place(descriptor)
-            if is_unguarded or path.endswith(_OF_ARRAYS):
-                raise PlanError(
-                    f"{path} is open for writing, so made-up zeros could really reach it. Open it "
-                    f"inside the job or only for reading, or leave out past_reads"
-                )
+        if self._open_arrays():
+            gc.collect()  # The user may have dropped them.
+        if paths := self._open_arrays():
+            raise PlanError(
+                f"{min(paths)} is open for writing, so made-up zeros could really reach it. Open "
+                f"it inside the job or only for reading, or leave out past_reads"
+            )
+
+    def _open_arrays(self) -> set[str]:
+        """Packages map files of their own in hidden folders and in shared memory."""
+        paths = self._open_already()
+        mapped = look_handles.mapped_for_writing() if paths else ()
+        mapped = [
+            x for x in mapped if not (x.startswith("/dev/") or x.endswith("-shm") or "/." in x)
+        ]
+        return {
+            path
+            for descriptor, path in paths.items()
+            if path in mapped
+            or path.endswith(_OF_ARRAYS)
+            or look_handles.is_hdf5_or_netcdf(descriptor)
+        }
 
     def forget_own(self) -> None:
         """A real job may now put its output there, and must not take an empty folder for that."""
@@ -343,6 +355,8 @@ class Files:
         self.blocks.clear()
         with _unguarded():
             self._guards.close()
+            if self.databases:
+                look_handles.allow_changes(self.databases)
             self._close_handles(going)
             if self._folder and "h5py" in sys.modules:
                 _close_hdf5_parts(self._folder)
@@ -381,7 +395,7 @@ class Files:
         if not self._folder or _vouchers:  # All that follows `skerry explain` is pretended too.
             return
         for descriptor, copy in look_handles.being_written().items():
-            if (path := self._spared_by(copy)) and descriptor not in self._guarded:
+            if (path := self._spared_by(copy)) and descriptor not in self._lent:
                 if descriptor in (1, 2) and path != copy:
                     _go_on_in(path, descriptor)
                 else:
@@ -400,6 +414,11 @@ class Files:
             with contextlib.suppress(OSError):
                 aside = shutil.move(path, tempfile.mkdtemp(prefix="skerry-dry-run-"))
                 _log.warning(_SET_ASIDE, path, aside)
+                # A real job would take a folder that this has emptied for a finished one.
+                for folder in _upwards(os.path.dirname(path)):
+                    if folder not in self._late or not self._is_as_left(folder):
+                        break
+                    os.rmdir(folder)
 
     def _untrue(self) -> set[str]:
         """The files that followed a pretence, which must go even if their folder stays. Of a
@@ -426,6 +445,12 @@ class Files:
         """The job may remember where it has put a download, and need it in the real run."""
         if path in self._true and not _is_in_zarr(path):
             self.has_input = True
+        if path in self._notes:  # It is input, as is all that came with it to a new folder.
+            self._notes.discard(path)
+            is_new = (folder := os.path.dirname(path)) in self.made
+            beside = [x for x in list(self._notes) if is_new and x.startswith(f"{folder}/")]
+            self._notes.difference_update(beside)
+            self._tell_sweeper(path, *beside)
 
     def _resolved(self, path: Any, folder: int | None = None, follow: bool = False) -> str | None:
         """None also for a cache, which its package must keep in order, until the look has begun to
@@ -586,7 +611,7 @@ class Files:
     def open(self, original: Function, file: Any, mode: str = "r", *args: Any, **kw: Any) -> Any:
         call = functools.partial(original, file, mode, *args, **kw)
         is_read = not isinstance(mode, str) or set(mode).isdisjoint("wax+")
-        is_plain = not (self._copies or self.removed or self._true)
+        is_plain = not any((self._copies, self.removed, self._true, self._notes))
         if (is_read and is_plain) or kw.get("opener") or len(args) > 5:
             return call()
         if not (path := self._resolved(file, follow=True)) or (caller := _caller()) == "exempt":
@@ -699,7 +724,7 @@ class Files:
                 handle.reconfigure(write_through=True)
                 buffer: Any = handle.buffer
                 buffer.write = functools.partial(write, buffer.write, path)
-                self._guarded.add(handle.fileno())
+                self._lent.add(handle.fileno())
                 del self._handles[handle]
 
     def _copy_for(self, path: str, file: Any, mode: str) -> str:

@@ -5,14 +5,16 @@ whatever the job makes from a private copy's handle and keeps for later.
 """
 
 import contextlib
-import fcntl
 import functools
 import gc
 import io
+import itertools
 import mmap
+import operator
 import os
 import stat
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any, Self
 
@@ -30,13 +32,16 @@ def written_through(descriptor: int) -> str | None:
     return None
 
 
-def is_updated_in_place(descriptor: int) -> bool:
-    """As a mapping or a C library's file of data is. A log is write-only, and a lock is empty."""
+def mapped_for_writing() -> set[str]:
+    with io.FileIO("/proc/self/maps") as maps:
+        rows = [line.split(maxsplit=5) for line in maps.readall().splitlines()]
+    return {os.fsdecode(row[5]) for row in rows if len(row) > 5 and row[1][1::2] == b"ws"}
+
+
+def is_hdf5_or_netcdf(descriptor: int) -> bool:
+    """It reads through the descriptor itself, as opening a file again would drop SQLite's locks."""
     with contextlib.suppress(OSError):
-        flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
-        return (
-            flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR and os.fstat(descriptor).st_size > 0
-        )
+        return os.pread(descriptor, 4, 0).startswith((b"\x89HDF", b"CDF"))
     return False
 
 
@@ -48,12 +53,12 @@ def make_read_only(descriptor: int) -> None:
 
 
 def _instances_of(kind: type) -> list[Any]:
-    """It asks nothing of the objects themselves, since a proxy would run code to answer."""
-    kinds, unseen = set[int](), [kind]
-    while unseen:
-        kinds.add(id(subclass := unseen.pop()))
-        unseen += type.__subclasses__(subclass)
-    return [x for x in gc.get_objects() if id(type(x)) in kinds]
+    """It runs no Python while it holds all objects. Another thread could then run, and would fail
+    if it was building a tuple. The padding pushes the last objects out of `tee`'s buffer."""
+    everything = itertools.chain.from_iterable(map(operator.call, [gc.get_objects]))
+    objects, same = itertools.tee(itertools.chain(everything, [None] * 256))
+    is_wanted = functools.partial(type.__subclasscheck__, kind)
+    return list(itertools.compress(objects, map(is_wanted, map(type, same))))
 
 
 def file_objects(paths: dict[int, str]) -> dict[Any, int]:
@@ -100,13 +105,28 @@ def writing_through(text: io.TextIOWrapper) -> Iterator[None]:
 
 
 def databases() -> dict[Any, str]:
-    """The SQLite connections that this thread may use, with their files."""
-    paths = {}
-    if sqlite := sys.modules.get("sqlite3"):
-        for connection in _instances_of(sqlite.Connection):
+    """The SQLite connections that only this thread may use, with their files."""
+    connections, shared, paths = _connections(), set[int](), {}
+
+    def find_shared() -> None:
+        for connection in connections:
             with contextlib.suppress(sqlite.Error):
-                paths[connection] = os.fsdecode(_pragma(connection, "database_list")[2])
+                sqlite.Connection.cursor(connection)
+                shared.add(id(connection))
+
+    if connections:
+        sqlite = sys.modules["sqlite3"]
+        (other := threading.Thread(target=find_shared, name="skerry-look", daemon=True)).start()
+        other.join()
+    for connection in (x for x in connections if id(x) not in shared):
+        with contextlib.suppress(sqlite.Error):
+            paths[connection] = os.fsdecode(_pragma(connection, "database_list")[2])
     return paths
+
+
+def _connections() -> list[Any]:
+    kind = getattr(sys.modules.get("sqlite3"), "Connection", None)
+    return _instances_of(kind) if kind else []
 
 
 def _pragma(connection: Any, text: str) -> Any:
@@ -114,15 +134,20 @@ def _pragma(connection: Any, text: str) -> Any:
     return sys.modules["sqlite3"].Cursor(connection).execute(f"PRAGMA {text}").fetchone()
 
 
-@contextlib.contextmanager
-def only_querying(connection: Any) -> Iterator[None]:
-    (was_so,) = _pragma(connection, "query_only")
-    _pragma(connection, "query_only = 1")
-    try:
-        yield
-    finally:
+def forbid_changes(connection: Any) -> bool:
+    """Whether it could make any until now."""
+    with contextlib.suppress(sys.modules["sqlite3"].Error):
+        if not _pragma(connection, "query_only")[0]:
+            _pragma(connection, "query_only = 1")
+            return True
+    return False
+
+
+def allow_changes(identities: set[int]) -> None:
+    """They are known by `id`, since a reference would keep open each that the job has dropped."""
+    for connection in (x for x in _connections() if id(x) in identities):
         with contextlib.suppress(sys.modules["sqlite3"].Error):  # It has been closed.
-            _pragma(connection, f"query_only = {was_so}")
+            _pragma(connection, "query_only = 0")
 
 
 class CopyMapping(mmap.mmap):

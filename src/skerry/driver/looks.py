@@ -215,7 +215,7 @@ def explaining(kind: Kind, keeps_files: bool = False) -> Iterator[Look]:
         with _within(look):
             yield look
     except Exception as error:
-        if look.files.has_databases and "readonly database" in f"{error} {error.__cause__}":
+        if look.files.databases and "readonly database" in f"{error} {error.__cause__}":
             error.add_note("sk.explain may only read an old database. Try `skerry explain`")
         raise
     finally:
