@@ -20,6 +20,7 @@ import h5py
 import numpy as np
 import pandas as pd
 import pyarrow.csv
+import pyarrow.feather
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
@@ -149,6 +150,15 @@ def test_a_database_is_read_but_gets_no_zeros(mesh, is_open):
         connection.close()
 
 
+def test_but_a_job_may_go_on_filling_a_database_of_its_own(mesh):
+    def job():
+        for year in range(2):
+            with contextlib.closing(sqlite3.connect("new.db")) as own:
+                own.execute(f"CREATE TABLE totals{year} AS SELECT {total()}")
+
+    assert not explained(job).stopped
+
+
 def test_but_a_connection_that_threads_share_goes_on_serving_them(mesh):
     has_zeros = threading.Event()
     shared = sqlite3.connect("old.db", isolation_level=None, check_same_thread=False)
@@ -164,7 +174,7 @@ def test_but_a_connection_that_threads_share_goes_on_serving_them(mesh):
 TABLE = pd.DataFrame({"total": [0.0]})
 ARROWS_WRITERS = {
     "parquet": TABLE.to_parquet,
-    "feather": TABLE.to_feather,
+    "feather": lambda path: pyarrow.feather.write_feather(TABLE, path),
     "orc": lambda path: pyarrow.orc.write_table(pyarrow.table(TABLE), path),
     "table": lambda path: pyarrow.parquet.write_table(pyarrow.table(TABLE), path),
     "csv": lambda path: pyarrow.csv.write_csv(data=pyarrow.table(TABLE), output_file=path),

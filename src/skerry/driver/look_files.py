@@ -257,8 +257,9 @@ class Files:
         for file, descriptor in files.items():
             with _unguarded(), contextlib.suppress(OSError, ValueError):  # It has just been closed.
                 self._guard(file, paths[descriptor], is_table=file in tables)
-        for connection, path in look_handles.databases().items() if paths else ():
-            if path in paths.values():
+        databases = {x for k, x in paths.items() if look_handles.begins_with(k, b"SQLite")}
+        for connection, path in look_handles.databases().items() if databases else ():
+            if path in databases:
                 self._guard_database(connection)
 
     def _guard_database(self, connection: Any) -> None:
@@ -314,16 +315,14 @@ class Files:
     def _open_arrays(self) -> set[str]:
         """Packages map files of their own in hidden folders and in shared memory."""
         paths = self._open_already()
-        mapped = look_handles.mapped_for_writing() if paths else ()
-        mapped = [
-            x for x in mapped if not (x.startswith("/dev/") or x.endswith("-shm") or "/." in x)
-        ]
+        maps = look_handles.mapped_for_writing() if paths else ()
+        mapped = [x for x in maps if not (x.startswith("/dev/") or x.endswith("-shm") or "/." in x)]
         return {
             path
             for descriptor, path in paths.items()
             if path in mapped
             or path.endswith(_OF_ARRAYS)
-            or look_handles.is_hdf5_or_netcdf(descriptor)
+            or look_handles.begins_with(descriptor, b"\x89HDF", b"CDF")
         }
 
     def forget_own(self) -> None:
@@ -677,7 +676,11 @@ class Files:
         `skerry explain` a real job may keep the connection, which must then have the real file."""
         path = self._resolved(database, follow=True) if _vouchers or self.explains else None
         if not (path and os.path.isfile(path) and not self._may_write(path)):
-            return original(database, *args, **kwargs)
+            is_new = not _vouchers and path and not self.is_spared(path)
+            connection = original(database, *args, **kwargs)
+            if path and is_new and os.path.isfile(path):  # It is the look's own, and stays.
+                self.made[path] = None
+            return connection
         if _vouchers:
             with _unguarded(), contextlib.suppress(PlanError):  # A large one can only be read.
                 _vouch(database := self._copy_for(path, database, "a"))

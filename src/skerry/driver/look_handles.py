@@ -38,10 +38,10 @@ def mapped_for_writing() -> set[str]:
     return {os.fsdecode(row[5]) for row in rows if len(row) > 5 and row[1][1::2] == b"ws"}
 
 
-def is_hdf5_or_netcdf(descriptor: int) -> bool:
+def begins_with(descriptor: int, *signatures: bytes) -> bool:
     """It reads through the descriptor itself, as opening a file again would drop SQLite's locks."""
     with contextlib.suppress(OSError):
-        return os.pread(descriptor, 4, 0).startswith((b"\x89HDF", b"CDF"))
+        return os.pread(descriptor, 8, 0).startswith(signatures)
     return False
 
 
