@@ -427,3 +427,16 @@ def test_a_look_that_is_killed_leaves_only_what_another_has_written(tmp_path, lo
         job.wait()
         job.communicate(timeout=60)  # The sweeper has its standard error.
     assert sorted(os.listdir()) == ["old.txt", "shared.txt"]
+
+
+def test_but_one_that_has_ended_removes_nothing_when_its_process_is_killed():
+    script = """if True:
+        import os, pathlib, skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            sk.to_zarr(sk.ones(4), "1998.zarr")
+            pathlib.Path("1998.done").touch()
+        pathlib.Path("1998.done").touch()
+        os.kill(os.getpid(), 9)
+    """
+    subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=60)
+    assert os.path.exists("1998.done")
