@@ -145,12 +145,14 @@ def sleep_until_used(clock: int) -> None:
     _libc.clock_nanosleep(clock, 0, _Vector(0, 1), None)
 
 
-def map_over(start: int, nbytes: int, descriptor: int, is_private: bool = False) -> None:
+def map_over(
+    start: int, nbytes: int, descriptor: int, is_private: bool = False, offset: int = 0
+) -> None:
     """Put a file in the place of some mapped memory. Unlike `mmap.mmap`, it keeps no descriptor."""
     access = mmap.PROT_READ | mmap.PROT_WRITE
     flags = _MAP_FIXED | (mmap.MAP_PRIVATE | MAP_NORESERVE if is_private else mmap.MAP_SHARED)
     place = ctypes.c_void_p(start), ctypes.c_size_t(nbytes)
-    if _mmap(*place, access, flags, descriptor, ctypes.c_long(0)) != start:
+    if _mmap(*place, access, flags, descriptor, ctypes.c_long(offset)) != start:
         raise OSError(code := ctypes.get_errno(), os.strerror(code))
 
 
@@ -160,6 +162,15 @@ def overcommits() -> bool:
     with contextlib.suppress(OSError):
         return Path("/proc/sys/vm/overcommit_memory").read_text().strip() != "2"
     return True
+
+
+def uncommitted() -> int:
+    """The bytes that a machine that never overcommits has yet to promise to any process."""
+    with contextlib.suppress(OSError, ValueError):
+        words = Path("/proc/meminfo").read_text().split()
+        limit, used = (int(words[words.index(x) + 1]) for x in ("CommitLimit:", "Committed_AS:"))
+        return 1024 * (limit - used)
+    return 0
 
 
 def map_singly(start: int, nbytes: int, singly: bool) -> None:

@@ -477,7 +477,6 @@ def totals_that_are_damaged_in_spill_as_they_are_taken_give_no_wrong_anomaly():
     assert not wrong, f"damage went unnoticed at the pauses {wrong}"
 
 
-@known_bug
 @case("wrong", seconds=120)
 def tile_that_is_damaged_in_spill_before_its_checksum_gives_no_wrong_value():
     """P60 and P1. A bit of a spill file changes in a tile that has only just been written."""

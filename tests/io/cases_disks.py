@@ -33,6 +33,7 @@ from skerry.worker import shields
 from skerry.worker.spill import Spill, pages_of
 from skerry.worker.stages.guarding import Guard
 from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the_descriptors
+from tests.io.formats.test_spill import status
 from tests.support import workloads
 from tests.support.cases import Skipped, case, known_bug, main
 
@@ -685,10 +686,9 @@ def spill_keeps_what_a_step_has_written_though_no_descriptor_is_free():
     assert line.all()
 
 
-@known_bug
 @case("wrong", seconds=120)
 def spill_that_is_damaged_is_noticed_without_a_page_table():
-    """As in some sandboxes. A machine that never overcommits has no shield either."""
+    """As in some sandboxes."""
 
     def hide(*_):
         shields._page_table = lambda _: -1
@@ -699,7 +699,6 @@ def spill_that_is_damaged_is_noticed_without_a_page_table():
         assert_noticed(mesh, workloads.noise(2**21).persist(), Path.cwd(), "gather")
 
 
-@known_bug
 @case("wrong", seconds=120)
 def spill_that_is_damaged_in_place_is_noticed_with_few_descriptors():
     """The second of two scans writes over the result of the first, which has kept no descriptor."""
@@ -714,11 +713,42 @@ def spill_that_is_damaged_between_two_tiles_is_noticed():
     damage_the_first_tile(is_within=False)
 
 
-@known_bug
 @case("wrong", seconds=120)
 def spill_that_is_damaged_within_a_tile_is_noticed():
     """The same, after the number is written and before its tile has been added up."""
     damage_the_first_tile(is_within=True)
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data():
+    """As `ulimit -d` sets. It has no room for a shield, which counts as all of its file."""
+    with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
+        workloads.stop_the_pager(mesh)
+        sk.cumsum(x := workloads.noise(2**21).persist()).persist()
+        cap = status(mesh, "VmData") + 48 * 2**20
+        resource.prlimit(mesh.workers[0].pid, resource.RLIMIT_DATA, (cap, cap))
+        assert_noticed(mesh, x, Path.cwd(), "one scan")
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_within_a_huge_tile_is_noticed():
+    """A function takes whole rows of 17 MiB, and memory has no room for a buffer of one."""
+
+    def arm(*_):
+        def damaging(self, cell, count=Guard.count):
+            os.pwrite(pages_of(cell).descriptor, bytes(8), 0) if pages_of(cell) else None
+            count(self, cell)
+
+        Guard.count = damaging
+
+    with sk.Mesh(1, memory_limit="1 MiB", spill="spill") as mesh:
+        x = sk.ones((17, 17 * 2**17)).persist()
+        mesh._program.tell(Task(arm))
+        with contextlib.suppress(sk.StoreError):
+            y = sk.apply_gufunc(np.negative, "(n)->(n)", x, output_dtypes=float) - 1
+            assert float(y.persist().max()) == -2, "the damage became a value"
 
 
 def damage_the_first_tile(is_within):

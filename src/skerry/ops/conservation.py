@@ -92,7 +92,7 @@ def _any(group: Group, is_spilled: bool) -> bool:
 
 
 def _check(group: Group, out: np.ndarray, expected: int) -> None:
-    spill.finish(out)  # first, so that no damage falls between this check and the checksums
+    spill.seal_now(out)
     own = np.array([(_bits_in(out) - expected) % 2**64, bool(spill.error)], np.uint64)
     change, errors = group.all_reduce(own, np.add)
     # A rank whose disk was full has sent zeros. Its own error spoils the result, and says why.

@@ -94,7 +94,7 @@ class Chunked(Lazy):
 
     def _decoded(self, box: Box) -> np.ndarray:
         """On disk, the bits of each block are added up before it is written, and again at the end.
-        Only a chunk that is larger than a block is decoded straight into its place."""
+        Only a chunk for which memory has no room is decoded straight into its place."""
         with spill.unshielded():
             out = memory.empty(extent(box), self.dtype)
         if pages_of(out) is None or failure_of(out):
@@ -104,12 +104,15 @@ class Chunked(Lazy):
         window, written = tuple(p[side] for p, side in zip(self._window, box, strict=True)), 0
         for own in blocks(window, self._grain, self.dtype.itemsize):
             into = inside(out, own)
-            part = into if into.nbytes > BLOCK else np.empty(into.shape, into.dtype)
+            is_buffered = spill.can_buffer(into.nbytes, 2 * into.nbytes)
+            part = np.empty(into.shape, into.dtype) if is_buffered else into
             self._decode(_within(box, own), part)
             written += spill.sum_of_bits(part)
             if part is not into:
                 assign(into, part)
+        spill.seal(out)  # first, so that no damage falls between the check and the checksums
         spill.check_sum(out, written)
+        spill.shield(out)
         return out
 
     def read(self, box: Box) -> np.ndarray:
@@ -145,6 +148,7 @@ class Chunked(Lazy):
         window = tuple(p[side] for p, side in zip(self._window, cover))
         for box in blocks(window, self._grain, self.dtype.itemsize):
             held = (place := _within(cover, box)), self._decoded(place)
+            spill.settle(held[1])
             sides = (
                 range(bisect_left(bounds, side.start), bisect_left(bounds, side.stop))
                 for bounds, side in zip(self._bounds, place)

@@ -14,7 +14,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError, misuse
-from skerry.layout.tiles import inside, tiles
 from skerry.linux import MAP_NORESERVE
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
@@ -23,14 +22,12 @@ from skerry.units import MiB
 from skerry.worker import footprints, memory
 from skerry.worker.agreement import Origins, disagreement
 from skerry.worker.context import Slot, Worker
-from skerry.worker.copying import assign
 from skerry.worker.handlers import prepare
 from skerry.worker.lazy import Lazy, Local, Unfailing
 from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
-_UNSEALED = 2**19  # bytes that are copied to disk before they get their checksums
 _LEEWAY = 24 * MiB  # by which arrays that the disk has refused may take a worker past its limit
 _NEGLIGIBLE = 1024  # the driver never spills a value that is this many times under the limit
 _NO_ORIGINS = frozenset[bytes]()
@@ -421,12 +418,10 @@ def _sealed(result: np.ndarray) -> np.ndarray:
     """A finished result, on disk. A step that made it by other means has it copied there."""
     if result.size and not pages_of(result):
         out = memory.empty(result.shape, result.dtype)
-        for box in () if failure_of(out) else tiles(out.shape, _UNSEALED // out.itemsize):
-            spill.trim()
-            assign(part := inside(out, box), inside(result, box))
-            spill.finish(part)
+        spill.write(out, result)
         result = _kept(out)
-    spill.seal(result)
+    else:
+        spill.seal(result)
     spill.nbytes += 0 if failure_of(result) else result.nbytes
     return result
 

@@ -39,7 +39,7 @@ def parts_read(
     if type(step) is Download:
         boxes = itertools.islice(tiles(shard.shape, step.tile), arguments[0], arguments[0] + 1)
         return [inside(shard, box) for box in boxes]
-    if type(step) is Upload:  # the checksums of their runs are about to be taken again
+    if type(step) is Upload:  # it keeps the rest of their first and last runs
         return [inside(shard, box) for box, _ in worker.payloads]
     if (footprint := _footprint(step, worker.rank)) and place in footprint.places:
         return [window.of(shard) for operand, window in footprint.windows if operand == place]

@@ -20,7 +20,7 @@ from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
 from skerry.worker.rechecking import check_same, recording
-from skerry.worker.spill import failure_of, spill
+from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
 
@@ -81,11 +81,14 @@ def _upload(step: steps.Upload, worker: Worker) -> Handler:
             return ()
         shards[0].flags.writeable = True
         for box, data in worker.payloads:
+            into = inside(shards[0], box)
+            tile = np.empty_like(into) if pages_of(into) else into
             if type(data) is not Slot:
-                shards[0][box] = data
+                tile[...] = data
             else:
-                worker.reply = data.read(inside(shards[0], box))
-            spill.seal(inside(shards[0], box))
+                worker.reply = data.read(tile)
+            if tile is not into:
+                spill.write(into, tile)
         shards[0].flags.writeable = False
         return ()
 

@@ -15,12 +15,13 @@ from collections.abc import Iterator
 import google_crc32c
 import numpy as np
 
-from skerry.linux import MAP_NORESERVE, overcommits
+from skerry.linux import MAP_NORESERVE, overcommits, uncommitted
 from skerry.units import KiB
 
 RUN = 64 * KiB  # as much as the system usually maps at a fault. Each run has a checksum
 _PAGES = max(1, RUN // mmap.PAGESIZE)  # in a run
 _SCANNED = 4096  # runs whose pages are looked up at once
+SEARCHED = 16  # runs that `write_back_next` takes
 
 
 class File(mmap.mmap):
@@ -29,16 +30,28 @@ class File(mmap.mmap):
     checksums: np.ndarray
     finished: np.ndarray | None = None  # how many bytes of each run the running step is done with
     is_shielded = False
+    is_settled = False  # nothing writes to it any more, though it is shielded
+    has_page_table = True  # which tells the pages that have been written. Some sandboxes hide it
+    _next_searched = 0  # a run
 
     def can_be_shielded(self, spare: int) -> bool:
-        """Not if the system will not say which pages are private. And all of a private mapping
-        counts against a cap on memory, which must still leave the step `spare` bytes."""
+        """All of a private mapping counts against a cap on memory, which must still leave the step
+        `spare` bytes. If the cap is the machine's, a worker on every core may be doing the same."""
         is_too_long = 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < len(self)  # for `pwrite`
-        if self.descriptor < 0 or is_too_long or not overcommits():
+        if is_too_long or not (overcommits() or self._suits_every_core(spare)):
             return False
         try:
-            trial = mmap.mmap(self.descriptor, len(self), mmap.MAP_PRIVATE | MAP_NORESERVE)
-            mmap.mmap(-1, spare, mmap.MAP_PRIVATE | MAP_NORESERVE).close()
+            mmap.mmap(-1, len(self) + spare, mmap.MAP_PRIVATE | MAP_NORESERVE).close()
+        except OSError:
+            return False
+        return True
+
+    def _suits_every_core(self, spare: int) -> bool:
+        return (os.cpu_count() or 1) * (len(self) + spare) <= uncommitted()
+
+    def shows_private_pages(self) -> bool:
+        try:
+            trial = mmap.mmap(self.descriptor, 1, mmap.MAP_PRIVATE | MAP_NORESERVE)
             (first := np.frombuffer(trial, np.uint8))[0] = 1
             return bool(_private_pages(first.ctypes.data, 1)[0])
         except OSError:
@@ -46,6 +59,11 @@ class File(mmap.mmap):
 
     def write_back(self) -> list[int]:
         """Returns the runs that it found damaged. Nothing may write to the mapping meanwhile."""
+        if self.is_settled:
+            return []
+        if not self.has_page_table:
+            turns = range(0, len(self.checksums), SEARCHED)
+            return [run for _ in turns for run in self.write_back_next()]
         damaged, block = list[int](), np.empty(RUN, np.uint8)
         everything = np.frombuffer(self, np.uint8)
         for run, is_written in self._written():
@@ -57,9 +75,29 @@ class File(mmap.mmap):
                 data, into, source = old, old.data, new.data
                 for first in (np.flatnonzero(is_written) * mmap.PAGESIZE).tolist():
                     into[first : first + mmap.PAGESIZE] = source[first : first + mmap.PAGESIZE]
-            self.checksums[run] = google_crc32c.value(data)
-            os.pwrite(self.descriptor, data.data, start)
+            self._replace(run, data)
         return damaged
+
+    def write_back_next(self) -> list[int]:
+        """The same for the next few runs, in a search that goes round and round the file. Each is
+        compared with the file, and its pages are freed. It is copied before the file is checked,
+        since those of its pages that were not written are the file's own, and may yet change."""
+        runs = range(self._next_searched, len(self.checksums))[:SEARCHED]
+        self._next_searched = runs.stop % len(self.checksums)
+        damaged, block = list[int](), np.empty(RUN, np.uint8)
+        self.madvise(mmap.MADV_WILLNEED, runs.start * RUN, len(runs) * RUN)
+        for run in runs:
+            new = self[run * RUN : (run + 1) * RUN]
+            if not self._is_sound(run, old := block[: len(new)]):
+                damaged.append(run)
+            if new != old.tobytes():
+                self._replace(run, np.frombuffer(new, np.uint8))
+            self.madvise(mmap.MADV_DONTNEED, run * RUN, len(new))
+        return damaged
+
+    def _replace(self, run: int, data: np.ndarray) -> None:
+        self.checksums[run] = google_crc32c.value(data)
+        os.pwrite(self.descriptor, data.data, run * RUN)
 
     def damaged_runs(self) -> list[int]:
         block = np.empty(RUN, np.uint8)

@@ -33,11 +33,12 @@ from skerry.linux import (
     sleep_until_used,
 )
 from skerry.units import MiB, format_bytes
-from skerry.worker.shields import RUN, File, checksums_of_zeros
+from skerry.worker.shields import RUN, SEARCHED, File, checksums_of_zeros
 
 _LEAST_RESIDENT = 32 * MiB  # of spilled pages, which a worker may hold even at its limit
 _FEW = 8 * MiB  # of them, which one step of the work may map without harm
 _MARGIN = 48 * MiB  # of the 64 by which a worker may pass its limit. The pager is late by the rest
+_MOVED = 4 * MiB  # at a time, from one file to another
 _LOOK = 0.001  # seconds between the pager's looks
 _CACHED = 32  # a file this many times smaller than the free memory will stay in the cache
 _COLD = 64  # faults that went to the disk, after which a file is taken not to be in the cache
@@ -49,8 +50,11 @@ _Pages = TypeVar("_Pages", bound=mmap.mmap)
 
 class _File(File):
     faults = math.inf  # that had gone to the disk by the time that it was written
-    is_settled = False
     is_borrowing = False  # its descriptor, which it may have only while it is shielded
+
+    def expect_reading(self) -> None:
+        self.madvise(mmap.MADV_NORMAL)  # or what has left the cache comes back page by page
+        self.faults = _major_faults()
 
     def return_descriptor(self) -> None:
         if self.is_borrowing:
@@ -189,7 +193,7 @@ class Spill:
 
     def finish(self, written: np.ndarray) -> None:
         """The running step will not write these elements again, and says so only once. Runs that
-        are now whole get their checksums, before the disk has had any chance to damage them."""
+        are now whole get their checksums, while they are still in the system's cache."""
         if not (self.mapped and written.size and isinstance(file := pages_of(written), _File)):
             return
         reach, repeats = _stretches(written, 0)
@@ -204,6 +208,32 @@ class Spill:
         np.add.at(file.finished, runs, shares.astype(np.int32))
         whole = np.unique(runs[file.finished[runs] == RUN])
         file.checksums[whole] = self._checksums(file, whole)
+
+    def can_buffer(self, nbytes: int, scratch: int) -> bool:
+        """Whether so much may wait in memory on its way to the disk, beside a step's `scratch`.
+        No plan counts it. It comes out of what is unused, or of the margin over the limit."""
+        return nbytes <= 2 * _FEW + max(0, self.room() - scratch) // 2
+
+    def write(self, into: np.ndarray, data: np.ndarray) -> None:
+        """Copy from memory to a contiguous part of a file that is new or sealed, and leave it
+        sealed. No checksum is taken of anything that has been on the disk unchecked."""
+        if not isinstance(file := pages_of(into), _File):
+            if not failure_of(into):
+                into[...] = data
+            return
+        everything, source = np.frombuffer(file, np.uint8), data.ravel().view(np.uint8)
+        first = byte_bounds(into)[0] - file.address
+        for run in range(first // RUN, -(-(first + len(source)) // RUN)):
+            place, offset = everything[run * RUN : (run + 1) * RUN], run * RUN - first
+            new, error = source[max(0, offset) : offset + RUN], 0
+            if len(new) < len(place):  # If the rest of it is damaged, the checksum stays wrong.
+                error = google_crc32c.value(block := place.copy()) ^ int(file.checksums[run])
+                block[max(0, -offset) :][: len(new)] = new
+                new = block
+            place[:], file.checksums[run] = new, google_crc32c.value(new) ^ error
+            if run % 8 == 7:
+                self.trim()
+        file.expect_reading()
 
     @contextlib.contextmanager
     def shielding(self, arrays: Iterable[object], with_new: bool = True) -> Iterator[None]:
@@ -248,6 +278,11 @@ class Spill:
         finally:
             self._shields_new = before
 
+    def shield(self, sealed: np.ndarray) -> None:
+        """An array that was made `unshielded` joins the others, if this thread is `shielding`."""
+        if self._writer == threading.get_ident() and isinstance(file := pages_of(sealed), _File):
+            self._shield(file)
+
     def settle(self, array: np.ndarray) -> None:
         """It will only be read from now on, perhaps in long calls, so its pages may be dropped."""
         if isinstance(file := pages_of(array), _File) and file.is_shielded:
@@ -257,9 +292,36 @@ class Spill:
 
     def _shield(self, file: _File) -> None:
         if not file.is_shielded and file.can_be_shielded(self.limit + _MARGIN):
-            self._map(file, is_shielded=True)
+            if file.descriptor < 0:
+                try:
+                    self._move_to_open_file(file)
+                except OSError:  # The step goes on with no shield, unless a piece has been lost.
+                    self.error = self.error or self._damage(file, np.arange(len(file.checksums)))
+            if file.descriptor >= 0:
+                file.has_page_table = file.shows_private_pages()
+                self._map(file, is_shielded=True)
         if not file.is_shielded:
             file.return_descriptor()
+
+    def _move_to_open_file(self, file: _File) -> None:
+        """A file with no name cannot be opened again. So its bytes go to a new one, at the same
+        addresses and under the same checksums. Each piece gives up its room on the disk as it goes.
+        If the disk fills even so, the array is still whole, partly in each file."""
+        everything = np.frombuffer(file, np.uint8)
+        with tempfile.TemporaryFile(dir=self.folder) as new:
+            try:
+                for start in range(0, len(file), _MOVED):
+                    piece = everything[start : start + _MOVED]
+                    os.posix_fallocate(new.fileno(), start, len(piece))
+                    file.madvise(mmap.MADV_WILLNEED, start, len(piece))
+                    new.write(piece.data)
+                    new.flush()
+                    with contextlib.suppress(OSError):  # a file system that has no holes
+                        file.madvise(mmap.MADV_REMOVE, start, len(piece))
+                    map_over(file.address + start, len(piece), new.fileno(), offset=start)
+            finally:
+                _use_small_pages(file)
+            file.descriptor, file.is_borrowing = os.dup(new.fileno()), True
 
     def _map(self, file: _File, is_shielded: bool) -> None:
         with self._dropping:
@@ -284,9 +346,17 @@ class Spill:
             runs = _runs_of(file, [written])
             if file.finished is not None:
                 runs, file.finished = runs[file.finished[runs] != RUN], None
-            file.madvise(mmap.MADV_NORMAL)  # or what has left the cache comes back page by page
+            file.expect_reading()
             file.checksums[runs] = self._checksums(file, runs)
             file.faults = _major_faults()
+
+    def seal_now(self, result: np.ndarray) -> None:
+        """For a result whose sum of bits is about to be checked, and which is then left alone. If
+        it were sealed only as its step ended, damage since the check would pass for its value."""
+        if isinstance(file := pages_of(result), _File) and not file.is_shielded:
+            self.seal(result)
+            file.finished = np.zeros(len(file.checksums), np.int32)
+            file.finished[_runs_of(file, [result])] = RUN
 
     def damage(self, views: Sequence[np.ndarray]) -> StoreError | None:
         """What is wrong with the parts of one array that are about to be read, if it is on disk."""
@@ -360,12 +430,31 @@ class Spill:
             if is_writer:
                 if 8 * (self._resident()[1] - self._others + written) <= 7 * allowance:
                     return  # The pages that have just gone were far cheaper to lose.
-                for file in list(self._shielded):
-                    self._note(file.write_back)
-                    file.madvise(mmap.MADV_DONTNEED)
+                if not self._write_back(allowance // 4):
+                    return
                 self._own = self._resident()[0]
             if not is_running:
                 self._others = self._resident()[1]
+
+    def _write_back(self, kept: int) -> bool:
+        """Free the pages of the shielded files, and say if that was all of them.
+
+        Without a page table, finding what was written means reading the file. So each search goes
+        on from where the last one stopped, and only until no more than `kept` bytes are held.
+        """
+        searched = []
+        for file in list(self._shielded):
+            if file.has_page_table or file.is_settled:
+                self._note(file.write_back)
+                file.madvise(mmap.MADV_DONTNEED)
+            else:
+                searched.append(file)
+        for start in range(0, max(map(len, searched), default=0), SEARCHED * RUN):
+            if self._resident()[1] - self._others + self._written() <= kept:
+                return False
+            for file in (x for x in searched if start < len(x)):
+                self._note(file.write_back_next)
+        return True
 
     def _written(self) -> int:
         """Whatever the worker's own memory has gained is taken to wait for `write_back`."""

@@ -1,8 +1,10 @@
 """Damage to spill, at any moment of the step that writes it, raises or changes nothing."""
 
 import contextlib
+import errno
 import os
 import resource
+import weakref
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -13,9 +15,11 @@ import skerry as sk
 from skerry.api.grouping import reduce_groups
 from skerry.ops import masks, rows
 from skerry.plan.steps import Task
-from skerry.worker import spill
+from skerry.worker import shields, spill
 from skerry.worker.spill import Spill
+from skerry.worker.stages.running import _Run
 from skerry.worker.tree import Tree
+from tests.io.formats.test_spill import status
 from tests.support.workloads import noise, stop_the_pager
 
 N = 2**21
@@ -87,6 +91,7 @@ def crowded(tmp_path_factory):
     with sk.Mesh(2, memory_limit="4 MiB", **options) as mesh:
         stop_the_pager(mesh)
         sk.to_zarr(x := noise(N, seed=1).persist(), folder / "x.zarr", chunks=(2**15,))
+        sk.to_zarr(x, folder / "large.zarr", chunks=(2**19,))
         sk.save(x, "x")
         yield mesh, x, folder
 
@@ -106,6 +111,160 @@ def test_nor_once_half_of_the_descriptors_are_taken(tmp_path, name):
             with contextlib.suppress(OSError):
                 held += [path.stat().st_ino] * os.readlink(path).startswith(str(tmp_path))
         assert len(held) == len(set(held)), "the worker has kept a descriptor of its own"
+
+
+def test_an_array_that_kept_no_descriptor_needs_no_more_disk_to_be_shielded(tmp_path, monkeypatch):
+    """It moves to a new file a piece at a time, and is still whole if the disk fills meanwhile."""
+
+    def fallocate(descriptor, start, length, sound=os.posix_fallocate):
+        assert os.fstat(old).st_blocks * 512 + start <= line.nbytes + 2**20
+        if start >= line.nbytes // 2:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        sound(descriptor, start, length)
+
+    (disk := Spill()).open(str(tmp_path))
+    disk._others = 1  # so that it starts no pager in this process
+    line = np.ndarray(N, int, file := disk.allocate(8 * N))
+    disk.write(line, np.arange(N))
+    old, file.descriptor = file.descriptor, -1
+    monkeypatch.setattr(os, "posix_fallocate", fallocate)
+    with disk.shielding([line]):
+        line += 1
+    assert os.fstat(old).st_blocks * 512 < line.nbytes
+    assert disk.error is None
+    assert np.array_equal(line, np.arange(N) + 1)
+
+
+def hide_the_page_table(*_):
+    shields._page_table = lambda _: -1
+
+
+def never_overcommit(*_):
+    """Or so it seems to the worker, on a machine that has plenty of memory to commit."""
+    shields.overcommits, shields.uncommitted = lambda: False, lambda: 2**50
+
+
+@pytest.fixture(scope="module", params=[hide_the_page_table, never_overcommit])
+def restricted(request, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("restricted")
+    with sk.Mesh(2, memory_limit="4 MiB", spill=folder / "spill") as mesh:
+        stop_the_pager(mesh)
+        mesh._program.tell(Task(request.param))
+        yield mesh, noise(N, seed=1).persist(), folder
+
+
+@pytest.mark.parametrize("name", ["scan", "reordering", "product", "totals", "mask"])
+def test_nor_on_a_restricted_machine(restricted, name):
+    assert_noticed(*restricted, name)
+
+
+@pytest.mark.measured
+def test_without_a_page_table_a_shield_keeps_to_the_limit_and_loses_no_write():
+    with sk.Mesh(1, memory_limit="8 MiB") as mesh:
+        mesh._program.tell(Task(hide_the_page_table))
+        x = sk.ones(size := 2**24).persist()
+        before = status(mesh, "VmRSS")
+        sums = sk.cumsum(sk.cumsum(x)).persist()
+        assert status(mesh, "VmHWM") - before <= (8 + 64) * 2**20
+        assert np.array_equal(sums.to_numpy(), np.ones(size).cumsum().cumsum())
+
+
+def in_place(x, step):
+    y = sk.cumsum(x).persist()
+    y = step(y)
+    return y
+
+
+def moved(x, _):
+    """It fits in memory until the next one comes."""
+    first = sk.cumsum(x[: N // 3]).persist()
+    return first + sk.cumsum(x[1 : N // 3 + 1]).persist() * sk.cumsum(x[2 : N // 3 + 2]).persist()
+
+
+WRITTEN_ONCE = {
+    "tiles": lambda x, _: x + 1,
+    "narrow tiles": lambda x, _: x.reshape(-1, 512).T.copy(),
+    "in place": lambda x, _: in_place(x, lambda y: y * 3),
+    "stencil in place": lambda x, _: in_place(x, lambda y: y + sk.roll(y, 1)),
+    "upload": lambda *_: sk.asarray(np.arange(N + 77.0)),
+    "move": moved,
+    "sort": lambda x, _: sk.sort(x[77:]),
+    "large chunks": lambda _, folder: sk.open_zarr(folder / "large.zarr"),
+    "zarr": WORK["zarr"],
+    "load": WORK["load"],
+}
+
+
+def damage_before_checksums(mesh, moment):
+    """At that one of the times that the first worker reads newer files than this call's to add
+    them up, a bit changes in the last run that it is about to read. Gives the times since the last.
+    """
+
+    def arm(worker, _):
+        def damaging(self, file, runs):
+            if len(runs) and file not in old:
+                Spill.readings += 1
+                if Spill.readings == moment and not worker.rank:
+                    place = int(runs[-1]) * shields.RUN + 5
+                    damaged = os.pread(file.descriptor, 1, place)[0] ^ 16
+                    os.pwrite(file.descriptor, bytes([damaged]), place)
+            return Spill.sound_checksums(self, file, runs)
+
+        old = weakref.WeakSet(spill.spill._live(spill._File))
+        worker.reply = getattr(Spill, "readings", 0)
+        Spill.sound_checksums = getattr(Spill, "sound_checksums", Spill._checksums)
+        Spill._checksums, Spill.readings = damaging, 0
+        return []
+
+    return mesh._program.ask(Task(arm, replies=True))[0]
+
+
+@pytest.mark.parametrize("name", WRITTEN_ONCE)
+def test_damage_just_before_a_checksum_is_taken_never_becomes_a_value(crowded, name):
+    mesh, x, folder = crowded
+
+    def attempt(moment):
+        mesh.wait()
+        damage_before_checksums(mesh, moment)
+        result = WRITTEN_ONCE[name](x, folder).persist()
+        return result, damage_before_checksums(mesh, 0)
+
+    with mesh.as_default():
+        sound, readings = attempt(0)
+        want = sound.to_numpy()
+        del sound
+        for moment in {1, 2, readings // 2, readings - 1, readings}:
+            with contextlib.suppress(sk.StoreError):
+                is_right = np.array_equal(attempt(moment)[0].to_numpy(), want)
+                assert is_right, f"damage {moment} of {readings} went unnoticed"
+
+
+def test_nor_does_damage_to_an_operand_just_before_its_tile_is_written_over_it(tmp_path):
+    def arm(*_):
+        def damaging(self, frames, run=_Run.run):
+            _Run.run = run
+            os.pwrite(spill.pages_of(self.guards[0].out).descriptor, b"\x41", 7)
+            run(self, frames)
+
+        _Run.run = damaging
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        x = sk.cumsum(sk.ones(N)).persist()
+        mesh._program.tell(Task(arm))
+        x += 1
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            x.persist().to_numpy()
+
+
+def test_a_piece_that_is_written_beside_damage_does_not_hide_it(tmp_path):
+    (disk := Spill()).open(str(tmp_path))
+    disk._others = 1  # so that it starts no pager in this process
+    line = np.ndarray(2**15, int, file := disk.allocate(2**18))
+    disk.write(line[:9001], np.arange(9001))
+    assert disk.damage([line]) is None
+    os.pwrite(file.descriptor, b"\1", 8 * 9000 + 7)
+    disk.write(line[9001:], np.arange(9001, 2**15))
+    assert disk.damage([line])
 
 
 def take_half_of_the_descriptors(mesh):

@@ -204,6 +204,7 @@ def read(
         out[relative(box, mine)] = edge
         note(out, edge)
     if sums and not worker.has_abandoned:
+        spill.seal_now(out)
         spill.check_sum(out, sum(sums))
     return [out]
 

@@ -32,7 +32,14 @@ _SPARE, _SPARE_SHARE, _LEAST_SCRATCH = 4 * MiB, 32, MiB // 2
 
 
 class Form:
-    def __init__(self, stage: Stage, rank: int, extents: tuple[int, ...], cores: int) -> None:
+    def __init__(
+        self,
+        stage: Stage,
+        rank: int,
+        extents: tuple[int, ...],
+        cores: int,
+        buffered: frozenset[int],
+    ) -> None:
         boxes = Boxes(stage, rank, extents)
         self.extents, self.grid, self.shapes = extents, boxes.grid, boxes.shapes
         self.count = math.prod(self.grid)
@@ -41,10 +48,10 @@ class Form:
         spare = self._spare = max(_SPARE, max(x.shard_bytes for x in stage.specs) // _SPARE_SHARE)
         fitting = 1 + spare // _LEAST_SCRATCH
         parts = max(1, min(cores, self.count, fitting, self.count * tile // WORTH_A_THREAD))
-        self.lowered = lower(stage, rank, boxes, parts)
+        self.lowered = lower(stage, rank, boxes, parts, buffered)
         # Cells that two parts use wait until both have ended, and might be most of the result.
         if parts > 1 and sum(self.lowered.storage.shared.values()) > stage.scratch + spare:
-            self.lowered = lower(stage, rank, boxes, 1)
+            self.lowered = lower(stage, rank, boxes, 1, buffered)
         self._allowed = stage.scratch + _SPARE
         each = _ELEMENT * (_CLEARING if tile >= _LARGE_TILE else 1)
         self._seconds = self.count * sum(

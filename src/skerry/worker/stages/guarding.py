@@ -3,19 +3,26 @@
 import numpy as np
 
 from skerry.layout.tiles import inside, tiles
+from skerry.worker.copying import assign
 from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Spans
+from skerry.worker.stages.calls import Operand
 
 
 class Guard:
     """For a result of which each element is written once, in the `cells` or just after them.
 
-    A run is checked before its first cell, and gets its checksum after its last. Damage may
-    come between those, so the bits that the cells replace and write are added up as well.
+    A tile leaves its cell in a `buffer`, where its bits are added up before the disk can touch
+    them. The result must have that sum once all of its runs have their checksums. So must the
+    bits that the cells replace have the sum that they had at the start.
+
+    A cell for which memory has no room is computed in its place, and added up only there.
     """
 
-    def __init__(self, out: np.ndarray, cells: Spans, is_over: bool) -> None:
-        self.out, self._cells, self._is_over = out, cells, is_over
+    def __init__(
+        self, out: np.ndarray, cells: Spans, is_over: bool, buffer: Operand | None
+    ) -> None:
+        self.out, self._cells, self._is_over, self.buffer = out, cells, is_over, buffer
         self._checked, self._left = set[int](), out.size
         self._unread = self._written = 0
         for box in tiles(out.shape) if is_over else ():
@@ -31,18 +38,32 @@ class Guard:
         ends = ((own(x.first), own(x.length)) for x in self._cells)
         return inside(self.out, tuple(slice(first, first + length) for first, length in ends))
 
+    def write(self, cell: np.ndarray, computed: np.ndarray) -> None:
+        if not cell.size:
+            return
+        self.before(cell)
+        self.count(computed)
+        old, new = cell.view(np.uint8), computed.view(np.uint8)  # with a long double's padding
+        # An assignment leaves most cells as they are, and the disk need not write those again.
+        if not (self._is_over and all(np.array_equal(old[x], new[x]) for x in spill.parts(old))):
+            assign(old, new)
+        self.after(cell)
+
     def before(self, cell: np.ndarray) -> None:
         if self._is_over:
             spill.check_before_writing(cell, self._checked)
             self._unread -= spill.sum_of_bits(cell)
 
+    def count(self, computed: np.ndarray) -> None:
+        self._written += spill.sum_of_bits(computed)
+
     def after(self, cell: np.ndarray) -> None:
         spill.finish(cell)
         self._left -= cell.size
-        self._written += spill.sum_of_bits(cell)
 
     def end(self) -> None:
         if not self._left:
+            spill.seal_now(self.out)
             found = spill.sum_of_bits(self.out)
             if self._unread or found != self._written:
                 raise spill.damaged("its elements are not those that were written")

@@ -61,12 +61,22 @@ class _Loop:
 
 class Lowered:
     """The tiles are taken in `parts`, which threads may run at once if it `is_parallel`. `delayed`
-    are the results that must wait elsewhere until the input beneath them has been read."""
+    are the results that must wait elsewhere until the input beneath them has been read. The
+    `buffered` ones wait there too, and it is the caller who copies each tile's cell to its place.
+    """
 
     def __init__(
-        self, stage: Stage, rank: int, boxes: Boxes, parts: int, delayed: set[int]
+        self,
+        stage: Stage,
+        rank: int,
+        boxes: Boxes,
+        parts: int,
+        delayed: set[int],
+        buffered: frozenset[int],
     ) -> None:
-        self._stage, self._rank, self._boxes, self._delayed = stage, rank, boxes, delayed
+        self._stage, self._rank, self._boxes = stage, rank, boxes
+        self._delayed, self._buffered = delayed | buffered, buffered
+        self.buffered_cells: dict[int, calls.Operand] = {}  # where they wait, by results' slots
         self.frames, self.parts, first = Frames(boxes.grid), _parts(boxes, parts), len(stage.inputs)
         self.is_parallel = all(_is_cut_by_every_loop(boxes, x) for x in boxes.cells.values())
         self.storage, self.temporaries = Storage(self.frames), 0  # bytes that a kernel may take
@@ -141,7 +151,7 @@ class Lowered:
             place = *self._kind(slot), self._cells(slot)
             if slot not in self._delayed:
                 self._targets[slot] = self._outs[slot]
-            elif _keeps_to_its_cell(self._boxes, slot, self._over[slot]):
+            elif slot not in self._over or _keeps_to_its_cell(self._boxes, slot, self._over[slot]):
                 self._targets[slot] = self.storage.buffer(*place)
             else:
                 self._targets[slot] = self.storage.ring(*place)
@@ -155,9 +165,16 @@ class Lowered:
                 self._copy(view, self._target(slot), slot, self._cells(slot))
         for slot in sorted(self._delayed & self._targets.keys()):
             if self._targets[slot][0].block.number in self.storage.buffers:
-                self._copy(self._targets[slot], self._outs[slot], slot, self._cells(slot))
+                self._copy_out(self._targets[slot], slot, self._cells(slot))
             else:
                 self._write_back(slot)
+
+    def _copy_out(self, view: list[Patch], slot: int, cells: Spans) -> None:
+        if view and slot in self._buffered:
+            dtype = self._kind(slot)[1]
+            self.buffered_cells[slot] = calls.operand(self.frames, view[0], dtype, cells)
+        else:
+            self._copy(view, self._outs[slot], slot, cells)
 
     def _write_back(self, slot: int) -> None:
         """Give each tile's cell its slot in the ring, and end each tile with a copy out of it."""
@@ -171,7 +188,7 @@ class Lowered:
         self.storage.shared[number] *= delay.slots
         source = ring._replace(block=Block(number, self.frames.add(delay.of_copied(shift))))
         self._copied[slot] = delay.copied_cells()
-        self._copy([source] if cells else [], [out], slot, self._copied[slot])
+        self._copy_out([source] if cells else [], slot, self._copied[slot])
         for tile, box in delay.left():
             held = Patch(box, Block(number), int(np.ravel(shift)[tile]), ring.strides)
             self.last_copies.append((held, out._replace(box=box), dtype))
@@ -411,15 +428,17 @@ class Lowered:
         return self._boxes.cells[slot][: len(self._boxes.shapes[slot])]
 
 
-def lower(stage: Stage, rank: int, boxes: Boxes, parts: int) -> Lowered:
+def lower(stage: Stage, rank: int, boxes: Boxes, parts: int, buffered: frozenset[int]) -> Lowered:
     delayed = {
         slot
         for (slot, _), given in zip(stage.sinks, stage.over)
         if given is not None and not _keeps_to_its_cell(boxes, slot, given)
     }
-    while hazards := (lowered := Lowered(stage, rank, boxes, parts, delayed)).hazards() - delayed:
+    while True:
+        lowered = Lowered(stage, rank, boxes, parts, delayed, buffered)
+        if not (hazards := lowered.hazards() - delayed):
+            return lowered
         delayed |= hazards
-    return lowered
 
 
 def _parts(boxes: Boxes, count: int) -> list[range]:

@@ -55,8 +55,9 @@ class Nest:
         for k, call in enumerate(lowered.calls):
             for patch in (*(read.patch for read in call.reads), *call.writes):
                 self._users.get(patch.block.number, set()).add(k)
-        if lowered.tile:  # a reader takes it once the calls have ended
-            self._users.get(lowered.tile.patch.block.number, set()).add(len(lowered.calls))
+        # A reader or a guard takes these once the calls have ended.
+        for taken in filter(None, (lowered.tile, *lowered.buffered_cells.values())):
+            self._users.get(taken.patch.block.number, set()).add(len(lowered.calls))
         self._sizes = dict(lowered.storage.buffers)
         self._lives = {k: (min(x, default=0), max(x, default=0)) for k, x in self._users.items()}
         self.calls = self._arranged()

@@ -24,6 +24,7 @@ from skerry.worker.lazy import Lazy, Local, Patchwork
 from skerry.worker.rechecking import checked
 from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages import forms, releasing
+from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.calls import KernelCall
 from skerry.worker.stages.forms import Form
 from skerry.worker.stages.guarding import Guard
@@ -56,8 +57,8 @@ class StageRunner:
         self._extents = suited_extents(stage, worker.rank)
         self._untiled = untiled if (untiled := Untiled(stage, worker.rank)).suits else None
 
-    def form(self, extents: tuple[int, ...]) -> Form:
-        return forms.form(self.stage, self.worker.rank, extents, self.worker.cores)
+    def form(self, extents: tuple[int, ...], buffered: frozenset[int] = frozenset()) -> Form:
+        return forms.form(self.stage, self.worker.rank, extents, self.worker.cores, buffered)
 
     def ask_ahead(self) -> None:
         """Have the loops of a large stage compiled while the instructions before it run."""
@@ -88,7 +89,7 @@ class StageRunner:
             for out, result in zip(outs, results, strict=True):
                 out[...] = result
             return outs, {}
-        form = self.form(self._extents)
+        form = self.form(self._extents, self._to_buffer(outs) if spill.mapped else frozenset())
         lowered, nest = form.lowered, form.nest(self.worker)
         blocks = self.blocks(form, [*shards, *outs], arguments)
         parts = form.shares(nest)
@@ -111,12 +112,22 @@ class StageRunner:
                 totals.finish(blocks)
         return outs, {k: error for run in reversed(runs) for k, error in run.errors.items()}
 
+    def _to_buffer(self, outs: list[np.ndarray]) -> frozenset[int]:
+        """The slots of the guarded results, as far as there is room for a cell of each."""
+        slots, nbytes = set(), 0
+        for k, cells in _guarded(self.form(self._extents).lowered, outs).items():
+            cell_bytes = math.prod(span.longest for span in cells) * outs[k].itemsize
+            if spill.can_buffer(nbytes + cell_bytes, self.stage.scratch):
+                slots.add(self.stage.sinks[k].slot)
+                nbytes += cell_bytes
+        return frozenset(slots)
+
     def _guards(self, lowered: Lowered, outs: list[np.ndarray]) -> list[Guard]:
         """While anything is on disk, one thread takes all the tiles."""
+        sinks, buffers = self.stage.sinks, lowered.buffered_cells
         return [
-            Guard(outs[k], cells, self.stage.over[k] is not None)
-            for k, cells in lowered.written_once().items()
-            if cells and pages_of(outs[k]) and not failure_of(outs[k])
+            Guard(outs[k], cells, self.stage.over[k] is not None, buffers.get(sinks[k].slot))
+            for k, cells in _guarded(lowered, outs).items()
         ]
 
     def defer(self, shards: list[np.ndarray], arguments: Sequence[Any]) -> Local:
@@ -213,6 +224,15 @@ class StageRunner:
         return slots
 
 
+def _guarded(lowered: Lowered, outs: list[np.ndarray]) -> dict[int, Spans]:
+    """The cells of the results on disk that are written only once, by their places."""
+    return {
+        k: cells
+        for k, cells in lowered.written_once().items()
+        if cells and pages_of(outs[k]) and not failure_of(outs[k])
+    }
+
+
 def _shielding(
     guards: list[Guard], written: list[np.ndarray]
 ) -> contextlib.AbstractContextManager[None]:
@@ -225,10 +245,9 @@ def _shielding(
 def _copy(held: np.ndarray, cell: np.ndarray, guards: list[Guard]) -> None:
     """Write a cell that the tiles have left in a ring."""
     if guard := next((x for x in guards if pages_of(x.out) is pages_of(cell)), None):
-        guard.before(cell)
-    cell[...] = held
-    if guard:
-        guard.after(cell)
+        guard.write(cell, held)
+    else:
+        cell[...] = held
 
 
 @cache
@@ -269,15 +288,20 @@ class _Run:
             start += len(frames)
 
     def _run_onto_disk(self, frames: np.ndarray, tile: int) -> None:
-        """One tile, with its checksums checked just before it, and taken anew just after."""
+        """One tile, whose cells the guards then copy to the disk, or else find there."""
         assert len(frames) == 1
         index = np.unravel_index(tile, self._form.grid)
         cells = [(guard, guard.cell(index)) for guard in self.guards]
         for guard, cell in cells:
-            guard.before(cell)
+            if not guard.buffer:
+                guard.before(cell)
         self.run(frames)
         for guard, cell in cells:
-            guard.after(cell)
+            if guard.buffer:
+                guard.write(cell, guard.buffer.array(frames[0].tolist(), self.memory))
+            else:
+                guard.count(cell)
+                guard.after(cell)
 
     def run(self, frames: np.ndarray) -> None:
         spill.trim()
