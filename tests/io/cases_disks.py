@@ -734,21 +734,22 @@ def spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data():
 @known_bug
 @case("wrong", seconds=120)
 def spill_that_is_damaged_within_a_huge_tile_is_noticed():
-    """A function takes whole rows of 17 MiB, and memory has no room for a buffer of one."""
+    """A function takes whole rows of 20 MiB, and memory has no room for a buffer of one."""
 
     def arm(*_):
         def damaging(self, cell, count=Guard.count):
-            os.pwrite(pages_of(cell).descriptor, bytes(8), 0) if pages_of(cell) else None
+            if file := pages_of(cell):
+                os.pwrite(file.descriptor, bytes(8), 0)
             count(self, cell)
 
         Guard.count = damaging
 
-    with sk.Mesh(1, memory_limit="1 MiB", spill="spill") as mesh:
-        x = sk.ones((17, 17 * 2**17)).persist()
+    with sk.Mesh(1, memory_limit="81 MiB", spill="spill") as mesh:
         mesh._program.tell(Task(arm))
         with contextlib.suppress(sk.StoreError):
-            y = sk.apply_gufunc(np.negative, "(n)->(n)", x, output_dtypes=float) - 1
-            assert float(y.persist().max()) == -2, "the damage became a value"
+            x = sk.ones((17, 20 * 2**17))
+            y = sk.apply_gufunc(np.negative, "(n)->(n)", x, output_dtypes=float).persist()
+            assert float(y.max()) == -1, "the damage became a value"
 
 
 def damage_the_first_tile(is_within):
