@@ -14,7 +14,7 @@ The table of pages was opened anew for each write-back. And the pager cannot dro
 
 ## Fix
 
-A shield must leave room under the cap for the worker's whole limit, and there is none on a machine that never overcommits. The table of pages stays open.
+A shield must leave room under the cap for the worker's whole limit, and on a machine that never overcommits there must be as much for a worker on every core. The table of pages stays open.
 A histogram searches its edges a few MiB at a time.
 
 ## Cost

@@ -14,32 +14,40 @@ what a step had written, and the step would then read that and write over it.
 
 ## Fix
 
-Operands are checked again after a step, also those beneath a streamed value. What a step writes is protected in one of four ways.
+Operands are checked again after a step, also those beneath a streamed value. What a step writes is protected by one rule: a checksum is taken from memory that the disk cannot touch,
+or else the file is checked afterwards against a sum that was. It is kept in four ways.
 
 - **A shield** (`worker/shields.py`), for anything that is written in any order or many times: exchanges, indexing, products, factorisations, scans, windows, histograms, users' functions,
   and a stage's totals and shared buffers. The file is mapped privately, so that writes stay in the worker's memory. Between pieces of work, the step's own thread writes those
   pages back. It first checks what they replace, and takes the new checksum from memory. All of the file is checked as the step ends. Scratch files and donated operands are shielded too.
   The pager cannot free such pages, so a step must say that it `trims`: that it writes little between calls of `spill.trim`.
-- **A guard** (`worker/stages/guarding.py`), for a stage's result of which each element is written once. A run is checked just before its tile, and sealed just after.
+- **A guard** (`worker/stages/guarding.py`), for a stage's result of which each element is written once. Each tile is computed in a buffer, added up there, and only then copied to the file.
+  The operand beneath it is added up after the tile has read it. The file is sealed before its sum is checked, so that no damage falls between the two.
 - **A sum of the bits**, for sorts and `unique` (`ops/conservation.py`), and for reading files and saves, where one call or another thread may write much.
   Each word is scrambled first, since plain sums let two flips of the same bit cancel. A quickselect, which need not end on a damaged run, has a limit.
-- A move to disk seals each half MiB as it is copied.
+  These files too are sealed before the sum is checked. An array that has been read from a file is then shielded, since the step may go on to read it or write over it.
+- **`spill.write`**, for a move to disk and for an upload, takes each checksum from the source. Damage to the rest of a run that it shares stays visible.
 
 The shield replaced five special cases: for scans, gufuncs, exchanges, selections, and changes in place.
 
-Still unseen is damage between a guard's or a move's write and its checksum, which may be as long as one tile takes, or while one large chunk is being decoded into its place.
-Those pages have just been written, and are in the system's cache. A shield would see it, but one narrow tile may write to more pages than the limit allows, so that was not tried.
-Nor was computing a tile in memory, adding it up there and then copying it. At 75d620a, two of 159 bits that [the checks](promise-checks.md) flipped at random moments became wrong values in this way.
+At 75d620a, two of 159 bits that [the checks](promise-checks.md) flipped at random moments became wrong values, when tiles were still added up in the file. That campaign has not been run on the buffers.
 
-Once half of the allowed files are open, spill files keep no descriptor, and a shield needs one. A new file now borrows one until its step ends.
+A shield needs a descriptor, and spill files keep none once half of the allowed files are open. A new file borrows one until its step ends. A file with no name cannot be opened again,
+so a donated operand moves to a new file at the same addresses, 4 MiB at a time. Each piece gives up its room as it goes, so the move needs no more disk, and an array is whole wherever the move stops.
 
-Still open: some files have no shield, and are only sealed as their step ends. For scans, products and indexing, that is less than the special cases gave.
+Where `/proc/self/pagemap` is hidden, a shield finds what was written by comparing its mapping with the file. Each search goes on from where the last one stopped, until enough memory is free.
+A machine that never overcommits has a shield if it could commit the file and the limit for a worker on every core. That was tested only by making a worker believe it.
 
-- A donated operand that has kept no descriptor. A file with no name cannot be opened again. Copying it instead would take room on the disk that no plan has counted, so that `x[i] = v` could lose `x` on a full one.
-- Any file, where `/proc/self/pagemap` is hidden. Checksums could tell which runs were written, but each write-back would then read the whole file.
-- Any file, where the machine never overcommits or `ulimit -d` leaves no room for it. Shields were tried there, and [made sound work fail](bug-shield-failed-sound-work.md).
+## What is left
 
-The special cases were not brought back for these. They would be a second way through each kernel that hardly any test takes, and one of them [lost blocks of a product](bug-product-on-disk-lost-blocks.md) on a sound disk.
+- **No room to map the file privately**, under a tight `ulimit -d` or on a machine that never overcommits. A step that would be shielded is then only sealed as it ends. Guards and sums still work.
+  Shields were tried there, and [made sound work fail](bug-shield-failed-sound-work.md). Refusing to spill would do the same. With a shared mapping, nothing can tell the step's writes from the disk's.
+  One fix is left, and was not tried: each of those kernels could read and write its file through buffers. That is a second way through every kernel, like the special cases
+  that [lost blocks of a product](bug-product-on-disk-lost-blocks.md) on a sound disk. A cap on the size of files that is below the array's size also prevents a shield.
+- **A tile or a chunk for which memory has no room.** Buffers may take 16 MiB, and half of what the limit leaves beside the step's scratch. A larger tile, such as a function's whole row,
+  is computed in its place and added up there, so damage while it is computed is missed. A buffer or a shield would hold all of it in memory, past the limit.
+  The fix that is left, and was not tried, is for plans to count that buffer. They would then refuse some work that runs today.
+- **No descriptor, and a disk too full for 4 MiB more**, or no descriptor free at all. The move stops, and the step goes on with no shield. The only other choice is to fail the step, and so lose `x` in `x[i] = v`.
 
 ## Cost
 
@@ -48,11 +56,17 @@ An early form of the shield gave the same bits as before in 106 workloads, and m
 an assignment to scattered places 42 s against 26, and totals of four million scattered groups 58 s against 36. Workers grew no more than before.
 Up to 64 KiB is checked and written for each page that changes. Under a limit of 256 MiB, a million scattered writes to 2 GiB took 20 s of processor time against 13,
 a `bincount` of that size 28 s against 16, and a function of each time series in 1 GB of maps 49 s against 36.
+
+The buffers and the later shields were timed on one worker with 256 MiB under a limit of 16, on a very busy machine. Each figure is the median of three, and is set against two such medians from before.
+`x + 1` took 0.65 s against 0.56 and 0.58, an upload 1.1 s against 0.75 and 0.89, and reading Zarr 2.2 s against 1.8. Changes in place, a stencil, a transpose and a scan were within the noise.
+With no page table, a scan took 1.2 s against 0.8 and a product 2.0 s against 0.7. A step that writes all over its file may read all of it for each write-back there, which grows as the square of its size.
+With few descriptors, a scan in place took 1.0 s against 0.6. A stage whose result is on disk is lowered twice.
+
 A step that finds damage only through a collective, such as a sort, may end the workers, who are then recovered.
 
 ## Tests
 
-`tests/io/formats/test_damaged_spill.py`, which damages each kind of step at six moments. The cases named `spill_that_is_damaged_...` in `tests/io/cases_disks.py`.
-The tests of damage and of false alarms in `tests/io/formats/test_spill.py`. Expected to fail, in `tests/io/cases_disks.py`:
-`spill_that_is_damaged_within_a_tile_is_noticed`, `spill_that_is_damaged_is_noticed_without_a_page_table` and `spill_that_is_damaged_in_place_is_noticed_with_few_descriptors`.
+`tests/io/formats/test_damaged_spill.py`, which damages each kind of step at six moments, and just before its checksums are taken. The cases named `spill_that_is_damaged_...` in `tests/io/cases_disks.py`.
+The tests of damage and of false alarms in `tests/io/formats/test_spill.py`.
 In `tests/history/cases_found.py`: `tile_that_is_damaged_in_spill_before_its_checksum_gives_no_wrong_value`.
+Expected to fail, in `tests/io/cases_disks.py`: `spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data` and `spill_that_is_damaged_within_a_huge_tile_is_noticed`.
