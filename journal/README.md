@@ -216,6 +216,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
+- [`np.array_equal` of two large DataArrays was False](bug-array-equal-swallowed-a-refusal.md)
 - [A script gives other bits inside a Slurm job than on the login node](bug-bits-in-a-slurm-job.md)
 - [Bits depend on the collector, the mesh or fusion](bug-bits-that-varied.md)
 - [A function that changes an argument spoils later blocks](bug-blocks-share-their-arguments.md)
@@ -226,6 +227,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
+- [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md)
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
 - [A view's flags can be wrong just after its base has been deleted](bug-flags-of-a-lone-view.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
@@ -242,6 +244,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [A product of matrices that spills could have blocks of zeros](bug-product-on-disk-lost-blocks.md)
 - [A product with a zero in it is NaN](bug-product-overflows-in-a-branch.md)
+- [`np.power.reduce` along the first axis was wrong](bug-reduce-met-numpys-bug.md)
 - [A write to a region goes on into a store that has replaced its own](bug-region-write-into-a-replaced-store.md)
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
@@ -369,6 +372,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An error that does not come again stops a recovery](bug-error-that-did-not-come-again.md)
 - [A mesh says that it has failed, and then carries on without a recovery](bug-failed-mesh-carries-on-after-a-cancel.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
+- [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
 - [A full spill disk lets workers grow without bound](bug-full-spill-disk.md)
 - [A plain redistribution took up to 1.87 shards](bug-huge-pages-in-a-redistribution.md)

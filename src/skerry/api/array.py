@@ -27,6 +27,7 @@ from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
 from skerry.layout import Placement
+from skerry.net.catching import insist
 from skerry.plan.operation import Rule
 from skerry.units import MiB, format_bytes
 
@@ -127,6 +128,13 @@ class Array(Handle, Methods):
         return transfers.download(self._get())
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
+        try:
+            return self._read_unasked(dtype, copy)
+        except Exception as error:
+            _keep_from_numpys_comparisons(error)
+            raise
+
+    def _read_unasked(self, dtype: DTypeLike | None, copy: bool | None) -> np.ndarray:
         if copy is False:
             raise ValueError("an array on a mesh cannot become a NumPy array without a copy")
         if caller().f_code.co_qualname == "_spbase._matmul_dispatch":
@@ -389,6 +397,13 @@ def _names_in_xarray(x: Array) -> tuple[str, ...]:
     is_shown = frame.f_code.co_name.startswith("short_data_repr")
     names = getattr(frame.f_locals.get("array"), "dims", ()) if is_shown else ()
     return tuple(map(str, names)) if len(names) == x.ndim else ()
+
+
+def _keep_from_numpys_comparisons(error: Exception) -> None:
+    """These two answer False for whatever cannot be read. They meet our arrays within others."""
+    frame = caller()
+    if frame.f_code.co_name in ("array_equal", "array_equiv") and is_called_by("numpy"):
+        insist(error, [frame])
 
 
 def _refuse_numpys_shuffle() -> None:

@@ -104,16 +104,26 @@ def _cast_first(power_in_place: _Operator) -> _Operator:
 
 def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
     """Left to Python, `x == None` or `x == {1}` would be a single False."""
-    compare = _operators(function)[0]
+    compare, method = _operators(function)[0], "__eq__" if ufunc is np.equal else "__ne__"
+
+    def left_to(other: Any, self: Array) -> Any:
+        answer = NotImplemented if is_sparse(type(other)) else getattr(other, method)(self)
+        if answer is NotImplemented:
+            raise TypeError(
+                f"an array on a mesh cannot be compared with a {type(other).__name__}; make that "
+                f"a NumPy array first"
+            )
+        return answer
 
     def apply(self: Array, other: Any) -> Any:
         kind = type(other)
         if isinstance(other, (str, bytes)):
             return compare(self, np.nan)  # nothing equals NaN either
-        if isinstance(other, OPERANDS) or (self.dtype.kind in "mM" and _is_operand(other)):
+        is_date = isinstance(other, (datetime.date, datetime.timedelta))
+        if _is_operand(other) and not is_sparse(kind) and (self.dtype.kind in "mM" or not is_date):
             return compare(self, other)
         if hasattr(kind, "__array_ufunc__") or hasattr(kind, "__array_priority__"):
-            return NotImplemented
+            return left_to(other, self) if getattr(other, "shape", ()) else NotImplemented
         if (data := np.asarray(other)).ndim or data.dtype != object:
             return compare(self, data)
         if isinstance(other, type) or other.__eq__(0) is NotImplemented:

@@ -30,6 +30,8 @@ _PRODUCTS: dict[np.ufunc, Callable[..., Array]] = {
     np.matvec: lambda a, v: products.matmul(a, as_array(v)[..., None])[..., 0],
     np.vecmat: lambda v, a: products.matmul(as_array(v).conj()[..., None, :], a)[..., 0, :],
 }
+# NumPy's vector loops for these reduce wrongly along the last axis, where `_lines` puts every axis.
+_MISREDUCED = np.power, np.arctan2
 _SKIPPING_NAN: dict[np.ufunc, Any] = {np.fmax: statistics.nanmax, np.fmin: statistics.nanmin}
 
 
@@ -134,8 +136,14 @@ def _reduce(
     if not axes:
         return x.astype(ufunc.reduce(np.ones(1, x.dtype), dtype=dtype).dtype)
     for d in reversed(axes):
-        x = _lines(ufunc.reduce, "(n)->()", x, d, dtype)
+        is_spared = ufunc in _MISREDUCED and d < x.ndim - 1 and x.dtype.kind == "f" and x.shape[d]
+        method = functools.partial(_folded, ufunc) if is_spared else ufunc.reduce
+        x = _lines(method, "(n)->()", x, d, dtype)
     return expand_dims(x, axes) if keepdims else x
+
+
+def _folded(ufunc: np.ufunc, x: np.ndarray, axis: int, dtype: Any) -> Any:
+    return ufunc.accumulate(x, axis, dtype).take(-1, axis)
 
 
 def _accumulate(ufunc: np.ufunc, x: Any, axis: int = 0, dtype: Any = None) -> Array:

@@ -347,12 +347,16 @@ def _implicit(original: Function, self: Any, *args: Any, **options: Any) -> Any:
 _LOGIC = ("and", "rand", "or", "ror", "xor", "rxor", "invert")
 
 
-@wraps(*(f"xarray.core._typed_ops:VariableOpsMixin.__{name}__" for name in _LOGIC))
+@wraps(
+    *(f"xarray.core._typed_ops:VariableOpsMixin.__{name}__" for name in _LOGIC),
+    "xarray.core._typed_ops:DataArrayOpsMixin.__invert__",  # which goes straight to the data
+)
 def _logic(original: Function, /, *operands: Any) -> Any:
     """Booleans with gaps are floats. Once the gaps are filled, `&` and `|` must take them again."""
 
     def as_booleans(x: Any) -> Any:
-        are_floats = isinstance(getattr(x, "_data", None), Array) and x.dtype.kind == "f"
+        data = getattr(x.variable if isinstance(x, xarray.DataArray) else x, "_data", None)
+        are_floats = isinstance(data, Array) and x.dtype.kind == "f"
         return x.astype(bool) if are_floats and ((x == 0) | (x == 1)).all() else x
 
     return original(*map(as_booleans, operands))

@@ -1,0 +1,25 @@
+# `==` with one of Dask's arrays was False everywhere
+
+Kind: wrong. State: fixed.
+
+Found by a tester of the connectors.
+
+## How it showed
+
+One store was opened with Skerry and with Dask. `==` found none of its elements equal, and xarray's `equals` said False. So did `==` with a sparse matrix. 212931b does the same.
+
+## Cause
+
+Each side left the comparison to the other, and Python then compares identities.
+
+## Fix
+
+Dask's arrays are compared as the other operators take them. Any other array that does not answer for itself raises `TypeError`.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/api/test_comparing_with_others.py`: `test_equality_with_dasks_arrays_goes_by_their_elements` and `test_equality_with_an_array_that_neither_side_knows_raises`.

@@ -1,0 +1,60 @@
+"""Comparisons that other people's code would end with a bare False."""
+
+import dask.array
+import numpy as np
+import pytest
+import scipy.sparse
+import xarray as xr
+
+import skerry as sk
+
+DATA = np.arange(12.0).reshape(3, 4)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def mesh():
+    with sk.Mesh(2) as mesh:
+        yield mesh
+
+
+def test_equality_with_dasks_arrays_goes_by_their_elements():
+    ours, theirs = sk.asarray(DATA), dask.array.from_array(np.where(DATA > 3, DATA, -1))
+    for a, b in (ours, theirs), (theirs, ours):
+        assert np.array_equal(a == b, DATA > 3) and np.array_equal(a != b, DATA <= 3)
+    assert xr.DataArray(ours).equals(xr.DataArray(DATA).chunk(chunked_array_type="dask"))
+
+
+class Deferring:
+    __array_priority__, shape = 1.0, DATA.shape
+
+
+@pytest.mark.parametrize("other", [scipy.sparse.csr_array(DATA), Deferring()])
+def test_equality_with_an_array_that_neither_side_knows_raises(other):
+    with pytest.raises(TypeError):
+        _ = sk.asarray(DATA) == other
+    with pytest.raises(TypeError):
+        _ = sk.asarray(DATA) != other
+
+
+@pytest.mark.parametrize("compare", [np.array_equal, np.array_equiv])
+def test_numpy_does_not_take_a_refused_read_for_a_difference(compare):
+    small, large = xr.DataArray(sk.ones(5)), xr.DataArray(sk.ones(9 * 2**20))
+    assert compare(small, small)
+    with pytest.raises(sk.PlanError, match="the limit for that"):
+        compare(large, large)
+    with pytest.raises(sk.PlanError, match="the limit for that"):
+        compare([large.data], [large.data])
+    assert compare(large.data, large.data)
+
+
+def test_a_data_arrays_filled_booleans_can_be_inverted():
+    hot = xr.DataArray(sk.asarray(np.array([0, 1, 1, 0, 1], bool)), dims="time")
+    starts = hot & ~hot.shift(time=1).fillna(False)
+    assert starts.values.tolist() == [False, True, False, False, True]
+
+
+@pytest.mark.parametrize("ufunc", [np.power, np.arctan2])
+def test_a_reduction_along_the_first_axis_does_not_meet_numpys_bug_along_the_last(ufunc):
+    data = np.random.default_rng(0).integers(1, 9, (3, 13)) / 4
+    folded = ufunc(ufunc(data[0], data[1]), data[2])
+    np.testing.assert_allclose(ufunc.reduce(sk.asarray(data), axis=0), folded)
