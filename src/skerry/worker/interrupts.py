@@ -16,13 +16,15 @@ from typing import Any
 
 from skerry.errors import Cancelled
 from skerry.net.catching import has_handler, would_swallow
-from skerry.ops.shipping import refusals
+from skerry.ops.shipping import refusals, rehearsals
+from skerry.ops.shipping.owners import package_of
 from skerry.worker.context import Worker
 
 SIGNAL = signal.SIGURG  # it is ignored until there is a handler, and few libraries use it
 
 _OURS = f"{Path(__file__).parents[1]}/"
 _KERNELS = f"{_OURS}ops/"  # which keep no state from one instruction to the next
+_SHIPPING, _STANDARD = f"{_KERNELS}shipping/", sys.stdlib_module_names
 _DELICATE = ("/weakref.py", "/threading.py", "/xarray/backends/locks.py")
 _IMPORTING, _MANAGING = "<frozen importlib", ("__enter__", "__exit__")
 _LOOP = dis.opmap["FOR_ITER"]
@@ -101,10 +103,14 @@ def _is_in_a_kernel(frame: FrameType | None) -> bool:
     """An exception at any line of the buffer pool, say, could leave it inconsistent."""
     if frame and any(_must_finish(x) for x, _ in traceback.walk_stack(frame)):
         return False
+    is_in_users_code = False
     while frame and not (file := frame.f_code.co_filename).startswith(_OURS):
         if any(part in file for part in _DELICATE):
             return False
+        is_in_users_code |= package_of(frame.f_globals.get("__name__")) not in _STANDARD
         frame = frame.f_back
+    if frame and file.startswith(_SHIPPING):  # It forks, and keeps state. Only its waits may end.
+        return is_in_users_code or frame.f_code is rehearsals.watch.__code__
     return frame is not None and file.startswith(_KERNELS)
 
 

@@ -224,7 +224,7 @@ def rehearse(
                 answer = functools.partial(
                     _answer, child, listener, lambda call: judge(call, noted), overlay
                 )
-                _watch(child, listener, ours, noted, answer, patience, time.monotonic() + longest)
+                watch(child, listener, ours, noted, answer, patience, time.monotonic() + longest)
                 _take_notes(ours, noted)  # It may have ended just after its last.
     return noted
 
@@ -366,7 +366,7 @@ def _filter(with_reads: bool, with_overlay: bool) -> list[tuple[int, int, int, i
     ]
 
 
-def _watch(
+def watch(
     child: int,
     listener: int,
     notes: socket.socket,
