@@ -63,6 +63,14 @@ class History:
         apart = (x["t"] for x in self.faults_near(call, before=0) if x["kind"] == "apart")
         return max(apart, default=None)
 
+    def was_saved_to_the_first_store(self, load):
+        """Whether a driver may have asked a second store for what it had saved before that."""
+        began = self.second_store_began(load)
+        if began is None or load["op"] not in ("load_state", "load_own"):
+            return False
+        saves = self.where(load["op"].replace("load", "save"), "ok")
+        return not any(x["who"] == load["who"] and began < x["t"] < load["t"] for x in saves)
+
     def awake(self, who, start, end):
         """The seconds between two times, less those for which this driver was suspended."""
         naps = [x for x in self.faults if x.get("suspends") and x["who"] == who]
@@ -290,8 +298,7 @@ def errors_have_causes(history):
             continue
         if kinds & set(call.get("may_raise", ())):
             continue
-        is_unsaved = "FileNotFoundError" in kinds and call["op"] in ("load_state", "load_own")
-        if is_unsaved and history.second_store_began(call) is not None:
+        if "FileNotFoundError" in kinds and history.was_saved_to_the_first_store(call):
             continue
         rang = [x for x in history.faults_near(call, before=1) if x["kind"] == "alarm"]
         if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):

@@ -152,6 +152,14 @@ def a_second_store_that_forgets_a_save_of_its_own(f):
     f.add("healed", number=number)
 
 
+@plants("P47")
+def a_second_store_that_forgets_a_drivers_state(f):
+    f.add("fault", kind="apart", number=(number := -f.now))
+    f.call("save_state")
+    f.call("load_state", "error", kinds=["NotSavedError", "StoreError", "FileNotFoundError"])
+    f.add("healed", number=number)
+
+
 @plants("P5")
 def a_name_lost_with_a_machine(f):
     f.change("load", lambda x: is_cold(x) and "without" in x, number=None)

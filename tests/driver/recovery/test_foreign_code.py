@@ -338,7 +338,11 @@ def test_looking_at_the_threads_keeps_no_array_alive(looker):
 
 def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
     """Even a short look could keep a value from being freed in time."""
-    run, replaying, looks = Replay.run, [], []
+    run, watch, replaying, lookers = Replay.run, foreign.Lookout.watch, [], []
+
+    def noting(lookout):
+        lookers.extend([lookout] * len(replaying))
+        watch(lookout)
 
     def slowly(*arguments):
         time.sleep(0.5)  # for a look that has already begun
@@ -348,13 +352,12 @@ def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
         replaying.clear()
 
     monkeypatch.setattr(Replay, "run", slowly)
+    monkeypatch.setattr(foreign.Lookout, "watch", noting)  # before the mesh can bind it
     with sk.Mesh(2, on_failure="recover") as mesh:
-        watch = mesh._lookout.watch  # Other tests' meshes may be open, and have their own.
-        monkeypatch.setattr(mesh._lookout, "watch", lambda: (looks.extend(replaying), watch()))
         x = sk.arange(9.0).persist()
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert float(x.sum()) == 36 and mesh.recoveries == 1
-    assert not looks
+    assert mesh._lookout not in lookers  # Other tests' meshes may be open, and have their own.
 
 
 def test_opening_a_file_keeps_none_of_the_callers_arrays_alive(tmp_path):
