@@ -380,3 +380,85 @@ The first row is the exception: it comes from [a reading of the writers](reading
   The two calls that count as hangs had begun in the last 1.1 s of its record. The `spill` lane ran to its end. The one `xarray w` from a changing source met a Ctrl-C, and so is `unreached`.
 - In the three minutes of seed 6211, no `redistribution`, `release` or new write to a disk that fills succeeded, so it says nothing of them.
 - `rivals`, `pair`, Slurm and MPI were not run, and spill was damaged only between jobs.
+
+## The check at e6a87bc
+
+It was made by someone who wrote none of the library. Three or four runs at a time shared six cores, with no burners, and no run was repeated.
+Every world and every kind of lane was run. The sentences of the 68 first rows of the list are unchanged.
+
+| Seed | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 7001 | `slurm` | 7 | 2, 52 | `recover`, both analysts | 1,217 | 48 | None |
+| 7002 | `rivals` | 5 | 2, 46 | `raise`, `recover` | 1,782 | 50 | None |
+| 7003 | `pair` | 4 | 46, 95 | `raise`, `tight` | 810 | 37 | None |
+| 7004 | The campaign: `slurm`, `mpi` | 6 | 52, 70 | Two in each | 1,080 | 29 | `bounded`: 1, the harness's. `unreached`: 2 |
+| 7005 | `bucket` | 6 | 95, 57 | `recover`, both analysts | 516 | 90 | None |
+| 7006 | `cluster` | 6 | 70, 116 | `tight`, `recover`, the analyst that recovers | 704 | 66 | None |
+| 7007 | The campaign: `spill`, `files` | 7 | 57, 116 | Three in each | 1,274 | 31 | None |
+| 7008 | `folder` | 6 | 116, 109 | `raise`, both analysts | 1,234 | 145 | None |
+| 7009 | The campaign: `cluster-mpi`, `s3` | 6 | 116, 95 | Two in each | 849 | 35 | `unreached`: 1 |
+| 7010 | `servers` | 5 | 109, 70 | `recover`, `tight`, `analyst` | 925 | 70 | None |
+| 7011 | The campaign: `cluster`, `local` | 6 | 95, 67 | Two in each | 1,109 | 47 | **`no_false_alarm` (P20): 2.** `unreached`: 2 |
+| 7012 | `standins` | 5 | 70, 56 | `raise`, `recover`, the analyst that recovers | 1,235 | 98 | None |
+| 7013 | The campaign: `slurm`, with an intruder, time limits, killed daemons, and damaged and cut links | 5 | 63, 54 | Two | 669 | 15 | None |
+| 7014 | The campaign: `local`, with only links that come back | 3 | 67, 48 | Two | 448 | 9 | `unreached`: 3 |
+
+- **Seed 7011 broke P20.** Ctrl-C came as xarray was first importing Dask, and left that half imported. Each later `to_netcdf` of that driver raised
+  `AttributeError: module 'dask' has no attribute 'utils'`. A script repeats it, at 212931b too, and also with xarray alone.
+- **The `bounded` of seed 7004 compared two sets of workers.** It gave 1.42 shards, in a call during which the mesh moved to a new Slurm job. `redistribution` discards its figures after a recovery,
+  but not after a move. With `release()` between its two readings, the same arrays gave 1.40; with it before them 1.07, and with none 1.04. On shards of 100 MiB those were 1.07, 1.03 and 1.02. The job was left as it is.
+- **The `unreached`.** Ctrl-C struck the writes of seeds 7004 and 7009 whenever they were drawn. Those of seed 7011 are two sorts of `netcdf w`, of which one met that `AttributeError` and one a failed mesh.
+  Seed 7014 failed no mesh, so nothing was recovered by hand.
+- In `pair`, 38 saves were acknowledged and 96 refused, while voters were replaced seven times.
+
+### Further requests and faults
+
+These ran on the recorder and the rules of `tests/history`, by scripts that are not in the repository. All had junk sent to random listening ports, and the cluster's secret looked for in every command line and environment.
+Where there is a network it was tapped, for that secret, saved names and plain integers.
+
+- *More requests:* seeded arrays, errors in the data and in a function, xarray, sorts, bad indices, mixed dtypes, a gather of 72 MB, `bytes_moved` against `stats()`, a target that is its own source,
+  a selection beside damaged chunks, a source that changes, a save opened by zarr, and a read of a failed mesh.
+- *Power:* each disk is an ext4 image, which is shut down without flushing its journal, so all that was not synced is lost. Machines lose power singly, and all together just as a save returns.
+
+| Seed | World | Minutes | Load | What was added | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 7020 | `folder` | 1 | 28, 38 | More requests | 246 | 3 | None |
+| 7021 | `servers` | 4 | 40, 78 | Power, 9 times for all | 1,008 | 39 | None |
+| 7022 | `cluster` | 5 | 78, 74 | More requests | 655 | 38 | None |
+| 7023 | `cluster` | 4 | 53, 112 | Power, 5 times for all | 306 | 26 | None |
+| 7024 | `slurm` | 4 | 112, 95 | More requests; the controller is killed | 190 | 15 | None, but an `open` took 179.6 s |
+| 7025 | `pair` | 3 | 95, 98 | Power, 21 times for both | 619 | 37 | None |
+| 7026 | `standins` | 4 | 98, 75 | More requests | 837 | 36 | None |
+| 7027 | `servers` | 0.5 | 124, 101 | Power, with servers whose syncs do nothing | 236 | 9 | P4: 9, P5: 30, P47: 63, as this control should |
+| 7028 | `slurm` | 4 | 97, 91 | As 7024, with no junk for `srun` | 723 | 16 | None |
+| 7029 | `slurm` | 4 | 65, 38 | The same, with a `lease` of 2 s | 109 | 13 | P7: 2, P15: 3, P21: 2, and it was stopped before its audit |
+| 7030 | `slurm` | 3 | 38, 62 | That lease, with the controller left alone. The meshes took 39 jobs | 619 | 8 | None |
+
+- In seed 7024 junk also reached the ports of Slurm's own `srun`. Three starts failed just then, two of them with `srun`'s complaints, and the next job queued behind jobs that were slow to end.
+- **In seed 7029 the killed controller forgot its last job, and gave that number out again.** Slurm then cancelled the job, which failed two meshes, and drained the only node, so later meshes queued for ever.
+  Three of the violations are a new mesh that was refused while the controller was down. So P24 holds only for a mesh that is running, and a controller that remembers it. In seed 7028 Slurm ended one job that it had so forgotten, and the mesh recovered.
+
+**P45 is broken.** Two programs saved one name, in a folder and on stand-in disks. The save that began later won in all 16 plays with no fault, a killed or paused worker, or a suspended driver *during* the earlier save.
+It lost in all 8 in which the earlier one first had to recover, or to resume after `release()`. It also loses with no fault, if the earlier one waits for a small live array to be computed and copied.
+A save takes its stamp only after those waits. That is so at 212931b too. A first form of the script held up its own second saver, and so gave no verdict in 10 plays.
+
+The 46 cases that are marked as known bugs were run once, and all still fail: 16 `lost`, 9 `wrong`, 1 `security`, 1 `hang`, 1 `crash` and 18 `promise`. The promises that the README's known issues touch are therefore still broken.
+
+### What this record says nothing of
+
+- **No evidence:** P11 at its size, P35, P59, P61, P62, P65, and the clock of P24. Of the further promises: P79 to P82, P88 to P90, P94, P96 to P98, and P100 to P105.
+- **Only a part:** P9 and P18 on shards of 12 and 100 MiB; P13 across transports only as far as exact answers agree; P19 for the gather; P30 for saves and loads; P41 for xarray itself; P42 without its peak;
+  P44 on machines' own disks; P52 without links; P63 and P66 for the cluster's secret and not a mesh's; P64 for junk; P68 for the listeners.
+- P16 was read from the errors' texts. Each failure of a running mesh named a rank and a line. A start or a recovery that is refused names no rank.
+
+### A third reading of the changes since 8863be6
+
+| Change | Verdict |
+|---|---|
+| `error_times` in the campaign's checker | Stricter. Any refusal in a call that recovered was exempt from the 30 s, and now only `NotSavedError` is |
+| The weight of `statistic` in the campaign's driver | It is again what it was at 4a93f4a9, and draws more of that job |
+| A second store may say that nothing is saved | **Still looser than it need be.** The last reading narrowed it for `load`, but `load_state` and `load_own` were excused even for a save made to that second store. They no longer are, and a forged violation that passed is now found. Seed 7002 passes the narrower rule too |
+| `wait_for_end` in the analyst; `spared` in the nemesis | As strict. The wait is 30 s as before, and only the probes of `rivals` are spared |
+| The other changes to `check.py`, `files.py` and `cases_found.py` | As the last reading found. No case that was there has lost an assertion |
+| `test_nothing_looks_at_the_stack_of_a_replay` watched only its own mesh (f0452040) | **Looser.** It patched the lookout after the mesh had started, and so passed with the fix's line in `_send_when_idle` taken back, which its first form caught. It now patches the class first and counts only its own mesh's looks. It fails with either that line or the guard taken back |
+| `test_a_block_keeps_its_table_of_sizes…` asks for `stats()` (07eee77c) | **Narrower, on purpose.** The assertion is the same, but the old workload now fails it: the lines are dropped, with a warning. explain.md says so, and `test_a_block_notes_no_planned_work_as_finished` asserts it, so both cannot hold |
