@@ -362,6 +362,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A delayed write under a Dask `Client` kept its arrays until the garbage collector ran](bug-client-keeps-a-delayed-write.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
 - [A sound disk was given up because 512 workers called it at once](bug-crowd-gives-up-a-disk.md)
+- [Ctrl-C in xarray's first import of Dask broke every later `to_netcdf`](bug-ctrl-c-left-half-of-dask.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
 - [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)
 - [A diagonal stored all of an operand that did not fit](bug-diagonal-stores-its-operand.md)

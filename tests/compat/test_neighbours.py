@@ -179,3 +179,25 @@ def test_a_package_is_patched_once_it_is_whole_whatever_loads_it(tmp_path):
     )
     command = [sys.executable, "-m", "pytest", "-p", "first", "-W", "error:Skerry:RuntimeWarning"]
     subprocess.run(command, cwd=tmp_path, check=True)
+
+
+def test_a_write_goes_on_after_ctrl_c_has_cut_dasks_import_short(tmp_path):
+    script = """
+import sys, xarray as xr, skerry as sk
+
+class Press:
+    def find_spec(name, path, target=None):
+        if name == "dask.base":
+            sys.meta_path.remove(Press)
+            raise KeyboardInterrupt
+
+sys.meta_path.insert(0, Press)
+try:
+    import dask
+except KeyboardInterrupt:
+    assert "dask.utils" in sys.modules
+    with sk.Mesh(1):
+        xr.Dataset({"sst": ("x", sk.ones(9))}).to_netcdf("a.nc")
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+    assert (tmp_path / "a.nc").exists()

@@ -6,6 +6,7 @@ been done by then, so the failure of that import is taken for the end of the cal
 
 import functools
 import importlib
+import sys
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
@@ -39,11 +40,21 @@ def delayed(write: Callable[[], None], close: Callable[[], None] | None = None) 
     return later
 
 
+def _finish_dasks_import() -> None:
+    """xarray imports Dask when it first needs it, where Ctrl-C may land. Python then keeps Dask's
+    finished modules, but does not give them to the package as it imports that again."""
+    if (dask := sys.modules.get("dask")) and "utils" not in vars(dask):
+        for name, module in sys.modules.copy().items():
+            if name.rpartition(".")[0] == "dask":
+                vars(dask).setdefault(name.removeprefix("dask."), module)
+
+
 def even_without_dask(wrapper: Function) -> Function:
     """For the wrapper of one of xarray's writers."""
 
     @functools.wraps(wrapper)
     def with_lenient_original(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+        _finish_dasks_import()
         return wrapper(original if HAS_DASK else _lenient(original), *args, **kwargs)
 
     return with_lenient_original
