@@ -601,6 +601,39 @@ def changed_list_that_a_package_tests_under_another_name_is_its_own():
     assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
 
 
+@case("wrong")
+def option_that_is_set_to_a_large_array_is_not_ignored():
+    """A worker has a number there, and so no array to compare."""
+    Path("site-packages").mkdir()
+    Path("site-packages/masks.py").write_text(
+        "import numpy as np\nMASK, OPTIONS = 1.0, {'mask': 1.0}\n"
+        "def of_module(): return np.max(MASK)\ndef of_dict(): return np.max(OPTIONS['mask'])"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    masks = importlib.import_module("masks")
+    masks.MASK = masks.OPTIONS["mask"] = np.full(2**18, 2.0)
+    answers = [answer_of_workers(x) for x in (masks.of_module, masks.of_dict)]
+    assert {*answers} <= {2, None}, answers
+
+
+@known_bug
+@case("promise")
+def packages_object_opens_its_own_connection_on_a_worker():
+    """Cause: the path that says it is open is sent as a setting, and the connection cannot be."""
+    Path("site-packages").mkdir()
+    Path("site-packages/tables_of_tides.py").write_text(
+        "import sqlite3\nclass Tables:\n def __init__(s): s.path = s.file = None\n"
+        " def open(s, path):\n"
+        "  s.path, s.file = path, sqlite3.connect(path, check_same_thread=False)\n"
+        " def value(s):\n  if s.path is None: s.open(':memory:')\n"
+        "  return s.file.execute('select 3').fetchone()[0]\nTABLES = Tables()"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    tides = importlib.import_module("tables_of_tides")
+    assert tides.TABLES.value() == 3
+    assert answer_of_workers(lambda: tides.TABLES.value()) == 3
+
+
 @known_bug
 @case("promise")
 def option_of_a_singleton_that_can_be_made_again_holds():

@@ -31,6 +31,7 @@ def total(grid):
         _last, _seen["grid"], _total = grid, grid, grid.sum()
     return _total
 def current(): return gain(mode)
+def count(): return 0 if mode is AUTO else len(mode)
 """
 UNCHANGING = ["'<auto>'", "b'<auto>'", "(1, 'a b')", "-9999", "1e20", "float('nan')"]
 OTHERS = ["object()", "[]", "{'a': 1}", "np.arange(3)", "np.float32(1)", "datetime.date.min"]
@@ -106,6 +107,25 @@ def test_a_copy_is_refused_only_if_code_tests_for_the_original(answer, install, 
     with pytest.raises(RuntimeError, match=r"holds modes\d+\.AUTO, which code tests for by `is`"):
         answer(lambda how=modes.AUTO: modes.gain(how))
     assert answer(lambda: modes.gain(modes.AUTO)) == 2
+
+
+def test_a_collection_keeps_the_members_that_the_function_also_holds(answer, install):
+    modes = install("[object(), object()]")
+    kinds = modes.AUTO
+    weights = dict(zip(kinds, (2, 3), strict=True))
+    assert answer(lambda: modes.best(0) * sum(weights.get(x, 0) for x in kinds)) == 5
+
+
+def test_a_copy_of_a_table_has_the_packages_own_keys(answer, install):
+    modes = install("object()")
+    modes.TABLE = table = {modes.AUTO: 3}
+    assert answer(lambda how=modes.AUTO: table.get(how, 0) * modes.gain(how)) == 6
+
+
+def test_an_option_that_is_compared_with_a_constant_is_not_taken_for_one(answer, install):
+    modes = install("object()")
+    modes.mode = levels = [1, 2]
+    assert answer(lambda: modes.count() + levels[0]) == 3
 
 
 def test_what_a_package_only_remembers_by_its_identity_is_no_constant(answer, install):

@@ -87,3 +87,42 @@ def test_one_that_the_function_first_forgets_is_left_as_it_is(mesh, module, who)
     package.Options(7)
     forget = package.forget if who == "the package" else lambda: package.One._all.clear()
     assert mapped(lambda a: forget() or a * package.Options(3).n) == 3
+
+
+LOADED_WHEN_NEEDED = {
+    "a connection": """
+        if self.path is None:
+            self.open(":memory:")
+        return self.file.execute("select 3").fetchone()[0]""",
+    "a large array": """
+        if self.path != name:
+            self.path, self.file = name, np.full(2**18, 3)
+        return self.file[0]""",
+    "a list of those": """
+        if name not in self.index:
+            self.index[name] = len(self.rows)
+            self.rows.append(np.full(2**18, 3))
+        return self.rows[self.index[name]][0]""",
+}
+TABLES = """
+import sqlite3, numpy as np
+class Tables(metaclass=One):
+    def __init__(self):
+        self.n, self.path, self.file, self.index, self.rows = 1, None, np.ones(1), {}, []
+    def open(self, path):
+        self.path, self.file = path, sqlite3.connect(path, check_same_thread=False)
+    def value(self, name):"""
+
+
+@pytest.mark.parametrize("what", LOADED_WHEN_NEEDED)
+def test_a_worker_loads_for_itself_what_cannot_be_sent(mesh, module, what):  # noqa: F811
+    package = installed(module, WAYS["under a lock"] + TABLES + LOADED_WHEN_NEEDED[what])
+    package.Tables().n = package.Tables().value("depths") - 1
+    assert mapped(lambda a: a * package.Tables().value("depths") * package.Tables().n) == 6
+
+
+@pytest.mark.parametrize("answer", ["return type", "raise RuntimeError('not configured')"])
+def test_a_proxy_is_not_asked_for_its_class(mesh, module, answer):  # noqa: F811
+    text = f"class Proxy:\n @property\n def __class__(self): {answer}\n"
+    package = installed(module, text + "old = Proxy()\ndef gain(x): return x or old.gain")
+    assert mapped(lambda a: a * package.gain(2)) == 2

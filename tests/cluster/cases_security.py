@@ -100,7 +100,7 @@ class Lab(contextlib.ExitStack):
                 path.mkdir(parents=True)
                 mount("--no-canonicalize", "--bind", f"/proc/{os.getpid()}/fd/{fd}", path)
 
-    def start(self, user, words, umask=0o022, cwd=None, **variables):
+    def start(self, user, words, umask=0o022, cwd=None, group=None, **variables):
         home = self.top / NAMES[user]
         variables |= {"HOME": str(home), "SKERRY_USER": NAMES[user], "PYTHONDONTWRITEBYTECODE": "1"}
         process = subprocess.Popen(
@@ -108,7 +108,7 @@ class Lab(contextlib.ExitStack):
             cwd=cwd or home,
             env=os.environ | variables,
             user=user,
-            group=user,
+            group=group or user,
             extra_groups=[] if user == STORE else [LAB],
             umask=umask,
             text=True,
@@ -372,21 +372,22 @@ def no_folder_that_another_made_first_overrides_the_umask():
 @case("security", seconds=120)
 def umask_027_lets_in_only_the_group_that_ones_files_would_have():
     """Ann's files get a group of her own. Bob makes her folder first, or the one above, and gives
-    it another of her groups. She can still share it on purpose."""
+    it another of her groups. She can still share it on purpose, or if her files get that group."""
     with Lab() as lab:
         lab.group_folder("scratch").chmod(0o1777)
         line = f"cd ../scratch; mkdir group above; chgrp {LAB} *; chmod 770 group; chmod 3777 above"
         assert not lab.shell(BOB, line)
 
-        def save(path):
+        def save(path, group=ANN):
             code = f"sk.Mesh(1, store='file://{lab.top / path}'); sk.save(sk.ones(3), 'x')"
-            return lab.python(ANN, code, umask=0o027)
+            return lab.python(ANN, code, umask=0o027, group=group)
 
         refusals = save("scratch/group"), save("scratch/above/ann")
         assert not lab.shell(BOB, "find ../scratch -name 'c.*' -readable 2>/dev/null")
         assert all("more open than your umask" in said for said in refusals), refusals
         assert not lab.shell(ANN, "ln -s ../scratch/group shared")
-        assert not (said := save("ann/shared")), said
+        for said in save("ann/shared"), save("scratch/group", group=LAB):
+            assert not said, said
 
 
 @case("promise", seconds=120)
@@ -1051,6 +1052,32 @@ def workers_import_a_colleagues_module_that_the_user_asks_for():
                 print(float(sk.map_blocks(scaled, sk.ones(4), dtype=float).max()))
             """
         assert (said := lab.python(ANN, code, cwd=group)) == "6.0", said
+
+
+@case("promise", seconds=90)
+def workers_find_a_colleagues_class_of_stores_and_data_of_a_package():
+    """Ann's notebook starts its mesh in the group's folder, and only then imports Bob's class.
+    Her function has Python's own library import his package."""
+    with Lab() as lab:
+        group = lab.group_folder("project")
+        text = "import zarr\nclass Store(zarr.storage.LocalStore): pass"
+        line = f"echo '{text}' > stores.py; mkdir tides; touch tides/__init__.py; echo 3 > tides/n"
+        assert not lab.shell(BOB, f"cd {group}; {line}")
+        start = """
+            sys.path.insert(0, "")
+            sk.Mesh(1)
+            import pkgutil, stores
+            store = stores.Store(os.environ["HOME"] + "/a.zarr")
+            """
+        assert not (said := lab.python(ANN, start + "sk.to_zarr(sk.ones(4), store)", cwd=group)), (
+            said
+        )
+        reading = """
+            print(float(sk.open_zarr(store).sum()))
+            scaled = lambda a: a * int(pkgutil.get_data("tides", "n"))
+            print(float(sk.map_blocks(scaled, sk.ones(4), dtype=float).max()))
+            """
+        assert (said := lab.python(ANN, start + reading, cwd=group)).split() == ["4.0", "3.0"], said
 
 
 @case("lost", seconds=60)

@@ -22,7 +22,7 @@ import zarr
 import skerry as sk
 from tests.history import functions, world, writes
 from tests.io.formats.cases_files import s3_server
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 from tests.support.workloads import stop_the_pager
 
 DIMS = "time", "x"

@@ -6,8 +6,6 @@ import math
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-import cloudpickle
-
 from skerry.driver import looks, operations
 from skerry.driver.data import transfers
 from skerry.driver.graph import Node, Value, ancestors, next_serial
@@ -17,6 +15,7 @@ from skerry.io.formats import writers
 from skerry.io.formats.targets import Target
 from skerry.layout import Dim, Layout, Spec, chunks
 from skerry.ops import placing
+from skerry.ops.shipping import current_folder
 from skerry.plan.exchange import Exchange, Maps
 from skerry.plan.movement import route
 from skerry.plan.steps import Reading, Step
@@ -185,7 +184,7 @@ def _write_parts(parts: Sequence[tuple[Job, Maps]]) -> list[Any]:
         scratch = max(scratch, 2 * block) + block + (how.nbytes if how else 0)
         ways.append(how)
         values.append(value)
-        pickled = cloudpickle.dumps(target)
+        pickled = current_folder.pickled(target)
         orders.append(writers.Order(value.spec, pickled, region, *(how or (0, 0))[:2], maps=maps))
     replies = bool(program.session)
     reading = Reading.IN_ORDER if all(ways) else Reading.BOXES

@@ -10,7 +10,6 @@ from abc import ABC, abstractmethod
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 
-import cloudpickle
 import numpy as np
 
 from skerry.errors import DamagedFileError, StoreError
@@ -18,6 +17,7 @@ from skerry.io.formats import working_folder
 from skerry.io.formats.base import EMPTY, File, Key, opening, oriented, span
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
+from skerry.ops.shipping import current_folder
 from skerry.units import MiB
 from skerry.worker.chunked import blocks
 
@@ -67,7 +67,7 @@ class Watched(Archive):
             file.check()
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
-        self._stamps, self._pickled = file.survey(), cloudpickle.dumps(file)
+        self._stamps, self._pickled = file.survey(), current_folder.pickled(file)
         self._parts = list(map(np.arange, self._stamps.shape))  # to which the stamps belong
         self._folder = working_folder.current() if file.is_relative else None
 

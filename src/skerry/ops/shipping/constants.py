@@ -39,9 +39,10 @@ class Constant(NamedTuple):
     places: tuple[Place, ...] = ()
     digest: bytes = b""  # empty if it cannot be compared
     tested: tuple[Place, ...] = ()  # those of its places whose names code tests by `is`
+    has_members: bool = False  # that are equal only to themselves
 
     def __reduce__(self) -> Any:
-        return _loaded, tuple(self)
+        return _loaded, (self.value, self.places, self.digest, self.tested)
 
 
 class Loaded(NamedTuple):
@@ -84,14 +85,17 @@ class Index:
             self._named.setdefault(id(x), set()).update(place[-1:] if is_named else ())
 
     def among(self, identities: Collection[int]) -> dict[int, Constant]:
+        """One that has members is left as a copy if it can be, since the function may hold copies
+        of those too, which the worker's own would not contain."""
         met = {k: self._constant(*found) for k, found in self._places.items() if k in identities}
-        return {k: x for k, x in met.items() if x.digest or x.tested}
+        return {k: x for k, x in met.items() if x.tested or (x.digest and not x.has_members)}
 
     def _constant(self, x: Any, places: list[Place]) -> Constant:
         codes = (function.__code__ for function in self._reach.functions)
         names = self._named[id(x)] & self._tested.union(*map(tested_by_identity, codes))
         tested = () if _is_users(x) else tuple(place for place in places if place[-1] in names)
-        return Constant(x, tuple(places), _digest(x), tested)
+        describer = _Describer(x)
+        return Constant(x, tuple(places), describer.digest, tested, describer.has_members)
 
     def aliased(self, settings: Any) -> dict[int, Constant]:
         """Those among the `settings` that have two names, as after `set_mode(AUTO)`."""
@@ -132,10 +136,21 @@ class _Small(io.BytesIO):
 
 
 class _Describer(pickle.Pickler):
+    def __init__(self, x: Any) -> None:
+        """Its `digest` is empty for what cannot be compared."""
+        super().__init__(file := _Small(), 5)
+        self._whole, self.digest, self.has_members = x, b"", False
+        self.fast = True  # Otherwise the bytes would depend on which equal parts are one object.
+        with contextlib.suppress(Exception):
+            self.dump(x)
+            self.digest = hashlib.sha256(file.getvalue()).digest()[:16]
+
     def reducer_override(self, obj: Any) -> Any:
         """The user's code is another object on a worker, and a generator is watched for draws."""
         if _is_users(obj) or is_drawn_from(obj):
             raise pickle.PicklingError
+        if obj is not self._whole and type(obj).__eq__ is object.__eq__:
+            self.has_members |= _loses_its_identity(obj)
         return NotImplemented
 
 
@@ -144,21 +159,10 @@ def _is_users(x: Any) -> bool:
     return home == "__main__" or is_users(home)
 
 
-def _digest(x: Any) -> bytes:
-    """Empty for what cannot be compared."""
-    describer = _Describer(file := _Small(), 5)
-    describer.fast = True  # Otherwise the bytes would depend on which equal parts are one object.
-    try:
-        describer.dump(x)
-    except Exception:
-        return b""
-    return hashlib.sha256(file.getvalue()).digest()[:16]
-
-
 def _loaded(
     copy: Any, places: tuple[Place, ...], digest: bytes, tested: tuple[Place, ...]
 ) -> Loaded:
-    same = (Loaded(x) for x in _found_at(places) if digest and _digest(x) == digest)
+    same = (Loaded(x) for x in _found_at(places) if digest and _Describer(x).digest == digest)
     return next(same, Loaded(copy, tested))
 
 

@@ -6,10 +6,13 @@ only if the script has, or if the user's own code asks for it and the script wou
 """
 
 import os
+import pickle
 import sys
 from importlib import machinery
 from types import FrameType
 from typing import Any, NamedTuple
+
+import cloudpickle
 
 from skerry.ops.shipping.owners import attributes_of, is_installed, package_of
 
@@ -18,7 +21,7 @@ _LOADERS = (
     (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES),
     (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
 )
-_IMPORTING = __name__, "skerry.ops.shipping.importing"
+_IMPORTING = __name__, "skerry.ops.shipping.importing", "pkgutil", "runpy"
 _guarded: set[str] = set()
 
 
@@ -63,6 +66,33 @@ def guard(folder: OpenFolder | None, path: tuple[str, ...]) -> None:
         sys.path_importer_cache[folder.path] = _Finder(folder)
 
 
+def pickled(x: Any) -> bytes:
+    """For what goes to workers with no function, such as a store. The script may have imported its
+    class from the current folder since they were last told of that."""
+    blob: bytes = cloudpickle.dumps(x)
+    folder = open_folder()
+    if folder and (named := tuple(x for x in folder.from_there if x.encode() in blob)):
+        return pickle.dumps(_Vouched(folder.path, named, blob))
+    return blob
+
+
+class _Vouched(NamedTuple):
+    """It is unpickled as its `blob` is."""
+
+    folder: str
+    packages: tuple[str, ...]  # that the script has imported from there
+    blob: bytes
+
+    def __reduce__(self) -> Any:
+        return _loaded, tuple(self)
+
+
+def _loaded(folder: str, packages: tuple[str, ...], blob: bytes) -> Any:
+    if isinstance(finder := sys.path_importer_cache.get(folder), _Finder):
+        finder.from_there.update(packages)
+    return pickle.loads(blob)
+
+
 def trusted_path() -> list[str]:
     """For a process that needs none of the user's modules."""
     untrusted = {*_guarded, *(open_folder() or ())[:1]}
@@ -72,10 +102,10 @@ def trusted_path() -> list[str]:
 class _Finder(machinery.FileFinder):
     def __init__(self, folder: OpenFolder) -> None:
         super().__init__(folder.path, *_LOADERS)
-        self._folder = folder
+        self._folder, self.from_there = folder, set(folder.from_there)
 
     def find_spec(self, name: str, target: Any = None) -> machinery.ModuleSpec | None:
-        if not (spec := super().find_spec(name, target)) or name in self._folder.from_there:
+        if not (spec := super().find_spec(name, target)) or name in self.from_there:
             return spec
         files = filter(None, [spec.origin, *(spec.submodule_search_locations or ())])
         if {os.lstat(x).st_uid for x in files} <= {0, self._folder.account}:

@@ -64,6 +64,12 @@ class Notes:
         return writes.is_keyed or type(value) in SCALARS
 
 
+def written_with(names: set[str], functions: Iterable[FunctionType]) -> set[str]:
+    """Whatever one of those functions writes to, if it also writes to any of `names`."""
+    groups = (_writes_of(x.__code__).names for x in functions if not is_constructor(x))
+    return set[str]().union(*(x for x in groups if not x.isdisjoint(names)))
+
+
 def _is_inert(x: Any) -> bool:
     return type(x) in SCALARS or type(x) in (tuple, np.ndarray)
 

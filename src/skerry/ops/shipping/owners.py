@@ -116,15 +116,13 @@ def mentions_of(code: CodeType) -> Mentions:
 
 @functools.lru_cache(maxsize=4096)
 def tested_by_identity(code: CodeType) -> frozenset[str]:
-    """The globals and attributes just before each `is`, and "" for anything else there. A test for
-    `None`, `True` or `False` does not count."""
+    """The global or attribute that each `is` tests for, or "" if it is something else. In
+    `mode is AUTO` that is the second. A test for `None`, `True` or `False` does not count."""
     steps, names = list(dis.get_instructions(code)), set[str]()
     for k in (k for k, step in enumerate(steps) if step.opname == "IS_OP"):
         if steps[k - 1].argrepr not in ("None", "True", "False"):
-            names |= {
-                x.argval if x.opname in ("LOAD_GLOBAL", "LOAD_ATTR") else ""
-                for x in steps[k - 2 : k]
-            }
+            named = [x for x in steps[k - 2 : k] if x.opname in ("LOAD_GLOBAL", "LOAD_ATTR")]
+            names.add(named[-1].argval if named else "")
     inner = (tested_by_identity(x) for x in code.co_consts if isinstance(x, CodeType))
     return frozenset(names.union(*inner))
 

@@ -210,7 +210,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._may_import = not by_value or any(map(serves_others, map(package_of, self._users)))
 
     def pickled(self, function: Any, held: dict[int, Constant] | None = None) -> bytes:
-        self._dump_constants(held or {})
+        self._dump_constants({k: x for k, x in (held or {}).items() if not x.has_members})
+        self._dump_constants(held or {})  # A copy of one of these may have those as its members.
         self.dump(function)
         float_errors: dict[str, Any] = dict(np.geterr())
         if {"call", "log"} & {*float_errors.values()}:

@@ -281,7 +281,15 @@ class Survey:
             is_served = len(place) == 1 and (is_copied or guards.makers_of(holder, place[0]))
             if _is_instance(x) and not is_served:
                 state = self._state(None, x, depth - 1, True, False)
-                yield from [(place, state)] if type(state) is _Holder and state.parts else []
+                if type(state) is _Holder and (parts := self._without_notes(x, state.parts)):
+                    yield place, state._replace(parts=parts)
+
+    def _without_notes(self, x: Any, states: dict[Any, Any]) -> dict[Any, Any]:
+        """A path or an index may say that something has been loaded, which a worker is not sent."""
+        lost = {k for k, part in parts_of(x).items() if not _is_whole(part, states.get(k))}
+        notes = guards.written_with(lost, self._reach.functions)
+        self.doubtful |= {self._package} if notes else set()
+        return {k: state for k, state in states.items() if k not in notes}
 
     def _items(self, parts: dict[Any, Any], depth: int, is_exact: bool) -> dict[Any, Any]:
         """The latest, if there are very many, since what has been added comes last."""
@@ -302,7 +310,18 @@ def _arrives(x: Any, state: Any) -> bool:
     like a package's own."""
     if type(state) is _Holder:
         return bool(state.pickled) or not _is_instance(x)
+    if type(state) is _Digest:  # A worker may have no array there to compare with.
+        return False
     return state is not None or not (type(x) in (int, float, str) or _is_instance(x))
+
+
+def _is_whole(x: Any, state: Any) -> bool:
+    """Whether a worker can make all of it from that state."""
+    if type(state) is not _Holder:
+        return x is None or not (state is None or type(state) is _Digest)
+    if state.pickled or type(x) not in (dict, list):
+        return bool(state.pickled)
+    return all(_is_whole(part, state.parts.get(k)) for k, part in parts_of(x).items())
 
 
 def _is_instance(x: Any) -> bool:

@@ -32,7 +32,7 @@ def kept_by(holder: Any, reach: Reach) -> Iterator[tuple[Place, Any]]:
 
 
 def _maker_of(holder: Any) -> FunctionType | None:
-    if isinstance(holder, type):
+    if issubclass(type(holder), type):  # `isinstance` would ask a proxy for its class.
         metaclass = holder if issubclass(holder, type) else type(holder)
         holder = next(vars(x)["__call__"] for x in metaclass.__mro__ if "__call__" in vars(x))
     return holder if type(holder) is FunctionType else None

@@ -116,6 +116,7 @@ class Snapshot:
 
     def _load(self, unpickler: pickle.Unpickler) -> Closing:
         unpickler.load()  # the constants, to which the rest refers
+        unpickler.load()  # those that have members
         self.function = unpickler.load()
         while not isinstance(more := unpickler.load(), Closing):
             self._attributes += more
