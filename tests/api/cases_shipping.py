@@ -616,6 +616,19 @@ def option_that_is_set_to_a_large_array_is_not_ignored():
     assert {*answers} <= {2, None}, answers
 
 
+@case("wrong")
+def option_that_is_set_to_a_bare_object_is_not_ignored():
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "AUTO, mode = object(), None\ndef gain(): return 1 + (mode is AUTO)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    assert answer_of_workers(modes.gain) == 1
+    modes.mode = modes.AUTO
+    assert answer_of_workers(modes.gain) in (2, None)
+
+
 @known_bug
 @case("promise")
 def packages_object_opens_its_own_connection_on_a_worker():

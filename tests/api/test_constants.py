@@ -116,6 +116,12 @@ def test_a_collection_keeps_the_members_that_the_function_also_holds(answer, ins
     assert answer(lambda: modes.best(0) * sum(weights.get(x, 0) for x in kinds)) == 5
 
 
+def test_a_table_keeps_a_row_that_the_function_also_holds(answer, install):
+    modes = install("{'a': [1], 'b': [1]}")
+    table, row = modes.AUTO, modes.AUTO["b"]
+    assert answer(lambda: modes.best(0) + (row is table["b"])) == 2
+
+
 def test_a_copy_of_a_table_has_the_packages_own_keys(answer, install):
     modes = install("object()")
     modes.TABLE = table = {modes.AUTO: 3}

@@ -39,7 +39,7 @@ class Constant(NamedTuple):
     places: tuple[Place, ...] = ()
     digest: bytes = b""  # empty if it cannot be compared
     tested: tuple[Place, ...] = ()  # those of its places whose names code tests by `is`
-    has_members: bool = False  # that are equal only to themselves
+    has_members: bool = False  # objects or collections within it, which have their own identity
 
     def __reduce__(self) -> Any:
         return _loaded, (self.value, self.places, self.digest, self.tested)
@@ -139,7 +139,9 @@ class _Describer(pickle.Pickler):
     def __init__(self, x: Any) -> None:
         """Its `digest` is empty for what cannot be compared."""
         super().__init__(file := _Small(), 5)
-        self._whole, self.digest, self.has_members = x, b"", False
+        self._whole, self.digest = x, b""
+        items = _parts_of(x).values() if type(x) in (tuple, list, dict) else ()
+        self.has_members = any(type(item) in (list, dict, set) for item in items)
         self.fast = True  # Otherwise the bytes would depend on which equal parts are one object.
         with contextlib.suppress(Exception):
             self.dump(x)

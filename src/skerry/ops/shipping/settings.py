@@ -116,6 +116,7 @@ class Survey:
         self.doubtful: set[str] = set()
         self._package = ""  # that is being surveyed
         self._within: dict[int, Any] = {}
+        self._sentinels: set[int] = set()  # the bare objects that it has met
         self.users: list[Any] = []  # the user's own objects that it has found
         stores = [
             (x.__globals__["__name__"], stores_of(x.__code__))
@@ -209,6 +210,9 @@ class Survey:
     def _state(self, key: Any, x: Any, depth: int, is_exact: bool, may_be_new: bool) -> Any:
         """None for what a worker keeps its own of."""
         kind = type(x)
+        if kind is object:  # One that is met twice may be an option's value, and is not sent.
+            self.doubtful |= {self._package} if id(x) in self._sentinels else set()
+            self._sentinels.add(id(x))
         now = _copied(x)  # Another thread may be changing it.
         if kind is str and is_installed(x):
             return _Packaged(x)
