@@ -168,6 +168,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
+- [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](reading-constants-and-singletons.md)
 
 ### Data was lost
 
@@ -347,6 +348,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Other broken promises
 
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
+- [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**

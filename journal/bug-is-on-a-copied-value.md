@@ -24,6 +24,12 @@ goes too, and a worker takes its own object only if that pickles to the same byt
 A worker may be left with the copy: the script has changed the list, or the array passes 1 MiB, or the set has another order there. If code tests for that name by `is`, the function is
 then refused. A global that the code which is reached assigns to is a cache, as in `if grid is not _last_grid`, and does not count.
 
+In `mode is AUTO` only the second name counts, as an option that the script had set was at first taken for a constant, and refused.
+
+A constant that has members of its own, such as a list of objects, stays a copy unless code tests for it by `is`. At first a worker took its own list, and the function's copy of a member was not in that.
+
+An option that is set to a bare `object()` cannot be sent. If one is met under two names, the function is [tried on made-up data](bug-options-set-at-import.md), and refused if that shows it.
+
 If the user's own code uses `is`, a number that the function holds twice stays one object.
 
 What is left is such a copy, if it is tested under another name, or by a package whose code is not followed. So is a constant that lies two levels deep. Refusing every copy would stop a function that merely
@@ -37,5 +43,5 @@ A function that holds such a constant, be it only `np.pi`, is pickled twice. On 
 
 ## Tests
 
-`tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`,
+`tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`, `option_that_is_set_to_a_bare_object_is_not_ignored`,
 and as a known bug, `changed_list_that_a_package_tests_under_another_name_is_its_own`.

@@ -45,9 +45,10 @@ A number that a package's code only ever resets to another constant is a setting
 
 A singleton that a metaclass or a decorator keeps, in a variable or in a dict by its class, is changed as soon as its maker returns, whatever the arguments (`ops/shipping/singletons.py`). The script's function would
 get the script's object too. That holds only if the maker asks nothing but whether it has the object, and does nothing to one that it has, and if no other code that is reached names the place, as that could empty it.
+Whatever its code writes together with something that cannot be sent stays behind too, as a path or an index may say that a file has been loaded.
 
 These rules go by the shape of code, and will miss some. So a function is also tried on made-up data if it reaches a package that is not well known, and any of that package's numbers, strings
-or objects stay behind. A setting in a singleton whose maker does more than the above is refused in that way, if the sample shows it. A copy of the object would skip its constructor.
+or objects stay behind, or an array that is too large to be sent. A setting in a singleton whose maker does more than the above is refused in that way, if the sample shows it. A copy of the object would skip its constructor.
 More shapes could be taught, one at a time, but no rule can tell every setting from a package's own state.
 Memory that a function leaves unfilled has other contents in two of the driver's tries, so it is no longer taken for a result, which refused a sound function.
 
@@ -72,4 +73,4 @@ Functions of NumPy, SciPy, gsw and xarray alone are not tried.
 `option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
 `setting_that_the_script_makes_in_c_by_any_name_holds`, `setting_in_c_that_matters_only_to_real_data_holds`,
 `option_of_an_object_that_a_package_makes_for_its_own_use_holds`, `option_of_a_singleton_that_takes_arguments_holds`,
-`option_of_a_singleton_that_a_metaclass_keeps_holds`, and as known bugs, `setting_in_c_that_matters_only_to_a_narrow_range_holds` and `option_of_a_singleton_that_can_be_made_again_holds`. `tests/api/test_samples.py`, `test_singletons.py`, `test_patches_and_aliases.py`.
+`option_of_a_singleton_that_a_metaclass_keeps_holds`, `option_that_is_set_to_a_large_array_is_not_ignored`, and as known bugs, `setting_in_c_that_matters_only_to_a_narrow_range_holds` and `option_of_a_singleton_that_can_be_made_again_holds`. `tests/api/test_samples.py`, `test_singletons.py`, `test_patches_and_aliases.py`.

@@ -25,4 +25,4 @@ so the error says to give the path of a link of her own, or to use the umask 022
 ## Tests
 
 `tests/cluster/cases_security.py`: `umask_027_lets_in_only_the_group_that_ones_files_would_have`. `no_folder_that_another_made_first_overrides_the_umask` had required that very save to go ahead.
-It now requires that of a save in a team's folder, whose group her files get.
+It now requires that of a save in a team's folder, whose group her files get. [A second reader](reading-constants-and-singletons.md) has checked that change.

@@ -17,6 +17,7 @@ A local worker even followed the script to each folder from which it read a file
 
 The driver says if its current folder is on the path only as such, and others may write there (`ops/shipping/current_folder.py`). A worker then takes another account's module from it only if the script has imported
 that from there, or if the user's own code asks for it and the script has no module of that name. The owner is looked at as the module is found, so a file that comes later is passed over too.
+A store goes to workers with no function, so its pickle names the packages in it that the script has imported from there.
 The process that opens NetCDF files does not get that folder at all. A local agent is given absolute paths, as the others were.
 
 A folder that is on the path by its own name, as a script's folder is, has been chosen by the user, and is trusted as Python trusts it.
@@ -29,4 +30,5 @@ An agent's settings have one more field.
 
 ## Tests
 
-`tests/cluster/cases_security.py`: `workers_import_nothing_from_the_current_folder_that_the_script_would_not`, `workers_import_a_colleagues_module_that_the_user_asks_for`.
+`tests/cluster/cases_security.py`: `workers_import_nothing_from_the_current_folder_that_the_script_would_not`, `workers_import_a_colleagues_module_that_the_user_asks_for`,
+`workers_find_a_colleagues_class_of_stores_and_data_of_a_package`.

@@ -151,7 +151,8 @@ class _Describer(pickle.Pickler):
         """The user's code is another object on a worker, and a generator is watched for draws."""
         if _is_users(obj) or is_drawn_from(obj):
             raise pickle.PicklingError
-        if obj is not self._whole and type(obj).__eq__ is object.__eq__:
+        equality: object = type(obj).__eq__
+        if obj is not self._whole and equality is object.__eq__:
             self.has_members |= _loses_its_identity(obj)
         return NotImplemented
 
