@@ -4,6 +4,8 @@ import io
 import subprocess
 import sys
 import urllib.request
+from datetime import UTC, datetime
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -83,6 +85,139 @@ def test_nor_does_obstore_change_a_local_file(mesh, tmp_path):
     array = zarr.create_array(ObjectStore(LocalStore(tmp_path)), data=np.ones(4))
     assert sk.explain(lambda: array.__setitem__(..., 2), show=False).refused
     assert array[...].sum() == 4
+
+
+def test_nor_does_arrow(mesh, bucket):
+    pa, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+    from fsspec.implementations.arrow import ArrowFSWrapper
+
+    store, table = bucket("old").store, pa.table({"a": [1]})
+    store.put("a", b"old")
+    endpoint = store.config["endpoint"]
+    system = pa.fs.S3FileSystem(access_key="a", secret_key="a", endpoint_override=endpoint)
+    url = f"s3://a:a@ocean/old/a?scheme=http&endpoint_override={endpoint.removeprefix('http://')}"
+    for job in (
+        lambda: parquet.write_table(table, "ocean/old/a", filesystem=system),
+        lambda: parquet.write_table(
+            table, "a", filesystem=pa.fs.SubTreeFileSystem("ocean/old", system)
+        ),
+        lambda: parquet.write_table(table, url),
+        lambda: ArrowFSWrapper(system).rm("ocean/old/a"),
+        lambda: ArrowFSWrapper(system).pipe("ocean/old/a", b"new"),
+    ):
+        assert sk.explain(job, show=False).refused
+    with sk.Mesh(2, dry_run=True):
+        assert ArrowFSWrapper(system).cat("ocean/old/a") == b"old"
+
+
+def test_nor_does_a_file_system_that_is_not_asynchronous(mesh, monkeypatch):
+    from fsspec.implementations.ftp import FTPFileSystem
+
+    monkeypatch.setattr(FTPFileSystem, "_connect", lambda self: None)
+    system = FTPFileSystem("127.0.0.1", skip_instance_cache=True)
+    system.ftp = Mock()
+    for job in lambda: system.rm_file("old"), lambda: system.mv("old", "new"):
+        assert sk.explain(job, show=False).refused
+    assert not system.ftp.mock_calls
+
+
+ICECHUNK_JOB = """
+import icechunk, xarray as xr
+from icechunk.xarray import to_icechunk
+repository = icechunk.Repository.open_or_create(icechunk.{storage})
+session = repository.writable_session("main")
+to_icechunk(xr.Dataset(coords={{"t": [1, 2]}}), session, mode="w")
+print("committed", session.commit("template"))
+"""
+
+
+def storage_in(bucket):
+    """As code, for a job's script too."""
+    return (
+        f"s3_storage(bucket='ocean', prefix='out', region='us-east-1', access_key_id='a', "
+        f"secret_access_key='a', endpoint_url='{bucket('').store.config['endpoint']}', "
+        f"allow_http=True, force_path_style=True)"
+    )
+
+
+@pytest.fixture(params=["s3", "folder"])
+def storage(request, tmp_path):
+    if request.param == "s3":
+        return storage_in(request.getfixturevalue("bucket"))
+    return f"local_filesystem_storage({str(tmp_path / 'out')!r})"
+
+
+def repository_at(storage):
+    """It has an array of ones."""
+    icechunk = pytest.importorskip("icechunk")
+    repository = icechunk.Repository.create(eval(storage, vars(icechunk)))
+    with repository.transaction("main", message="ones") as store:
+        zarr.create_array(store, name="sst", data=np.ones(4), dimension_names=["x"])
+    return repository
+
+
+def test_an_explained_script_commits_nothing_to_icechunk(storage, tmp_path):
+    repository = repository_at(storage)
+    tip = repository.lookup_branch("main")
+    (job := tmp_path / "job.py").write_text(ICECHUNK_JOB.format(storage=storage))
+    words = sys.executable, "-m", "skerry", "explain", job, "--mesh", "2"
+    ended = subprocess.run(words, capture_output=True, text=True)
+    assert repository.lookup_branch("main") == tip
+    said = "would really change an Icechunk" if storage.startswith("s3") else "committed"
+    assert said in ended.stdout + ended.stderr
+
+
+def test_nor_does_a_look_change_a_repository_or_its_session(mesh, storage):
+    repository = repository_at(storage)
+    tip, first = (x.id for x in repository.ancestry(branch="main"))
+    untouched, changed = (repository.writable_session("main") for _ in range(2))
+    zarr.open_array(changed.store, path="sst")[0] = 2
+    for job in (
+        lambda: changed.commit("two"),
+        lambda: changed.discard_changes(),
+        lambda: zarr.open_group(untouched.store, mode="w"),
+        lambda: zarr.open_array(untouched.store, path="sst").__setitem__(0, 3),
+        lambda: repository.reset_branch("main", first),
+        lambda: repository.create_tag("done", tip),
+        lambda: repository.garbage_collect(datetime.now(UTC)),
+    ):
+        assert sk.explain(job, show=False).refused
+    with sk.Mesh(2, dry_run=True):
+        again = type(repository).open_or_create(repository.storage)
+        assert zarr.open_array(again.readonly_session("main").store, path="sst")[...].sum() == 4
+    assert repository.lookup_branch("main") == tip and not repository.list_tags()
+    assert not untouched.has_uncommitted_changes
+    changed.commit("two")
+
+
+def test_a_look_may_make_a_repository_of_its_own_only_on_this_machine(mesh, tmp_path, bucket):
+    icechunk = pytest.importorskip("icechunk")
+    old = repository_at(f"local_filesystem_storage({str(tmp_path / 'new-no-more')!r})")
+    with sk.Mesh(2, dry_run=True):
+        repository_at("in_memory_storage()")
+        repository_at(f"local_filesystem_storage({str(tmp_path / 'new')!r})")
+        with pytest.raises(sk.PlanError, match="Icechunk"):
+            old.create_tag("done", old.lookup_branch("main"))
+        with pytest.raises(sk.PlanError, match="Icechunk"):
+            repository_at(storage_in(bucket))
+    assert not icechunk.Repository.exists(eval(storage_in(bucket), vars(icechunk)))
+
+
+def test_a_write_of_our_arrays_to_icechunk_is_still_planned(mesh, tmp_path):
+    session = repository_at(f"local_filesystem_storage({str(tmp_path)!r})").writable_session("main")
+    from icechunk import xarray as icechunks
+
+    def job():
+        sst = xr.DataArray(sk.arange(4.0).cumsum(), dims="x", name="sst")
+        icechunks.to_icechunk(sst, session, mode="w")
+
+    sk.compat.enable()
+    try:
+        explanation = sk.explain(job, show=False)
+    finally:
+        sk.compat.disable()
+    assert not explanation.refused and "cumsum" in str(explanation)
+    assert not session.has_uncommitted_changes
 
 
 class Remote(AsyncFileSystem):

@@ -4,8 +4,10 @@ from functools import partial
 from typing import Any
 
 from skerry.api.adapters import writing
-from skerry.api.adapters.wrapping import Function, setting, wraps
+from skerry.api.adapters.dry_writing import plan_reading
+from skerry.api.adapters.wrapping import Function, array_in, setting, wraps
 from skerry.api.array import Array
+from skerry.driver import looks
 
 
 @wraps("icechunk.xarray:LazyArrayWriter.add")
@@ -17,6 +19,9 @@ def _add(original: Function, self: Any, source: Any, target: Any, region: Any = 
 
 @wraps("icechunk.xarray:to_icechunk")
 def _to_icechunk(original: Function, obj: Any, session: Any, **options: Any) -> None:
+    if looks.here():  # before the write of the metadata is refused
+        variables = obj.variables.values() if hasattr(type(obj), "variables") else [obj]
+        plan_reading([x for own in variables if (x := array_in([own])) is not None])
     call = original if session.has_uncommitted_changes else partial(_once, original)
     call(obj, session, **options)
 

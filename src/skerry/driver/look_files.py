@@ -1105,6 +1105,11 @@ def begin_vouching() -> None:
     _vouchers.append(ctypes.CDLL(None).open)
 
 
+def is_confined() -> bool:
+    """Whether the kernel shows a judge every change to a file, even one by a C library."""
+    return bool(_vouchers)
+
+
 def _vouch(path: Any, folder: int | None = None, event: str = "open") -> None:
     """Tell the process that judges this one that the look's own record allows a change. The message
     is a harmless call that the kernel shows it. A pipe would not do, as a job may close it."""

@@ -14,6 +14,16 @@ _FILE_SYSTEMS_CHANGES = {
     *("_pipe", "_pipe_file", "_put", "_put_file"),
 }
 _OBSTORES_CHANGES = "put", "delete", "copy", "rename", "open_writer"
+# Those of fsspec's remote file systems that are not asynchronous, and so share no way of calling.
+BLOCKING_SYSTEMS = [
+    ("fsspec.implementations.ftp", "FTPFileSystem"),
+    ("fsspec.implementations.sftp", "SFTPFileSystem"),
+    ("fsspec.implementations.smb", "SMBFileSystem"),
+    ("fsspec.implementations.webhdfs", "WebHDFS"),
+    ("fsspec.implementations.arrow", "ArrowFSWrapper"),
+]
+_BLOCKING_CHANGES = "rm", "_rm", "rm_file", "rmdir", "mv", "copy", "cp_file", "put", "put_file"
+_ARROWS_REMOTE = "s3", "gs", "gcs", "abfs", "abfss", "hdfs", "viewfs"  # names and schemes
 _is_allowed: ContextVar[bool] = ContextVar("is_allowed", default=False)
 
 
@@ -25,6 +35,10 @@ def allowed() -> Iterator[None]:
         yield
     finally:
         _is_allowed.reset(token)
+
+
+def is_allowed() -> bool:
+    return _is_allowed.get()
 
 
 def _check(system: Any, place: object) -> None:
@@ -48,6 +62,29 @@ def _check_call(loop: Any, func: Any, *args: Any, **kwargs: Any) -> None:
 def _check_file(file: Any, fs: Any, path: Any, mode: str = "rb", *args: Any, **kw: Any) -> None:
     if "r" not in mode:
         _check(fs, path)
+
+
+def _check_blocking(system: Any, *args: Any, **kwargs: Any) -> None:
+    place = args[0] if args else system
+    if type(getattr(system, "fs", None)).__module__.startswith("pyarrow."):
+        check_arrow(place, system.fs)
+    else:
+        _check(system, place)
+
+
+def _check_opening(system: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> None:
+    if "r" not in mode or "+" in mode:
+        _check_blocking(system, path)
+
+
+def check_arrow(place: object, /, *args: Any, **kwargs: Any) -> None:
+    """Arrow has clients of its own, in C++. One is named by a URL, or is among the arguments."""
+    kinds = [place.partition("://")[0]] if isinstance(place, str) and "://" in place else []
+    for given in (*args, *kwargs.values()):
+        if type(given).__module__.startswith("pyarrow."):
+            kinds.append(getattr(getattr(given, "base_fs", given), "type_name", ""))
+    if any(kind in _ARROWS_REMOTE for kind in kinds) and not _is_allowed.get():
+        raise refusal(str(place))
 
 
 def _check_obstore(store: Any, *args: Any, **kwargs: Any) -> None:
@@ -74,6 +111,8 @@ CHECKED: list[tuple[str, str | None, str, Callable[..., None]]] = [
     ),
     ("botocore.client", "BaseClient", "_make_api_call", _check_boto),
     ("aiobotocore.client", "AioBaseClient", "_make_api_call", _check_boto),
+    *((*kind, name, _check_blocking) for kind in BLOCKING_SYSTEMS for name in _BLOCKING_CHANGES),
+    *((*kind, "_open", _check_opening) for kind in BLOCKING_SYSTEMS),
     ("fsspec.asyn", None, "sync", _check_call),
     ("fsspec.spec", "AbstractBufferedFile", "__init__", _check_file),
 ]

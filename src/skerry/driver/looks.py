@@ -28,7 +28,7 @@ from types import FrameType, ModuleType
 from typing import TYPE_CHECKING, Any, Literal
 
 from skerry import linux
-from skerry.driver import look_files, look_remote
+from skerry.driver import look_files, look_icechunk, look_remote
 from skerry.driver.graph import next_serial
 from skerry.driver.look_programs import Launcher, Sweeper
 from skerry.errors import PlanError
@@ -59,6 +59,7 @@ _IMMUTABLE = 1 << 8  # among the flags of a class
 _LATECOMERS = (
     *("joblib", "loky", "netCDF4", "h5py", "sqlite3"),
     *("zarr", "fsspec", "fsspec.asyn", "obstore", "botocore.client", "aiobotocore.client"),
+    *("icechunk", *(module for module, _ in look_remote.BLOCKING_SYSTEMS)),
     *("pyarrow", *(module for module, *_ in look_files.ARROWS_WRITERS)),
 )
 
@@ -344,9 +345,10 @@ def _guard_files_and_programs() -> None:
                 unaudited.append(vars(owner)[name])
     for module, kind, name, check in look_remote.CHECKED:
         _wrap_if_loaded(module, kind, name, functools.partial(_checking, check))
+    for module, kind, name, wrapper in look_icechunk.WRAPPED:
+        _wrap_if_loaded(module, kind, name, functools.partial(wrapper, _files_here))
     for module, kind, name, target in look_files.ARROWS_WRITERS:
-        write = functools.partial(look_files.write_by_arrow, _files_here, target)
-        _wrap_if_loaded(module, kind, name, write)
+        _wrap_if_loaded(module, kind, name, functools.partial(_write_by_arrow, target))
     _wrap(subprocess.Popen, "__init__", _start_program)
     if (os, "system") not in _originals and os.system is not _system:
         _originals[os, "system"] = vars(_system)["__wrapped__"] = os.system
@@ -383,6 +385,12 @@ def _checking(check: Any, original: Callable[..., Any], /, *args: Any, **kwargs:
     if _files_here() and not look_files.is_librarys_own():
         check(*args, **kwargs)
     return original(*args, **kwargs)
+
+
+def _write_by_arrow(target: str, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    if _files_here():
+        look_remote.check_arrow(args[1] if len(args) > 1 else kwargs.get(target), *args, **kwargs)
+    return look_files.write_by_arrow(_files_here, target, original, *args, **kwargs)
 
 
 def _wrap_imported(wrappers: list[Any]) -> None:

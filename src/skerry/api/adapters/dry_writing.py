@@ -59,6 +59,12 @@ def _arrays_of(data: Any) -> list[Any]:
     return [x for x in held if x is not None]
 
 
+def plan_reading(arrays: list[Any]) -> None:
+    """For a write that cannot be planned, so that the plan ends as it does at a read."""
+    for x in arrays:
+        x[(*[slice(1)] * x.ndim, ...)].to_numpy()
+
+
 def _begin_pretending(look: looks.Look, arrays: list[Any], place: Any) -> None:
     """NumPy's data may be the job's template, but in a block also a table of the sizes tried."""
     looks.check_is_open(look)
@@ -165,8 +171,8 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
             raise PlanError(_TOO_LATE)
 
     is_later = not call["compute"]
-    for x in () if is_later else arrays:
-        x[(*[slice(1)] * x.ndim, ...)].to_numpy()
+    if not is_later:
+        plan_reading(arrays)
     if call.get("multifile"):
         store = SimpleNamespace(sync=lambda: None, close=lambda: check() if is_later else None)
         return xarray.backends.common.ArrayWriter(), store
