@@ -187,6 +187,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
+- [`skerry explain` committed to an Icechunk repository](bug-look-commits-to-icechunk.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
@@ -241,6 +242,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [A product of matrices that spills could have blocks of zeros](bug-product-on-disk-lost-blocks.md)
 - [A product with a zero in it is NaN](bug-product-overflows-in-a-branch.md)
+- [`region="auto"` put its values under the wrong dates](bug-region-found-in-a-replaced-store.md)
 - [A write to a region goes on into a store that has replaced its own](bug-region-write-into-a-replaced-store.md)
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
@@ -415,5 +417,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
 - [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)
 - [A write in other chunks held a second copy](bug-write-in-other-chunks.md)
+- [A result was computed again while its write was published](bug-written-result-computed-again.md)
 - [Recovery leaves out the sound machines, and keeps the one that is cut off](bug-wrong-machine-left-out.md)
 - [`interp` and `compute=False` raise where Dask is not installed](bug-xarray-needs-dask.md)

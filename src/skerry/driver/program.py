@@ -135,6 +135,7 @@ class Program:
         self._has_unchecked_replicas = False
         self._undigested: dict[int, Node] = {}
         self._idle_at, self._aside = -1, False
+        self._long_calls: set[object] = set()  # that are under way; see `not_idle`
         self._pid = os.getpid()
         _programs.add(self)
 
@@ -381,6 +382,8 @@ class Program:
                 graph = self.graph
                 if (settle := self.settle) and not self.closed:
                     settle()
+                elif self._long_calls:
+                    return
                 elif self._idle_at == self._began and (
                     graph.fresh or graph.released or self.callbacks
                 ):
@@ -388,6 +391,18 @@ class Program:
                 self._idle_at = self._began
             finally:
                 self.lock.release()
+
+    @contextlib.contextmanager
+    def not_idle(self) -> Iterator[None]:
+        """For a call of the user's that pauses between operations, as a write does to publish.
+        What it has streamed to a file would otherwise be computed again, only to be dropped."""
+        call = object()
+        try:
+            self._long_calls.add(call)
+            yield
+        finally:
+            self._idle_at = -1
+            self._long_calls.discard(call)
 
     @contextlib.contextmanager
     def aside(self) -> Iterator[None]:

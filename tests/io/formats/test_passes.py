@@ -1,5 +1,7 @@
 """Selections reach the source, and no chunk is decoded more often than it must be."""
 
+from time import sleep
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -7,6 +9,8 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.io.formats import errands
+from skerry.net.watchdog import comes_true
 from skerry.units import GiB
 
 SHAPE = (720, 96, 128)
@@ -177,3 +181,29 @@ def test_many_groups_move_the_data_once_and_not_their_larger_partials():
         climatology = sst.groupby("time.dayofyear").mean()
         assert mesh.stats().bytes_moved <= x.nbytes
         assert climatology.shape == (366, 271, 542)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("writer", ["to_zarr", "to_netcdf"])
+def test_a_mesh_starts_nothing_unasked_while_a_write_is_published(
+    archive, tmp_path, monkeypatch, writer
+):
+    """It would compute again what has just been streamed to the file, and is about to go."""
+
+    def slowly():
+        flushes.clear()
+        sleep(0.5)  # A mesh counts as idle after a tenth of a second.
+        while_publishing.append(len(flushes))
+        publish()
+
+    flushes, while_publishing, publish = [], [], errands.begin_publishing
+    monkeypatch.setattr(errands, "begin_publishing", slowly)
+    with sk.Mesh(2) as mesh:
+        flush = mesh._program.flush
+        monkeypatch.setattr(mesh._program, "flush", lambda: flushes.append(flush()))
+        sst = xr.open_zarr(archive[0], chunked_array_type="skerry").sst.drop_encoding()
+        most = sst.rolling(time=3).max()
+        getattr(most, writer)(tmp_path / "out")
+        assert while_publishing == [0]
+        waiting = sk.ones(4) + 1  # noqa: F841
+        assert comes_true(lambda: flushes, 60)

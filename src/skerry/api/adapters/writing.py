@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
@@ -18,6 +18,7 @@ from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
 from skerry.driver import looks, sites
+from skerry.driver.program import Program
 from skerry.io.formats import errands, file_drafts, netcdf, working_folder
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
 from skerry.units import MiB
@@ -72,6 +73,15 @@ def store(
     return older_dask.delayed(DelayedWrite(write, template))
 
 
+@contextlib.contextmanager
+def writing_from(programs: Collection[Program]) -> Iterator[None]:
+    """For one of xarray's writers, which does much of its work between our operations."""
+    with telling_of_failures(programs), contextlib.ExitStack() as stack:
+        for program in programs:
+            stack.enter_context(program.not_idle())
+        yield
+
+
 def as_errand(
     path: Any, arrays: Sequence[Array], write: Callable[[], _T], needed: Iterable[Any] = ()
 ) -> _T:
@@ -99,7 +109,7 @@ def as_errand(
             program.cancel()
 
     path = os.path.join(working_folder.current(), os.path.expanduser(path))
-    with telling_of_failures(programs):
+    with writing_from(programs):
         return _in_turn(errand := errands.Errand(path), partial(errand.run, work, stop))
 
 

@@ -163,7 +163,7 @@ def _zarr_chunks(
             given = whole.encoding.get("chunks")
             if given is None or np.size(given) not in (1, x.ndim):
                 whole.encoding["chunks"] = whole.encoding.get("shards") or chunks_to_write(x)
-    writer = staging_writer(self.zarr_group.store, writer)
+    writer = staging_writer(self.zarr_group, self._write_region, writer)
     return original(self, variables, check_encoding_set, writer, *args, **kwargs)
 
 

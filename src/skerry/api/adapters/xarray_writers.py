@@ -21,12 +21,11 @@ from xarray.namedarray.pycompat import is_chunked_array
 from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
-from skerry.api.adapters.writing import as_errand
+from skerry.api.adapters.writing import as_errand, writing_from
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.files import (
     refuse_a_template_over_a_source,
     refuse_to_clear_a_source,
-    telling_of_failures,
     template_over_a_source,
 )
 from skerry.driver import interrupts
@@ -115,7 +114,7 @@ def _shared_in(data: Any) -> set[str]:
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := _arrays_of(data)):
         return original(data, *args, **kwargs)
-    with telling_of_failures({x._program for x in arrays}):
+    with writing_from({x._program for x in arrays}):
         return _write_zarr(original, _by_name(original, data, *args, **kwargs), data, arrays)
 
 
@@ -226,9 +225,12 @@ class _StagingWriter:
         return self._writer.add(source, target, region)
 
 
-def staging_writer(store: Any, writer: Any) -> Any:
-    """The writer to use for the variables that xarray puts in a Zarr `store`."""
-    return _StagingWriter(writer) if getattr(store, "is_holding", False) else writer
+def staging_writer(group: Any, region: dict[str, slice] | None, writer: Any) -> Any:
+    """The writer to use for the variables that xarray puts in this region of a Zarr `group`."""
+    if not getattr(group.store, "is_holding", False):
+        return writer
+    group.store.rely_on_labels(group, region or {})
+    return _StagingWriter(writer)
 
 
 @wraps("xarray.backends.common:ArrayWriter.add", always=True)

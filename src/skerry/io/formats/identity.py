@@ -10,6 +10,7 @@ import contextlib
 import fcntl
 import functools
 import hashlib
+import json
 import os
 import posixpath
 import threading
@@ -20,7 +21,7 @@ import numpy as np
 import zarr
 from zarr.storage import StorePath
 
-from skerry.io.formats import zarrs
+from skerry.io.formats import packing, zarrs
 from skerry.io.formats.base import span
 from skerry.io.formats.folders import PATIENCE, UNTOUCHED
 from skerry.io.formats.trees import Disk, Tree, chain_to, join
@@ -92,11 +93,11 @@ class Identities:
         found = [_folder_at(self._tree, array.path)]
         for dim, positions in zip(zarrs.dimensions_of(array), region, strict=False):
             if (key := (posixpath.dirname(array.path), dim, positions)) not in self._coordinates:
-                self._coordinates[key] = dim and self._coordinate(*key, array.metadata.zarr_format)
+                self._coordinates[key] = dim and self.coordinate(*key, array.metadata.zarr_format)
             found.append(self._coordinates[key])
         return found
 
-    def _coordinate(self, group: str, dim: str, positions: range, version: Any) -> object:
+    def coordinate(self, group: str, dim: str, positions: range, version: Any) -> object:
         """A member of a tree may have it from a group above."""
         for folder in reversed(chain_to(group)):
             key = join(folder, dim, ".zarray" if version == 2 else "zarr.json")
@@ -104,8 +105,22 @@ class Identities:
                 place = StorePath(self._tree.store, join(folder, dim))
                 with contextlib.suppress(ValueError):  # it is a group
                     if (array := zarr.open_array(place, mode="r", zarr_format=version)).ndim == 1:
-                        return _digest(array[span(positions)]), _epoch(array)
+                        return of_labels(array, array[span(positions)])
         return None
+
+
+def of_labels(coordinate: Any, values: Any) -> object:
+    """For some of the stored `values` of a coordinate."""
+    return _digest(values), json.dumps(decoding(coordinate.attrs), sort_keys=True)
+
+
+def decoding(attributes: Any) -> dict[str, Any]:
+    """Those that say what a stored number stands for. Only for dates and durations are the units
+    among them. Others are labels, which may be corrected."""
+    units, dtype = (str(attributes.get(name)) for name in ("units", "dtype"))
+    are_times = " since " in units or dtype.startswith("timedelta")
+    names = *packing.ATTRIBUTES, *(("units", "calendar") if are_times else ())
+    return {name: attributes[name] for name in names if name in attributes}
 
 
 def _folder_at(tree: Tree, key: str) -> object:
@@ -121,8 +136,3 @@ def _digest(values: Any) -> bytes:
     values = np.asarray(values)
     content = values.tobytes() if values.dtype.kind in "biufcmM" else repr(values.tolist()).encode()
     return hashlib.sha256(content).digest()
-
-
-def _epoch(array: Any) -> str:
-    """Dates are stored as counts since it. Other units are only labels, which may be corrected."""
-    return units if " since " in (units := str(array.attrs.get("units"))) else ""

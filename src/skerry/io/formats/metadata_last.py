@@ -26,11 +26,11 @@ from skerry.io.formats import (
     groups,
     identity,
     leases,
-    packing,
     staging,
     trees,
     zarrs,
 )
+from skerry.io.formats.base import span
 from skerry.io.formats.folders import UNDO, planted_link
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, join
@@ -58,6 +58,8 @@ class MetadataLast(WrapperStore[Any]):
         self.absent: str | None = None  # the location of a node that no listing is to show
         self._held: dict[str, bytes | None] = {}
         self._seen: dict[str, bytes | None] = {}  # metadata, as it was when we first looked
+        self._seen_chunks: dict[tuple[str, str], Any] = {}  # likewise, by key and range of bytes
+        self._labels: list[tuple[Any, range, object]] = []  # by which a region was found
         self._members: dict[str, Container[str]] = {}  # of each group, when we first listed it
         self._is_publishing = False
         self._drafts: dict[str, ChunkDraft] = {}  # by their arrays' folders
@@ -95,6 +97,23 @@ class MetadataLast(WrapperStore[Any]):
             begin = partial(ChunkDraft, self.tree, array, _shape(key, self._seen[key]))
             self.tree.attend(lambda: self._drafts.setdefault(array.path, begin()))
         return self._drafts[array.path].stage(array, region)
+
+    def rely_on_labels(self, group: Any, region: dict[str, slice]) -> None:
+        """Where xarray has read a coordinate of `group` to find the region, nothing is published
+        unless that part of the coordinate is still as it was read."""
+        for dim, side in region.items():
+            if any(key.startswith(join(group.path, str(dim), "")) for key, _ in self._seen_chunks):
+                array = group[dim]
+                if array.ndim == 1 and (positions := range(array.shape[0])[side]):
+                    values = array[...][span(positions)]  # by the same reads as xarray's
+                    self._labels.append((array, positions, identity.of_labels(array, values)))
+
+    def _check_labels(self) -> None:
+        identities = identity.Identities(self.tree)
+        for array, positions, labels in self._labels:
+            group, dim = posixpath.split(array.path)
+            if identities.coordinate(group, dim, positions, array.metadata.zarr_format) != labels:
+                raise _overtaken(self.tree, array.path)
 
     def overwritten(self) -> list[str]:
         """The locations of the arrays, other than coordinates, whose old elements will change."""
@@ -149,11 +168,15 @@ class MetadataLast(WrapperStore[Any]):
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
         """Until we publish, metadata stays as we first saw it, or xarray would find an array in
-        the way that it had just found absent."""
+        the way that it had just found absent. So do the few chunks that it reads."""
         if key in self._held:
             return None if (held := self._held[key]) is None else buffer_of(held)
-        if not self.is_holding or posixpath.basename(key) not in METADATA:
+        if not self.is_holding:
             return await self._store.get(key, prototype, byte_range)
+        if posixpath.basename(key) not in METADATA:
+            if (part := (key, repr(byte_range))) not in self._seen_chunks:
+                self._seen_chunks[part] = await self._store.get(key, prototype, byte_range)
+            return self._seen_chunks[part]
         content = await self._answer(self._store.get(key, prototype, byte_range))
         group, name = posixpath.split(posixpath.dirname(key))
         is_later = bool(name) and name not in self._members.get(group, {name})
@@ -222,6 +245,7 @@ class MetadataLast(WrapperStore[Any]):
         """Publish all. Given the draft of a whole node, it only completes that draft."""
         self.tree.attend(partial(self._commit, prefix))
         self._held.clear()
+        self._seen_chunks.clear()
         self.is_holding = False
         self._discard_drafts()
 
@@ -238,10 +262,16 @@ class MetadataLast(WrapperStore[Any]):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
                 for template in self.fills:  # a replacement may have been under way until now
                     template.check_template()
+                self._check_labels()
                 self._publish()
                 self.note_template()
         else:  # as for a region of a template, which changes nothing yet
             self.note_template()
+            try:  # With no claim, only this order shows that we have noted the right template.
+                self._check_labels()
+            except StoreError:
+                self.note_filled()
+                raise
 
     def _publish(self) -> None:
         self._is_publishing = True
@@ -342,8 +372,8 @@ class MetadataLast(WrapperStore[Any]):
 
         if self.tree.version(_key_of(array)) is not None:
             known = [array.attrs, *([attributes(self._seen[key])] if key in self._held else [])]
-            now = _decoding(attributes(self.tree.read(key)))
-            if not any(_same(now, _decoding(x)) for x in known):
+            now = identity.decoding(attributes(self.tree.read(key)))
+            if not any(_same(now, identity.decoding(x)) for x in known):
                 raise _overtaken(self.tree, array.path)
 
     def _refuse_another_kind(self, folder: str, name: str) -> None:
@@ -589,13 +619,6 @@ def _encoding(array: Any) -> dict[str, Any]:
     files = array.metadata.to_buffer_dict(default_buffer_prototype())
     document = json.loads(files[posixpath.basename(_key_of(array))].to_bytes())
     return _layout(document, "shape", "dimension_names")
-
-
-def _decoding(attributes: Any) -> dict[str, Any]:
-    """Those that say what a stored number stands for."""
-    are_dates = " since " in str(attributes.get("units"))
-    names = *packing.ATTRIBUTES, *(("units", "calendar") if are_dates else ())
-    return {name: attributes[name] for name in names if name in attributes}
 
 
 def _merged_attributes(old: Any, theirs: Any, ours: Any) -> dict[str, Any]:
