@@ -18,6 +18,7 @@ import dask.array
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import skerry as sk
 from skerry.api.adapters import writing
@@ -196,6 +197,16 @@ def a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises():
             assert isinstance(write.exception(6), sk.StoreError)
         finally:
             thaw.set()
+
+
+@known_bug
+@case("promise", seconds=60)
+def exactly_one_chunk_can_be_assigned_to_a_zarr_array():
+    """Cause: zarr 3.1 hands such a value to its codecs as it is, and they need NumPy's."""
+    array = zarr.create_array("ocean.zarr", data=np.ones((4, 5)), chunks=(2, 5))
+    with sk.Mesh(1), contextlib.suppress(TypeError):
+        array[:2] = sk.full((2, 5), 2.0)
+    assert array[:, 0].tolist() == [2, 2, 1, 1], "the assignment raised TypeError"
 
 
 def leave_lease(store, **told):

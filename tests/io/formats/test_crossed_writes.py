@@ -24,6 +24,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.api.adapters import writing
+from skerry.driver.data import sinks
 from skerry.io.formats import errands, folders, trees
 from skerry.net.watchdog import comes_true
 from tests.io.formats.test_failed_writes import MAPS, SKERRY, damaged, overlapping  # noqa: F401
@@ -496,3 +497,23 @@ def test_ctrl_c_stops_dasks_part_of_a_netcdf_write(mesh, tmp_path, monkeypatch):
         signal.signal(signal.SIGINT, earlier)
     assert comes_true(lambda: not os.listdir(tmp_path), 60)
     assert len(written) == 1
+
+
+@pytest.mark.parametrize("old", [np.nan, 3.0], ids=["absent", "stored"])
+@pytest.mark.parametrize("where", ["disk", "objects"])
+def test_a_shared_chunk_may_change_and_change_back(
+    mesh, tmp_path, request, monkeypatch, where, old
+):
+    """The workers read the chunk while its other row has a value that it then loses again."""
+    target = tmp_path / "out" if where == "disk" else request.getfixturevalue("objects")
+    array = zarr.create_array(target, data=np.full((2, 4), old), fill_value=np.nan)
+    write = sinks.write
+
+    def overlapped(*jobs):
+        array[1] = 5
+        write(*jobs)
+        array[1] = old
+
+    monkeypatch.setattr(sinks, "write", overlapped)
+    writing.store(sk.ones((1, 4)), array, regions=(slice(1),))
+    assert_array_equal(array[:, 0], [1, old])

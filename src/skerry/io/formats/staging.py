@@ -105,6 +105,8 @@ class StagedStore(SyncedStore):
     def __init__(self, store: Any, folder: str, draft: str, is_new: bool) -> None:
         super().__init__(store, draft)
         self._skip, self._draft, self._is_new = len(join(folder, "")), draft, is_new
+        # Old chunks that the driver found absent. It could not tell that one had come and gone.
+        self.taken_for_absent: set[str] = set()
 
     def _staged(self, part: str, key: str) -> str:
         return join(self._draft, part, key[self._skip :])
@@ -115,6 +117,7 @@ class StagedStore(SyncedStore):
         if (
             staged is not None
             or self._is_new
+            or key[self._skip :] in self.taken_for_absent
             or await self._store.exists(self._staged(_ABSENT, key))
         ):
             return staged
@@ -146,9 +149,12 @@ class ChunkDraft:
         """An array through which `region` may now be written."""
         self.regions.append(region)
         if self._old_shape is not None:
-            for index in self._cut_by(region, array.shape):
-                if index not in self._versions:
-                    self._versions[index] = self._version(index)
+            cut = (x for x in self._cut_by(region, array.shape) if x not in self._versions)
+            versions = {index: self._version(index) for index in cut}
+            self._versions |= versions
+            absent = (index for index, version in versions.items() if version is None)
+            self._store.taken_for_absent.update(map(self.array.metadata.encode_chunk_key, absent))
+            self._tree.outwait(versions.values(), self.key)
         return zarrs.placed_at(array, self.array.store_path)
 
     def _version(self, index: Index) -> object:
@@ -182,6 +188,7 @@ class ChunkDraft:
         have grown to `shape`."""
         if self._old_shape is None:
             return
+        self._store.taken_for_absent.clear()
         metadata = self.array.metadata.update_shape(tuple(shape))
         array = zarr.Array(zarr.AsyncArray(metadata, self.array.store_path, self.array.config))
         for index in {index for region in self.regions for index in self._cut_by(region, shape)}:

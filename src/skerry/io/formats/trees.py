@@ -16,6 +16,7 @@ import shutil
 import stat
 import sys
 import threading
+import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
@@ -37,6 +38,8 @@ _AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itsel
 _LARGEST_COPY = 4 * GiB  # S3 copies no object of over 5 GB in one request
 _PART, _MOST_PARTS = 8 * MiB, 9000  # of a larger one, which S3 takes in 10,000 parts at most
 _SLOWEST = 10 * MiB  # bytes a second, for a copy within an object store
+_TIMES = "last_modified", "LastModified", "mtime"  # as the clients call the time of a change
+_TICK = 1.0  # seconds, of an object store's clock
 
 _T = TypeVar("_T")
 
@@ -171,6 +174,9 @@ class Tree(ABC):
 
     def remove_if_empty(self, folder: str) -> None:  # noqa: B027
         """Zarr warns of a folder in a group that is not a member."""
+
+    def outwait(self, versions: Iterable[Any], draft: str) -> None:  # noqa: B027
+        """Return once no new file can have one of these versions. `draft` has just been begun."""
 
     def has_planted_link(self, key: str) -> bool:
         return False
@@ -426,7 +432,15 @@ class Objects(Tree):
             entry = self.wait(ask(self._path(key) if self._is_fsspec else key))
         except FileNotFoundError:
             return None
-        return [str(entry.get(name)) for name in ("size", "e_tag", "ETag", "etag", "mtime")]
+        when = next((str(entry[name]) for name in _TIMES if entry.get(name)), "")
+        return [when, *(str(entry.get(name)) for name in ("size", "e_tag", "ETag", "etag"))]
+
+    def outwait(self, versions: Iterable[Any], draft: str) -> None:
+        """Content that is put back has its old ETag, so only the time tells that it was away."""
+        if latest := max((version[0] for version in versions if version), default=""):
+            begun: Any = self.version(join(draft, UNTOUCHED))
+            if begun and latest >= begun[0]:
+                time.sleep(_TICK)
 
     def publish(self, source: str, target: str, keys: Iterable[str]) -> None:
         parts, keys = source.split("/"), list(keys)
