@@ -188,6 +188,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
+- [`skerry explain` committed to an Icechunk repository](bug-look-commits-to-icechunk.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
@@ -198,6 +199,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
+- [A slow write to a region brought back a value that another had replaced](bug-shared-chunk-changed-back.md)
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
 - [A colleague could have a write or a look delete your closed folder](bug-swapped-folder-is-deleted.md)
 - [A temporary file that was still open read as empty after `to_netcdf`](bug-temporary-file-reads-as-empty.md)
@@ -246,6 +248,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A product of matrices that spills could have blocks of zeros](bug-product-on-disk-lost-blocks.md)
 - [A product with a zero in it is NaN](bug-product-overflows-in-a-branch.md)
 - [`np.power.reduce` along the first axis was wrong](bug-reduce-met-numpys-bug.md)
+- [`region="auto"` put its values under the wrong dates](bug-region-found-in-a-replaced-store.md)
 - [A write to a region goes on into a store that has replaced its own](bug-region-write-into-a-replaced-store.md)
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
@@ -353,6 +356,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Open.**
+- [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
@@ -423,5 +427,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
 - [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)
 - [A write in other chunks held a second copy](bug-write-in-other-chunks.md)
+- [A result was computed again while its write was published](bug-written-result-computed-again.md)
 - [Recovery leaves out the sound machines, and keeps the one that is cut off](bug-wrong-machine-left-out.md)
 - [`interp` and `compute=False` raise where Dask is not installed](bug-xarray-needs-dask.md)
