@@ -319,6 +319,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Crashes
 
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
+- [A script that had used an object store could abort as it ended](bug-abort-at-exit-after-s3.md)
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bug-cancel-cut-short-a-tidying.md)

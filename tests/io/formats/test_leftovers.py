@@ -512,3 +512,27 @@ def test_a_delayed_append_makes_a_missing_file_only_if_xarray_would(mesh, tmp_pa
     else:
         dated(sk.asarray(OLD)).to_netcdf(**options).compute()
         xr.testing.assert_equal(xr.load_dataset(options["path"]), dated(OLD))
+
+
+def test_a_script_ends_well_though_the_client_that_removed_its_marks_is_slow_to_finish(s3):
+    """obstore's thread tells zarr's loop of an answer, and then needs the interpreter again."""
+    script = """
+import json, sys, time, skerry as sk
+from zarr.core.sync import _get_loop
+from tests.io.formats import sweep
+
+class SlowEnd:
+    def __del__(self, sleep=time.sleep):
+        sleep(1.5)
+
+def tell_and_linger(tell=_get_loop()._write_to_self):
+    tell()
+    if sys._getframe(1).f_back is None:
+        time.sleep(0.7)
+
+with sk.Mesh(1):
+    sweep.template(sk, sweep.store_at("s3", sys.argv[1], json.loads(sys.argv[2])))
+_get_loop()._write_to_self, sys.end = tell_and_linger, SlowEnd()
+"""
+    command = [sys.executable, "-c", script, secrets.token_hex(4), json.dumps(s3)]
+    subprocess.run(command, cwd=Path(__file__).parents[3], check=True)

@@ -14,11 +14,10 @@ from typing import Any
 import dask
 from dask.delayed import Delayed
 
-from skerry.api.adapters.writing import DelayedWrite
 
-
-def delayed(write: DelayedWrite) -> Any:
-    """The write is data of the graph. Two tasks depend on it, as Dask could fuse it with one."""
+def delayed(write: Any) -> Any:
+    """The write, a `DelayedWrite`, is data of the graph. Two tasks depend on it, or Dask could
+    fuse it with one."""
     key = f"store-{secrets.token_hex(16)}"
     node = Delayed(key, {key: write})  # type: ignore[no-untyped-call]
     other = dask.delayed(type, pure=False)(node)
@@ -28,7 +27,7 @@ def delayed(write: DelayedWrite) -> Any:
 def _hand_over(write: Any, _: object) -> None:
     """The write is ahead of this task in the queue, so it is made before the task counts as done,
     and never if `compute()` has ended."""
-    if not (isinstance(write, DelayedWrite) and any(_calls_of("execute_task", sys._getframe()))):
+    if not (hasattr(write, "make_among") and any(_calls_of("execute_task", sys._getframe()))):
         write()  # It is a `Client`'s report, or the scheduler is not one of Dask's local ones.
         return
     for stack in sys._current_frames().values():
@@ -36,7 +35,7 @@ def _hand_over(write: Any, _: object) -> None:
             names = scheduler.f_locals
             data = list(names.get("state", {}).get("cache", {}).values())
             if any(x is write for x in data):
-                writes = [x for x in data if isinstance(x, DelayedWrite)]
+                writes = [x for x in data if type(x) is type(write)]
                 names["queue"].put(_WriteFuture(write, writes))
 
 
@@ -49,7 +48,7 @@ def _calls_of(function: str, innermost: FrameType) -> Iterator[FrameType]:
 class _WriteFuture:
     """It poses as the future of a batch of no tasks, and writes when it is asked for them."""
 
-    def __init__(self, write: DelayedWrite, others: list[DelayedWrite]) -> None:
+    def __init__(self, write: Any, others: list[Any]) -> None:
         self._write, self._others = write, others
 
     def result(self) -> list[Any]:

@@ -1,6 +1,7 @@
 """Zarr 2 and 3, through zarr-python, which is imported only once it is needed."""
 
 import asyncio
+import atexit
 import base64
 import contextlib
 import functools
@@ -10,10 +11,14 @@ import os
 import posixpath
 import re
 import struct
+import sys
+import time
+import traceback
 import zipfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 import numpy as np
@@ -35,6 +40,7 @@ from skerry.net.watchdog import Watchdog
 Options = Mapping[str, Any] | None
 METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
 _DECODING = *ATTRIBUTES, "units", "calendar"
+_AT_EXIT = 5.0  # seconds
 _AT_ONCE = 32  # requests for the stamps of remote files
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
@@ -460,3 +466,17 @@ def sync(coroutine: Any) -> Any:
         with ThreadPoolExecutor(1) as thread:  # a notebook's own thread is running a loop
             return thread.submit(asyncio.run, coroutine).result()
     return on_zarrs_loop(coroutine)
+
+
+@atexit.register
+def _let_clients_leave() -> None:
+    """obstore's threads give up the interpreter's lock as they tell zarr's loop of an answer. One
+    that asks for it again while Python is ending aborts the process."""
+
+    def is_telling(frame: FrameType) -> bool:
+        *_, (outermost, _) = traceback.walk_stack(frame)
+        return outermost.f_code.co_name == "call_soon_threadsafe"
+
+    end = time.monotonic() + _AT_EXIT
+    while any(map(is_telling, sys._current_frames().values())) and time.monotonic() < end:
+        time.sleep(0.01)
