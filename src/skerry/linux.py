@@ -132,6 +132,16 @@ def has_writers(file: int) -> bool | None:
     return False
 
 
+def mount_of(path: Path) -> int:
+    """The kernel's number for the mount that a path is on. A bind mount has its own."""
+    fd = os.open(path, os.O_PATH)
+    try:
+        words = Path(f"/proc/self/fdinfo/{fd}").read_text().split()
+        return int(words[words.index("mnt_id:") + 1]) if "mnt_id:" in words else os.fstat(fd).st_dev
+    finally:
+        os.close(fd)
+
+
 def has_lasting_inodes(path: str) -> bool:
     """Whether a file has one number on every machine, and keeps it. FUSE, SMB, 9P and overlays may
     make their own up."""

@@ -19,7 +19,7 @@ import numpy as np
 import psutil
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 from tests.support.clusters import free_ports
 
 warnings.filterwarnings("ignore", "this store is one folder")
@@ -790,6 +790,56 @@ def nodes_of_one_machine_must_share_its_address():
     with contextlib.ExitStack() as stack:
         assert is_taken(1, 7400) and is_taken(1, 7500) and not is_taken(2, 7600)
         assert "--interface 10.9.0.1" in Path("7600.log").read_text()
+
+
+@contextlib.contextmanager
+def mounted(folder="real", at="scratch"):
+    for path in folder, at:
+        os.makedirs(path, exist_ok=True)
+    if subprocess.run(["mount", "--bind", folder, at]).returncode:
+        raise Skipped("it needs the right to mount a folder")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "-l", at])
+
+
+def is_refused(action, *arguments):
+    try:
+        action(*arguments)
+    except sk.StoreError as error:
+        return not isinstance(error, FileNotFoundError)
+    return False
+
+
+@case("lost")
+def unmounted_store_is_not_taken_for_a_new_one():
+    """Nor is a store that another job has begun under the mount point taken for it."""
+    for machines in 1, 2:
+        store = f"scratch/ann/{machines}"
+        with contextlib.ExitStack() as stack:
+            with mounted():
+                mesh = stack.enter_context(sk.Mesh(2, machines=machines, store=store))
+                sk.save(sk.asarray(field(0)), "x")
+                unread = sk.load("x")
+            mesh._store.deadline = 0.5
+            assert is_refused(sk.load, "x") and is_refused(unread.to_numpy)
+            assert is_refused(sk.save, sk.ones(3), "x")
+            shutil.rmtree("scratch/ann", ignore_errors=True)
+            save("other", field(1), store, machines)
+            assert is_refused(sk.load, "x") and is_refused(sk.save, sk.ones(3), "x")
+            with mounted():
+                assert np.array_equal(sk.load("x").to_numpy(), field(0))
+                assert np.array_equal(unread.to_numpy(), field(0))
+
+
+@known_bug
+@case("wrong")
+def store_that_is_opened_while_unmounted_is_not_called_empty():
+    """P4: "Once `save` has returned, every later load [...] never says that nothing is saved"."""
+    with mounted():
+        save("x", field(0), "scratch/ann/saves")
+    assert is_refused(load, "x", "scratch/ann/saves")
 
 
 if __name__ == "__main__":

@@ -125,8 +125,9 @@ class Catalog:
             view = self._survey()
             if not view.roster.epoch:
                 self.store.check_kind(self.fleet)
-                if any(self.fleet.ask(list(view.seats), "versions").values()):
-                    raise NoQuorum("its disks hold chunks, but none has a sound roster")
+            self.store.recognise(self.fleet, view)
+            if not view.roster.epoch and any(self.fleet.ask(list(view.seats), "versions").values()):
+                raise NoQuorum("its disks hold chunks, but none has a sound roster")
             self._view = view
         return self._view
 

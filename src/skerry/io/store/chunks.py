@@ -16,6 +16,7 @@ from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.grids import Slab, edges
 from skerry.io.store.format.manifest import Index, Saved, checksum_of
+from skerry.io.store.protocol.voter import is_blank
 from skerry.layout import Layout
 from skerry.layout.tiles import Box, extent, inside, intersect, relative
 from skerry.net import values
@@ -320,10 +321,18 @@ class _Reader:
         are_away = [isinstance(x, (TimeoutError, ConnectionError)) for x in errors.values()]
         if all(are_away):
             raise Unanswered(f"the store has stopped answering{lines}")
+        if not any(are_away) and all(map(_is_blank, courier.links.values())):
+            raise DiskAwayError(f"the store is not there; it may have been unmounted{lines}")
         raise (DiskAwayError if any(are_away) else StoreError)(
             f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
             f"more than one disk is lost{lines}"
         )
+
+
+def _is_blank(disk: Any) -> bool:
+    with contextlib.suppress(OSError):
+        return is_blank(disk.call("seat"))
+    return False
 
 
 def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any]) -> None:

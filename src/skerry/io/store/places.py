@@ -28,8 +28,10 @@ from skerry.io.store.format.schema import name_in_header
 from skerry.io.store.kinds import INSIDE, STAND_IN, Kind
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
-from skerry.io.store.protocol.terms import NoQuorum
+from skerry.io.store.protocol.membership import View
+from skerry.io.store.protocol.terms import Awaited, NoQuorum, Roster
 from skerry.io.store.repair import Scrubber
+from skerry.io.store.sites import Site
 from skerry.linux import allow_many_files
 from skerry.net import rpc
 from skerry.net.threads import attended, in_background
@@ -110,6 +112,10 @@ class Store:
 
     def check_kind(self, fleet: Fleet) -> None:
         """The disks may all be blank. Raise if that is because the store is of another kind now."""
+
+    def recognise(self, fleet: Fleet, view: View) -> None:
+        """Raise if the store that was seen before is out of sight, and blank disks or another
+        store's are in its place."""
 
     def found(self, fleet: Fleet) -> None:
         """All the disks are blank, and are about to be made a store."""
@@ -259,6 +265,8 @@ class InFolder(Store):
     ) -> None:
         self._root, self._kind, self._is_bucket = root, kind, root.startswith("s3://")
         self._has_its_kind = False
+        self._seen = ""  # the store that was last found here, as its roster calls it
+        self._site: Site | None = None  # of its records
         super().__init__(addresses)
 
     def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
@@ -270,6 +278,33 @@ class InFolder(Store):
         if not self._is_bucket:
             look = partial(_in_time, kinds.check, self._root, self._kind)
             self._has_its_kind = attended(look, fleet.check)
+
+    def recognise(self, fleet: Fleet, view: View) -> None:
+        """One that has been deleted may be begun again."""
+        store = view.roster.store
+        if self._seen not in ("", store) and not self._is_in_sight(fleet):
+            raise Awaited(
+                f"the store that this mesh has used is no longer at {self._root}. If it has been "
+                f"unmounted or moved, put it back. If it is gone for good, open the mesh again"
+            )
+        if store and (store != self._seen or not (self._site or self._is_bucket)):
+            self._site, self._seen = self._find_site(fleet, view), store
+
+    def _is_in_sight(self, fleet: Fleet) -> bool:
+        if self._is_bucket:  # One that has gone answers a read as an empty one does.
+            return bool(fleet.ask(list(fleet.addresses), "versions"))
+        if site := self._site:
+            with contextlib.suppress(OSError):
+                return attended(partial(unless_hung, site.is_in_sight), fleet.check)
+        return False
+
+    def _find_site(self, fleet: Fleet, view: View) -> Site | None:
+        disk = next(x for x, seat in view.seats.items() if Roster.of(seat["roster"]).epoch)
+        if not self._is_bucket:
+            with contextlib.suppress(OSError):
+                look = partial(Site.of, f"{fleet.addresses[disk].where}/records")
+                return attended(partial(unless_hung, look), fleet.check)
+        return None
 
     def found(self, fleet: Fleet) -> None:
         if self._kind is Kind.STAND_INS:

@@ -28,6 +28,8 @@ from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.owners import Person, checked_user
 from skerry.io.store.places import Served
+from skerry.io.store.protocol.membership import View
+from skerry.io.store.protocol.terms import Awaited
 from skerry.net import tls
 from skerry.net.connections import address_of
 from skerry.net.threads import in_background
@@ -102,6 +104,7 @@ class Standalone(Listed):
     def __init__(self, url: str) -> None:
         super().__init__(parse_places(url.removeprefix(SCHEME).rstrip("/")), b"")
         self._url = url
+        self._seen = ""  # the store that was found there, as its roster calls it
         if (path := credentials_file()).exists():
             name, self._key = _parse_credentials(secret.read(path).decode(), str(path))
             self.person = Person(name, has_namespace=True, is_guest=True)
@@ -121,6 +124,15 @@ class Standalone(Listed):
             time.sleep(_RETURNING)
         self._places = list({x[0]: Place(*x) for listed in lists for x in listed}.values())
         fleet.relist(self._listed())
+
+    def recognise(self, fleet: Fleet, view: View) -> None:
+        if self._seen not in ("", view.roster.store):
+            raise Awaited(
+                f"the disks of {self._url} no longer hold the store that this mesh has used. If "
+                f"their drives are not mounted, mount them and restart the servers. If it is gone "
+                f"for good, open the mesh again"
+            )
+        self._seen = view.roster.store or self._seen
 
 
 _ASK = "If you are new, ask whoever runs the store for the output of `skerry store admit YOU`"
