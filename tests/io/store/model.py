@@ -6,7 +6,8 @@ is a crash, and in every state a load is tried with each disk that may be missin
 - each round may lose its message to any one disk, or that disk's answer;
 - once, one disk forgets everything, or goes back to how it was at any earlier moment. From then on
   it is the only one that may fail to answer, which is promise 3's "one at a time". A scenario
-  may also have that disk refuse some writes all along, as one that is full does.
+  may also have that disk refuse some writes all along, as one that is full does;
+- or instead, a store's only disk loses its roster and keeps its records, and is founded again.
 
 A scenario may begin with two stores, which have each saved the name. A load then joins them if it
 can, and must find both saves.
@@ -40,6 +41,7 @@ class Scenario(NamedTuple):
     always_loads: bool = True  # with a disk missing, too
     refused: tuple[str, ...] = ()  # the methods that the first disk has no room for
     rivals: str = ""  # the members of a later store, which may have been the first one's before
+    purged: bool = False  # the only disk forgets nothing but its roster
 
 
 class History(NamedTuple):
@@ -115,6 +117,16 @@ def changer(disks: str, members: str, nonce: str) -> Actor:
     return act
 
 
+def restorer(disk: str, nonce: str) -> Actor:
+    """A store of one disk changes its roster only when it has none."""
+
+    def act() -> Generator[Any, Any, None]:
+        if not (view := (yield from membership.survey([disk]))).roster.epoch:
+            yield from membership.change(view, [disk], nonce)
+
+    return act
+
+
 def chooser(disks: str, nonce: str, unfit: str = "", together: str = "") -> Actor:
     """It chooses the members as a save does. The disks in `together` are on one machine."""
 
@@ -185,7 +197,7 @@ def _pasts(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> tuple[st
 def _steps(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> Iterator[tuple[str, State]]:
     # A disk whose message was lost counts as down until that round ends.
     if not state.forgot and all(p.lost in (None, scenario.disks[0]) for p in state.processes):
-        for past in (*pasts, _text({})):
+        for past in [_without_seat(state.disks[0])] if scenario.purged else (*pasts, _text({})):
             after = state._replace(disks=_with(state.disks, 0, past), forgot=scenario.disks[0])
             yield f"{scenario.disks[0]} goes back to {past}", after
     for who, process in enumerate(state.processes):
@@ -198,6 +210,10 @@ def _steps(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> Iterator
                 yield from _messages(scenario, state, who, request)
             elif request is not None:
                 yield f"{who}: {request}", _noted(state, who, *request)
+
+
+def _without_seat(disk: str) -> str:
+    return _text({key: document for key, document in json.loads(disk).items() if key != SEAT})
 
 
 def _started(scenario: Scenario, state: State, who: int) -> State:
@@ -274,8 +290,9 @@ def _problem(
     if any(a.epoch == b.epoch and a != b for a in seats for b in seats):
         return f"two rosters have one epoch: {seats}"
     for missing in (None, *(forgot or names)):
-        version = _load({name: disk for name, disk in zip(names, disks) if name != missing})
-        if version is None and (always_loads or not (missing or forgot)):
+        present = {name: disk for name, disk in zip(names, disks) if name != missing}
+        version = _load(present, is_alone=len(names) == 1)
+        if version is None and (always_loads or not (missing or (forgot and len(names) > 1))):
             return f"a load fails without {missing}"
         if version is not None and version in history.outdated:
             return f"a load without {missing} gives the outdated {version}"
@@ -313,8 +330,10 @@ def _problem_of_joining(
     return None
 
 
-def _load(disks: dict[str, str]) -> str | None:
+def _load(disks: dict[str, str], is_alone: bool) -> str | None:
     def load() -> Generator[Any, Any, records.Found]:
+        if is_alone and disks:
+            yield from restorer(*disks, "z")()
         view = yield from membership.survey(list(disks))
         return (yield from records.look_up(view.roster, KEY))
 

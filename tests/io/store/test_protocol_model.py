@@ -40,6 +40,11 @@ def choosing(members, refused=(), **facts):
     return Scenario("ABC", members, actors, always_loads=False, refused=refused)
 
 
+def purging():
+    actors = saver("A", "9"), saver("A", "8"), model.restorer("A", "x"), model.restorer("A", "y")
+    return Scenario("A", "A", actors, always_loads=False, purged=True)
+
+
 def meeting(other, disks="ABC", first="AC", second="AB"):
     """A was a member of the first store, and was blank when it founded the second with B."""
     actors = {
@@ -63,6 +68,7 @@ SMALL = {
     ),
     "a second attempt and a cleaner, on 2": lambda: retrying("AB", "cleaner"),
     "a save and a refilling": lambda: changing("AB", "AB", "AB"),
+    "two saves, and an only disk that loses its roster": purging,
 }
 LARGE = {
     "a join and a save in the first store": lambda: meeting("a save in the first", "ABCD", "ACD"),

@@ -127,9 +127,33 @@ class Catalog:
                 self.store.check_kind(self.fleet)
             self.store.recognise(self.fleet, view)
             if not view.roster.epoch and any(self.fleet.ask(list(view.seats), "versions").values()):
-                raise NoQuorum("its disks hold chunks, but none has a sound roster")
+                view = self._restore_roster(view)
             self._view = view
         return self._view
+
+    def _restore_roster(self, view: View) -> View:
+        """An only disk has every record, so it can be founded again, which keeps them."""
+        if self.copies > 1:
+            raise NoQuorum(
+                "its disks hold chunks, but none has a sound roster. Restore each disk's "
+                "records/roster from a backup. To begin again, move their folders away"
+            )
+        try:
+            self.fleet.run(membership.change(view, list(view.seats), nonce()))
+        except Busy:
+            raise
+        except NoQuorum:
+            raise NoQuorum(
+                "it has no sound roster. `skerry store repair STORE` makes one, if whoever runs "
+                "that may write there"
+            ) from None
+        _log.warning(
+            "skerry: the store's roster was missing or damaged, and has been made again. If old "
+            "files are purged there, run `skerry store verify` to see what else has gone"
+        )
+        if not (view := self._survey()).roster.epoch:
+            raise Busy("the roster is being changed")
+        return view
 
     def _survey(self) -> View:
         fleet = self.fleet

@@ -36,11 +36,12 @@ from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.volume import Bytes, Conflict, Folders, Volume
 from skerry.io.store.format.manifest import checksum_of
 from skerry.io.store.protocol.terms import MOVED, Document
-from skerry.io.store.protocol.voter import Refused, Voter
+from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 
 _MOST_CONFLICTS = 32
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
+_FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
 _CLOCK, _SCRUBBED = ".skerry-clock", ".skerry-scrubbed"
 
 
@@ -99,7 +100,15 @@ class Disk:
                     own_key, own_stamp = split_version(folder)
                     if own_stamp == version and key in (own_key, kept_key(folder)):
                         self.retire(folder, old)
+        with contextlib.suppress(OSError):
+            if self._documents.age(SEAT) > _FRESH_SEAT:
+                self._atomically(self._rewrite_seat)
         return reply
+
+    def _rewrite_seat(self) -> None:
+        """Every save needs the roster, so a purge of old files must not find it older than they."""
+        if seat := self._documents.get(SEAT):
+            self._documents.put(SEAT, seat)
 
     def close(self) -> None:
         """Like a link, but there is nothing to close."""

@@ -35,6 +35,9 @@ class StoredDocuments:
         if key == SEAT:
             self._volume.sync_folder("")
 
+    def age(self, key: str) -> float:
+        return self._volume.age(_path(key))
+
     def names(self) -> Iterable[str]:
         return filter(NAME_KEY.fullmatch, self._volume.sizes(_FOLDER))
 
