@@ -1,6 +1,9 @@
 """What a site does to a store: moving it, purging it, or failing for a moment."""
 
 import contextlib
+import errno
+import http.client
+import http.server
 import os
 import shutil
 import threading
@@ -9,9 +12,11 @@ import time
 import pytest
 
 import skerry as sk
+from skerry.io.store.disks.volume import Folder
 from skerry.io.store.places import open_store
 from skerry.io.store.standalone import Standalone
 from skerry.tools.cli import main
+from tests.io.store.support import chunk_files, field, same_bits
 from tests.io.store.test_crashes import load, save
 from tests.io.store.test_standalone import servers  # noqa: F401
 
@@ -89,3 +94,68 @@ def test_a_save_whose_record_went_with_the_roster_is_not_taken_for_one_never_mad
     shutil.rmtree(tmp_path / ".skerry/records")
     with pytest.raises(sk.StoreError, match="record is missing"):
         load(open_store(tmp_path))
+
+
+class Throttle(http.server.BaseHTTPRequestHandler):
+    """Says "Slow Down" to the next `server.refusals` reads of chunks, and passes on all else."""
+
+    def relay(self):
+        body = self.rfile.read(int(self.headers.get("content-length", 0)))
+        if self.command == "GET" and "/a/c." in self.path and self.server.refusals:
+            self.server.refusals -= 1
+            return self.send_error(503, "Slow Down")
+        with contextlib.closing(http.client.HTTPConnection(self.server.bucket)) as link:
+            link.request(self.command, self.path, body, dict(self.headers))
+            reply = link.getresponse()
+            self.send_response_only(reply.status)
+            for header in reply.getheaders():
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(reply.read())
+
+    do_GET = do_PUT = do_POST = do_DELETE = do_HEAD = relay
+
+
+def test_a_bucket_that_says_slow_down_is_waited_for(s3, monkeypatch):
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Throttle) as proxy:
+        proxy.bucket, proxy.refusals = s3["AWS_ENDPOINT_URL"].removeprefix("http://"), 0
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        endpoint = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_port}"}
+        for name, value in (s3 | endpoint).items():
+            monkeypatch.setenv(name, value)
+        try:
+            save(store := open_store(url := "s3://ocean/throttled"), 1)
+            proxy.refusals = 6
+            assert main(["store", "verify", url]) == 0 and not proxy.refusals
+            proxy.refusals = 6
+            assert load(store) == 1 and not proxy.refusals
+        finally:
+            proxy.shutdown()
+
+
+@pytest.mark.parametrize("code", [errno.ESTALE, errno.EIO, errno.EACCES])
+def test_a_chunk_that_cannot_be_read_is_not_called_lost(tmp_path, monkeypatch, capsys, code):
+    def failing(folder, key, into=None):
+        if "/a/c." in key:
+            raise OSError(code, os.strerror(code))
+        return read(folder, key, into)
+
+    save(open_store(tmp_path), 1)
+    read = Folder.read
+    monkeypatch.setattr(Folder, "read", failing)
+    assert main(["store", "verify", str(tmp_path)]) == 1
+    said = capsys.readouterr()
+    assert "NOT ANSWERING: store" in said.out and os.strerror(code) in said.err
+
+
+def test_an_array_is_read_anew_after_an_error_that_passes(tmp_path):
+    with sk.Mesh(2, store=tmp_path, shard_above=0):
+        sk.save(sk.asarray(field(0)), "x")
+        x, chunk = sk.load("x"), chunk_files(tmp_path)[0]
+        chunk.rename(tmp_path / "aside")
+        chunk.mkdir()  # so that reading it gives an error, even to root
+        with pytest.raises(sk.StoreError):
+            x.to_numpy()
+        chunk.rmdir()
+        (tmp_path / "aside").rename(chunk)
+        assert same_bits(x, field(0))

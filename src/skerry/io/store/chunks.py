@@ -12,6 +12,7 @@ import numpy as np
 
 from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError
 from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
+from skerry.io.store.disks.disk import may_pass
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.grids import Slab, edges
@@ -318,12 +319,16 @@ class _Reader:
             f"\n  {disk}: {'the copy is damaged' if disk in damaged else errors[disk]}"
             for disk in sorted(errors, key=lambda d: isinstance(errors[d], FileNotFoundError))[:8]
         )
-        are_away = [isinstance(x, (TimeoutError, ConnectionError)) for x in errors.values()]
-        if all(are_away):
+        if all(isinstance(x, (TimeoutError, ConnectionError)) for x in errors.values()):
             raise Unanswered(f"the store has stopped answering{lines}")
-        if not any(are_away) and all(map(_is_blank, courier.links.values())):
+        if any(map(may_pass, errors.values())):
+            raise DiskAwayError(
+                f"no sound copy of chunk {key} can be read for now, as a disk that may have one is "
+                f"failing{lines}"
+            )
+        if all(map(_is_blank, courier.links.values())):
             raise DiskAwayError(f"the store is not there; it may have been unmounted{lines}")
-        raise (DiskAwayError if any(are_away) else StoreError)(
+        raise StoreError(
             f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
             f"more than one disk is lost{lines}"
         )

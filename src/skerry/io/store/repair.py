@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
-from skerry.io.store.disks.disk import is_sound
+from skerry.io.store.disks.disk import is_sound, may_pass
 from skerry.io.store.disks.keys import namespace_of, split_version, version_folder
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.protocol import records
@@ -190,8 +190,7 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, li
     if deep:
         calls = [(disk, "is_sound", saved.key(i), size, saved.mark(i)) for disk, i in copies]
         sound = _paced(catalog, lambda call: fleet.call(*call), calls)
-        away = TimeoutError, ConnectionError
-        unheard |= {disk for (disk, _), verdict in zip(copies, sound) if isinstance(verdict, away)}
+        unheard |= {disk for (disk, _), verdict in zip(copies, sound) if may_pass(verdict)}
         copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
     for disk, index in copies:
         holders[index].append(disk)

@@ -26,7 +26,7 @@ from skerry.tools.cli._options import option
 from skerry.units import format_bytes
 
 _SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
-_SAFE = "ok"
+_SAFE, _UNHEARD = "ok", "NOT ANSWERING"
 # This lets an operator act on another person's names, which is no gain that was measured. It is off
 # so that a slip harms nobody else. Use it to clear up after someone who has left, or a save that is
 # lost. See journal/owners-and-pins.md.
@@ -215,6 +215,8 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
     is_safe = all(state == _SAFE for state in states)
     if not is_safe and (advice := repair.advice(catalog.persist("list the store", catalog.view))):
         print(advice, file=sys.stderr)
+    if any(state.startswith(_UNHEARD) for state in states) and catalog.fleet.errors:
+        print(f"the disks' latest errors:{catalog.fleet.troubles()}", file=sys.stderr)
     return int(not is_safe)
 
 
@@ -251,7 +253,7 @@ def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, s
 def _state(health: repair.Health) -> str:
     of_all, unheard = f"of {health.chunks} chunks", ", ".join(health.unheard)
     if health.lost and unheard:
-        return f"NOT ANSWERING: {unheard}; {health.lost} {of_all} have no sound copy elsewhere"
+        return f"{_UNHEARD}: {unheard}; {health.lost} {of_all} have no sound copy elsewhere"
     if health.lost:
         return f"LOST: {health.lost} {of_all} have no sound copy"
     if health.short:
@@ -262,7 +264,7 @@ def _state(health: repair.Health) -> str:
 
 def _state_without_record(catalog: Catalog, key: str, why: str) -> str:
     if absent := catalog.persist("list the store", catalog.view).absent:
-        return f"NOT ANSWERING: {', '.join(absent)}; on the other disks, {why}"
+        return f"{_UNHEARD}: {', '.join(absent)}; on the other disks, {why}"
     return f"LOST: {why}; `rm --force {key}` removes what is left"
 
 

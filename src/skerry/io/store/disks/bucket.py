@@ -23,6 +23,7 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 _SILENCE = 9.0  # seconds; a failure that takes longer has used up its retries, or its time
+_RETRYING = 15.0  # seconds for which a bucket may say "Slow Down", or take no connection
 
 
 def _outlasting_pauses(request: Callable[_P, _T]) -> Callable[_P, _T]:
@@ -60,7 +61,15 @@ class Bucket:
             self._store = S3Store.from_url(
                 url,
                 client_options={"allow_http": True, "timeout": timedelta(seconds=20)},
-                retry_config={"max_retries": 4, "retry_timeout": timedelta(seconds=10)},
+                retry_config={
+                    "retry_timeout": timedelta(seconds=_RETRYING),
+                    "max_retries": 1000,  # so that only the time ends them
+                    "backoff": {
+                        "init_backoff": timedelta(seconds=0.1),
+                        "max_backoff": timedelta(seconds=2),
+                        "base": 2,
+                    },
+                },
             )
         self._here = threading.local()
 

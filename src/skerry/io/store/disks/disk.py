@@ -253,6 +253,11 @@ def is_sound(chunk: Bytes, size: int, mark: str) -> bool:
     return whole and checksum_of(chunk).startswith(mark)
 
 
+def may_pass(outcome: object) -> bool:
+    """Whether a read failed without showing that its file is missing or damaged."""
+    return isinstance(outcome, OSError) and not isinstance(outcome, FileNotFoundError)
+
+
 def _path(key: str) -> str:
     return f"versions/{checked(IN_VERSION, key)}"
 
