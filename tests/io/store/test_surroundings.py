@@ -1,4 +1,4 @@
-"""What a site does to a store: moving it, purging it, or failing for a moment."""
+"""What a site does to a store: moving it, purging it, failing for a moment, or using its tools."""
 
 import contextlib
 import errno
@@ -13,7 +13,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store.disks.volume import Folder
-from skerry.io.store.places import open_store
+from skerry.io.store.places import Shared, open_store
 from skerry.io.store.standalone import Standalone
 from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, field, same_bits
@@ -159,3 +159,19 @@ def test_an_array_is_read_anew_after_an_error_that_passes(tmp_path):
         chunk.rmdir()
         (tmp_path / "aside").rename(chunk)
         assert same_bits(x, field(0))
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_repair_does_not_set_back_a_link_that_a_job_has_moved(tmp_path, monkeypatch, is_removed):
+    def overtaken(store, name, folder):
+        monkeypatch.undo()
+        job.remove("x") if is_removed else save(job, 2)
+        store.publish(name, folder)
+
+    save(job := open_store(tmp_path), 1)
+    monkeypatch.setattr(Shared, "publish", overtaken)
+    assert main(["store", "repair", str(tmp_path)]) == 0
+    if is_removed:
+        assert not (tmp_path / "x").is_symlink()
+    else:
+        assert load(job) == 2 and (tmp_path / "x").readlink().name == job.find("x").folder

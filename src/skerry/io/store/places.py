@@ -226,6 +226,9 @@ class Store:
     def _keep_up(self, catalog: Catalog, name: str, folder: str | None) -> None:
         """Publish a version, and then any that has replaced it meanwhile."""
 
+    def publish_again(self, catalog: Catalog, name: str) -> None:
+        """Publish whichever version is current by now."""
+
     def mend_links(self, catalog: Catalog, current: Sequence[Version]) -> None:
         """Correct what a driver that died after its commit has left published."""
 
@@ -363,8 +366,12 @@ class Shared(InFolder):
             return stale
 
         for version in () if self._is_bucket else unless_hung(find_stale):
+            self.publish_again(catalog, version.name)
+
+    def publish_again(self, catalog: Catalog, name: str) -> None:
+        if not self._is_bucket:
             with contextlib.suppress(StoreError):
-                self._keep_up(catalog, version.name, catalog.current_folder(version.name))
+                self._keep_up(catalog, name, catalog.current_folder(name))
 
     def location(self, folder: str) -> str:
         return f"{self._where}/versions/{folder}"

@@ -125,7 +125,7 @@ def mend(
         catalog, deep=True, without=view.absent, dead=list(forget), abandoned_after=_SILENCE
     )
     for version in catalog.versions():
-        store.publish(version.name, version.folder)
+        store.publish_again(catalog, version.name)
     print(f"made {sum(health.copied for health in healths.values())} copies")
     return _show(store, catalog, names, deep=False)
 
