@@ -12,11 +12,13 @@ import time
 import pytest
 
 import skerry as sk
+from skerry.io.store import repair
+from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.places import Shared, open_store
 from skerry.io.store.standalone import Standalone
 from skerry.tools.cli import main
-from tests.io.store.support import chunk_files, field, same_bits
+from tests.io.store.support import chunk_files, field, same_bits, version_folders
 from tests.io.store.test_crashes import load, save
 from tests.io.store.test_standalone import servers  # noqa: F401
 
@@ -175,3 +177,21 @@ def test_repair_does_not_set_back_a_link_that_a_job_has_moved(tmp_path, monkeypa
         assert not (tmp_path / "x").is_symlink()
     else:
         assert load(job) == 2 and (tmp_path / "x").readlink().name == job.find("x").folder
+
+
+@pytest.mark.parametrize("takes_pins", [True, False])
+def test_verify_ends_beside_a_job_that_saves_faster(tmp_path, monkeypatch, capsys, takes_pins):
+    def overtaken(*arguments, **options):
+        save(job, next(numbers))
+        return inspect(*arguments, **options)
+
+    save(job := open_store(tmp_path), 0)
+    inspect, numbers = repair.inspect, iter(range(1, 10))
+    monkeypatch.setattr(repair, "inspect", overtaken)
+    if not takes_pins:
+        monkeypatch.setattr(Catalog, "pin", lambda catalog, tickets: False)
+    assert main(["store", "verify", str(tmp_path)]) == (0 if takes_pins else 1)
+    assert ("\tok" if takes_pins else "\tNOT CHECKED") in capsys.readouterr().out
+    assert not any((tmp_path / ".skerry/pins").iterdir())
+    save(job, 10)
+    assert len(version_folders(tmp_path)) == 1

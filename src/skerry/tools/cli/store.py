@@ -13,7 +13,7 @@ import click
 
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
-from skerry.errors import MeshError, NotSavedError
+from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog, Version
 from skerry.io.store.cluster import ClusterStore, store_at
@@ -26,6 +26,7 @@ from skerry.tools.cli._options import option
 from skerry.units import format_bytes
 
 _SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
+_MOST_LOOKS = 3  # at a name that keeps being saved over
 _SAFE, _UNHEARD = "ok", "NOT ANSWERING"
 # This lets an operator act on another person's names, which is no gain that was measured. It is off
 # so that a slip harms nobody else. Use it to clear up after someone who has left, or a save that is
@@ -238,16 +239,31 @@ def _inspect(catalog: Catalog, version: Version, deep: bool) -> repair.Health:
 
 
 def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, str]:
-    """The chunks of a version that is saved over meanwhile go, but are not lost."""
-    while (health := _inspect(catalog, version, deep)).short:
-        seen, version = version, catalog.find(version.name)
-        if version.folder == seen.folder:
-            return version, _state(health)
+    """The chunks of a version that is saved over meanwhile go, but are not lost.
+
+    Its successor is pinned, since a job may well save faster than one machine can read.
+    """
+    with contextlib.ExitStack() as pins:
+        is_pinned = False
+        for _ in range(_MOST_LOOKS):
+            if (state := _state(_inspect(catalog, version, deep))) == _SAFE:
+                return version, _state_of_record(catalog, version)
+            if is_pinned or (current := catalog.find(version.name)).folder == version.folder:
+                return version, state
+            version = current
+            with contextlib.suppress(StoreError):  # The store may be full.
+                pins.callback((pin := catalog.store.pins.pin(catalog, version.name)).release)
+                version = pin.version
+                is_pinned = version.folder in catalog.persist("list the store", catalog.pinned)
+    return version, "NOT CHECKED: it was saved over each time, and could not be pinned"
+
+
+def _state_of_record(catalog: Catalog, version: Version) -> str:
     if risk := catalog.record_risk(version):
         catalog.await_silent()
         catalog.find(version.name)  # It completes a commit that has only reached some disks.
         risk = catalog.record_risk(version)
-    return version, f"AT RISK: {risk}" if risk else _SAFE
+    return f"AT RISK: {risk}" if risk else _SAFE
 
 
 def _state(health: repair.Health) -> str:
