@@ -177,6 +177,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
+- [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
 - [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)
@@ -192,6 +193,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
 - [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
+- [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
@@ -238,11 +240,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`map_blocks` drops what its function does to coordinates](bug-map-blocks-coordinates.md)
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
+- [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [A product of matrices that spills could have blocks of zeros](bug-product-on-disk-lost-blocks.md)
 - [A product with a zero in it is NaN](bug-product-overflows-in-a-branch.md)
 - [A write to a region goes on into a store that has replaced its own](bug-region-write-into-a-replaced-store.md)
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
+- [`skerry store repair` set a link back to a replaced version](bug-repair-set-a-link-back.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
 - [A variable that had just been replaced was missing from its dataset](bug-replaced-member-left-its-groups-list.md)
 - [One persisted array has a different value on each worker](bug-replicas-of-a-function.md)
@@ -303,6 +307,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C or a handler's `close()` hangs a later call](bug-signals-left-locks-held.md)
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)
 - [`svd` or `pinv` of a matrix with an infinity never ends](bug-svd-of-an-infinity.md)
+- [`skerry store verify` never ended beside a job that saved often](bug-verify-never-ended.md)
 - [A large mesh took 41 to 52 s to hear that its store was silent](bug-waits-for-disks-add-up.md)
 - [A write that waits for another writer does not tell of a dead worker](bug-write-waits-past-a-dead-worker.md)
 
@@ -375,6 +380,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A recovery late in a job made the next job seem futile](bug-late-recovery-taken-for-futile.md)
 - [An array that was loaded before machines were added never asked them](bug-load-never-asks-new-machines.md)
 - [A job that is saved and run again has other bits](bug-load-recuts.md)
+- [`verify` passed a save that had lost a `zarr.json`](bug-lost-zarr-json-unnoticed.md)
 - [On hundreds of workers, small shards passed the memory bound](bug-memory-for-each-link.md)
 - [More room could miss the schedule that fits](bug-more-room-missed-the-lean-schedule.md)
 - [A reshape, a sort or a roll held over two shards](bug-move-read-as-a-view.md)

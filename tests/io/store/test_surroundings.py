@@ -195,3 +195,21 @@ def test_verify_ends_beside_a_job_that_saves_faster(tmp_path, monkeypatch, capsy
     assert not any((tmp_path / ".skerry/pins").iterdir())
     save(job, 10)
     assert len(version_folders(tmp_path)) == 1
+
+
+@pytest.mark.parametrize("file", ["zarr.json", "b/zarr.json"])
+@pytest.mark.parametrize("harm", [os.unlink, lambda path: os.truncate(path, 9)])
+def test_lost_zarr_metadata_fails_verify_until_it_is_repaired(tmp_path, capsys, file, harm):
+    save(open_store(tmp_path), 1)
+    sound = (path := tmp_path / "x" / file).read_bytes()
+    harm(path)
+    assert main(["store", "verify", str(tmp_path)]) == 1
+    assert "AT RISK: other programs cannot read it" in capsys.readouterr().out
+    assert main(["store", "repair", str(tmp_path)]) == 0 and path.read_bytes() == sound
+
+
+def test_the_metadata_of_odd_arrays_is_found_sound(tmp_path):
+    with sk.Mesh(2, store=tmp_path):
+        odd = {"none": sk.ones((0, 3)), "é/x": sk.asarray(True), "z": sk.ones(3, dtype="complex64")}
+        sk.save(odd | {"half": sk.ones(3, dtype="float16")}, "x")
+    assert main(["store", "verify", str(tmp_path)]) == 0

@@ -15,6 +15,7 @@ from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
 from skerry.io.store.disks.disk import is_sound, may_pass
 from skerry.io.store.disks.keys import namespace_of, split_version, version_folder
 from skerry.io.store.format.manifest import Index, Saved
+from skerry.io.store.format.schema import is_header_of
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import NoQuorum
@@ -53,6 +54,34 @@ def inspect(catalog: Catalog, version: Version, *, deep: bool, fix: bool = False
         chunks, unheard = chunks + math.prod(saved.grid), unheard | silent
     short = chunks - sum(count >= catalog.copies for count in counts)
     return Health(chunks, short, chunks - len(counts), copied, tuple(sorted(unheard) * bool(short)))
+
+
+def bad_metadata(catalog: Catalog, version: Version) -> list[str]:
+    """The files of Zarr metadata that are missing or damaged, if other programs may read them."""
+    if not catalog.store.location(version.folder):
+        return []
+    nodes = {version.folder: None} | {saved.folder: saved for saved in version.arrays.values()}
+    described = {f"{folder}/zarr.json": saved for folder, saved in nodes.items()}
+    calls = [(disk, "get", key) for disk in catalog.answering() for key in described]
+    return [
+        key
+        for (_, _, key), text in zip(calls, catalog.fleet.each(calls))
+        if isinstance(text, OSError) or not is_header_of(described[key], text)
+    ]
+
+
+def _mend_metadata(catalog: Catalog, version: Version) -> None:
+    if not (bad := bad_metadata(catalog, version)):
+        return
+    from skerry.io.store.format.zarr3 import metadata_files
+
+    fleet, disks = catalog.fleet, catalog.answering()
+    metadata = metadata_files(version.name, version.folder, version.arrays.values())
+    fleet.ask(disks, "begin", {key: metadata[key] for key in bad})
+    for key in bad:
+        fleet.ask(disks, "finish", key.rpartition("/")[0])
+    with contextlib.suppress(NoQuorum):  # They may have been missing as the version was going.
+        catalog.clear_replaced(split_version(version.folder)[0])
 
 
 def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
@@ -126,6 +155,8 @@ def repair(
     for version in _in_fair_order([*current, *(old for old, _ in catalog.retired())]):
         try:
             healths[version.folder] = health = inspect(catalog, version, deep=deep, fix=True)
+            if deep and not health.lost:
+                _mend_metadata(catalog, version)
         except StoreError:
             raise
         except Exception as error:  # such as a dtype that Zarr refuses, which its owner made up

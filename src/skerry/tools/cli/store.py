@@ -246,7 +246,7 @@ def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, s
     with contextlib.ExitStack() as pins:
         is_pinned = False
         for _ in range(_MOST_LOOKS):
-            if (state := _state(_inspect(catalog, version, deep))) == _SAFE:
+            if (state := _state_of_files(catalog, version, deep)) == _SAFE:
                 return version, _state_of_record(catalog, version)
             if is_pinned or (current := catalog.find(version.name)).folder == version.folder:
                 return version, state
@@ -256,6 +256,13 @@ def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, s
                 version = pin.version
                 is_pinned = version.folder in catalog.persist("list the store", catalog.pinned)
     return version, "NOT CHECKED: it was saved over each time, and could not be pinned"
+
+
+def _state_of_files(catalog: Catalog, version: Version, deep: bool) -> str:
+    state = _state(_inspect(catalog, version, deep))
+    if state == _SAFE and (bad := repair.bad_metadata(catalog, version)):
+        return f"AT RISK: other programs cannot read it, as {len(bad)} of its zarr.json are unsound"
+    return state
 
 
 def _state_of_record(catalog: Catalog, version: Version) -> str:

@@ -53,3 +53,19 @@ def name_in_header(header: Any) -> str:
         return str(json.loads(bytes(header))["attributes"]["skerry_name"])
     except (LookupError, TypeError, RecursionError) as error:
         raise ValueError("it is not the metadata of a save") from error
+
+
+def is_header_of(saved: Saved | None, header: Any) -> bool:
+    """Whether a `zarr.json` describes this array or, given None, a group.
+
+    The rest of it differs between releases of Zarr, and its owner may have added attributes.
+    """
+    try:
+        fields = json.loads(bytes(header))
+        if saved is None:
+            return bool(fields["node_type"] == "group")
+        shape, chunk = fields["shape"], fields["chunk_grid"]["configuration"]["chunk_shape"]
+        described = tuple(shape), tuple(chunk), fields["data_type"]
+    except (ValueError, LookupError, TypeError, RecursionError):
+        return False
+    return described == (saved.shape, saved.chunk, saved.dtype)
