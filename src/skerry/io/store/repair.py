@@ -56,22 +56,22 @@ def inspect(catalog: Catalog, version: Version, *, deep: bool, fix: bool = False
     return Health(chunks, short, chunks - len(counts), copied, tuple(sorted(unheard) * bool(short)))
 
 
-def bad_metadata(catalog: Catalog, version: Version) -> list[str]:
-    """The files of Zarr metadata that are missing or damaged, if other programs may read them."""
+def bad_metadata(catalog: Catalog, version: Version) -> dict[str, object]:
+    """Each unsound `zarr.json` that other programs would read, with its text or its error."""
     if not catalog.store.location(version.folder):
-        return []
+        return {}
     nodes = {version.folder: None} | {saved.folder: saved for saved in version.arrays.values()}
     described = {f"{folder}/zarr.json": saved for folder, saved in nodes.items()}
     calls = [(disk, "get", key) for disk in catalog.answering() for key in described]
-    return [
-        key
+    return {
+        key: text
         for (_, _, key), text in zip(calls, catalog.fleet.each(calls))
         if isinstance(text, OSError) or not is_header_of(described[key], text)
-    ]
+    }
 
 
 def _mend_metadata(catalog: Catalog, version: Version) -> None:
-    if not (bad := bad_metadata(catalog, version)):
+    if not (bad := [key for key, x in bad_metadata(catalog, version).items() if not may_pass(x)]):
         return
     from skerry.io.store.format.zarr3 import metadata_files
 

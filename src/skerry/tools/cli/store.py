@@ -213,12 +213,16 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
         ):
             note = f"old version, kept for a reader who was last heard from {age / 60:.0f} min ago"
             say(version, _state(health), note)
-    is_safe = all(state == _SAFE for state in states)
-    if not is_safe and (advice := repair.advice(catalog.persist("list the store", catalog.view))):
+    if unsafe := [state for state in states if state != _SAFE]:
+        _advise(catalog, unsafe)
+    return int(bool(unsafe))
+
+
+def _advise(catalog: Catalog, states: Sequence[str]) -> None:
+    if advice := repair.advice(catalog.persist("list the store", catalog.view)):
         print(advice, file=sys.stderr)
     if any(state.startswith(_UNHEARD) for state in states) and catalog.fleet.errors:
         print(f"the disks' latest errors:{catalog.fleet.troubles()}", file=sys.stderr)
-    return int(not is_safe)
 
 
 def _note_on(catalog: Catalog, version: Version, versions: Sequence[Version]) -> str | None:
@@ -261,7 +265,8 @@ def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, s
 def _state_of_files(catalog: Catalog, version: Version, deep: bool) -> str:
     state = _state(_inspect(catalog, version, deep))
     if state == _SAFE and (bad := repair.bad_metadata(catalog, version)):
-        return f"AT RISK: other programs cannot read it, as {len(bad)} of its zarr.json are unsound"
+        file = min(bad).partition("/")[2]
+        return f"AT RISK: other programs cannot read it, for want of a sound {file}"
     return state
 
 
