@@ -415,6 +415,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A partial could have two values, and a maximum the wrong zero](bug-terms-combined-between-workers.md)
 - [Among hundreds of workers, a move sent twice the bytes that it must](bug-two-hops-send-more.md)
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
+- [`skerry store` took a head's pause for a missing store](bug-verify-took-a-pause-for-no-store.md)
 - [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md)
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
 - [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)

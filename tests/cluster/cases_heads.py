@@ -291,6 +291,20 @@ def pause_of_the_head_within_the_deadline_fails_no_save():
             sk.save(x + 1, "progress")
 
 
+@case("promise", seconds=300)
+def verify_waits_for_a_head_that_pauses():
+    """P50: `skerry store verify ADDRESS` does not take a pause for a missing store."""
+    with Cluster(2, heads=2) as cluster:
+        cluster.start(0, 1)
+        cluster.wait()
+        with sk.Mesh(2, cluster=cluster.heads):
+            sk.save(sk.arange(1000), "progress")
+        send(paused := cluster.processes(0), signal.SIGSTOP)
+        threading.Timer(10, send, [paused, signal.SIGCONT]).start()
+        done = skerry("store", "verify", cluster.heads)
+        assert not done.returncode and "progress" in done.stdout, done.stdout + done.stderr
+
+
 @case("promise", seconds=400)
 def driver_leaves_a_head_that_has_lost_all_its_machines():
     """A driver follows the machines to their new head, though it can still reach the old one."""

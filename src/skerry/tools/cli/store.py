@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import socket
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -12,7 +13,8 @@ from typing import Any
 import click
 
 from skerry.cluster.remote import secret
-from skerry.cluster.remote.finding import Finder
+from skerry.cluster.remote.finding import AUTO, Finder
+from skerry.cluster.remote.protocol import parse_places
 from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog, Version
@@ -74,13 +76,24 @@ def _open(where: str | None) -> Store:
         return store_at(where)
     if where and "/" in where:
         raise FileNotFoundError(f"there is no store at {where}")
+    if where and where != AUTO:
+        if not _names_a_host(where):
+            raise FileNotFoundError(f"there is no store at {where}: it is no folder, and no host")
+        return ClusterStore(where)  # It waits for a head that pauses, or is being chosen.
     try:
-        Finder(where or "auto").status(patience=3.0)
+        Finder(AUTO).status(patience=Store.deadline)
     except (MeshError, OSError, ValueError) as error:
-        what = f"there is no store at {where}: it is no folder, and no cluster answers there"
         ask = "say which store: a folder, a URL or a cluster's ADDRESS"
-        raise FileNotFoundError(f"{what if where else ask}\n({error})") from None
-    return ClusterStore(where or "auto")
+        raise FileNotFoundError(f"{ask}\n({error})") from None
+    return ClusterStore(AUTO)
+
+
+def _names_a_host(address: str) -> bool:
+    with contextlib.suppress(ValueError):
+        for host, _ in parse_places(address):
+            with contextlib.suppress(OSError):
+                return bool(socket.gethostbyname(host))
+    return False
 
 
 @main.command()
