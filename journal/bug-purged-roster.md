@@ -18,7 +18,7 @@ tell which had voted.
 
 A disk that accepts a record writes its roster again, if that is over an hour old. So on every kind of store, the roster is about as new as the newest save.
 
-A folder or a bucket is one disk, which has every record. Whoever finds its roster missing or damaged founds it again, by the usual change of roster, which keeps the records,
+A folder or a bucket is one disk, which has every record. A save, a load or a command that finds its roster missing or damaged founds it again, by the usual change of roster, which keeps the records,
 and logs a warning. The model checker has that fault now. No format or message has changed.
 
 A store of several disks that has lost the roster on every one is still refused, and is now told to restore them. That is more than one disk failing at once, and founding

@@ -18,6 +18,9 @@ A missing folder reads as a blank disk, and a store whose disks are all blank is
 A `Store` remembers which store it has seen (`recognise`). If it then finds blank disks, or another store, it waits until the mesh's deadline, and then refuses.
 That holds for folders of both kinds, and for `disks://`. A read that finds every disk blank raises `DiskAwayError`, so the array is tried anew.
 
+A save that began just before the unmounting may write its chunks under the mount point. So it reads its record, which waits for the mount, before it counts
+them (`await_mount`), and starts again if they are not there.
+
 People also delete a store under an open mesh, and go on saving. So a folder may be begun again if its path still leads to the same place on the same mount, and the missing
 folder has not just been renamed (`sites.py`). A bucket may be, if it can be listed. Holding the folder open would tell more, but would stop the operator from unmounting it.
 
@@ -29,9 +32,9 @@ cannot be told from one that was deleted.
 
 ## Cost
 
-After a store has been renamed on purpose, or every disk of a `disks://` store has been emptied, a mesh that had used it must be opened again.
+After a store has been renamed on purpose, or every disk of a `disks://` store has been emptied, a mesh that had used it must be opened again. A save to a folder reads its record once more.
 
 ## Tests
 
 `tests/io/store/cases_store.py`: `unmounted_store_is_not_taken_for_a_new_one`, and `store_that_is_opened_while_unmounted_is_not_called_empty`, which is expected to fail.
-`tests/io/store/test_surroundings.py`: the tests of a store that is moved aside or deleted, and of servers that restart without their drives.
+`tests/io/store/test_surroundings.py`: the tests of a store that is moved aside or deleted, of chunks under the mount point, and of servers that restart without their drives.

@@ -16,6 +16,8 @@ from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.places import Shared, open_store
+from skerry.io.store.protocol.terms import Awaited
+from skerry.io.store.saving import Draft
 from skerry.io.store.standalone import Standalone
 from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, field, same_bits, version_folders
@@ -38,6 +40,28 @@ def test_a_store_that_is_moved_aside_is_waited_for_and_not_begun_again(tmp_path,
     store.deadline = 60
     threading.Timer(1, (tmp_path / f"{moved}.away").rename, [tmp_path / moved]).start()
     assert load(store) == 1
+
+
+def test_chunks_that_went_under_the_mount_point_are_not_committed(tmp_path, monkeypatch):
+    """The folder goes once the save has its stamp, and is back when the save next needs it."""
+
+    def unmount_and_begin(*arguments):
+        monkeypatch.setattr(Draft, "begin", begin)
+        root.rename(tmp_path / "real")
+        monkeypatch.setattr(Shared, "recognise", mount)
+        begin(*arguments)
+
+    def mount(*_):
+        monkeypatch.undo()
+        root.rename(tmp_path / "below")
+        (tmp_path / "real").rename(root)
+        raise Awaited
+
+    save(store := open_store(root := tmp_path / "saves"), 1)
+    begin = Draft.begin
+    monkeypatch.setattr(Draft, "begin", unmount_and_begin)
+    save(store, 2)
+    assert chunk_files(tmp_path / "below") and load(store) == 2
 
 
 @pytest.mark.parametrize("machines", [1, 2])
@@ -89,6 +113,14 @@ def test_a_plain_folder_outlives_its_roster(tmp_path, harm, caplog):
     harm(tmp_path / ".skerry/records/roster")
     save(store, 2)
     assert load(store) == 2 and main(["store", "verify", str(tmp_path)]) == 0
+
+
+def test_an_open_mesh_does_not_write_into_a_store_that_is_being_deleted(tmp_path):
+    save(store := open_store(tmp_path), 1)
+    shutil.rmtree(records := tmp_path / ".skerry/records")
+    with pytest.raises(sk.StoreError, match="skerry store repair"), store.catalog() as catalog:
+        repair.repair(catalog, deep=False)
+    assert not records.exists()
 
 
 def test_a_save_whose_record_went_with_the_roster_is_not_taken_for_one_never_made(tmp_path):

@@ -138,15 +138,18 @@ class Catalog:
                 "its disks hold chunks, but none has a sound roster. Restore each disk's "
                 "records/roster from a backup. To begin again, move their folders away"
             )
+        refusal = NoQuorum(
+            "it has no sound roster. `skerry store repair STORE` makes one, if whoever runs that "
+            "may write there"
+        )
+        if not self.patience:  # Work in the background must not fight with `rm -r`.
+            raise refusal
         try:
             self.fleet.run(membership.change(view, list(view.seats), nonce()))
         except Busy:
             raise
         except NoQuorum:
-            raise NoQuorum(
-                "it has no sound roster. `skerry store repair STORE` makes one, if whoever runs "
-                "that may write there"
-            ) from None
+            raise refusal from None
         _log.warning(
             "skerry: the store's roster was missing or damaged, and has been made again. If old "
             "files are purged there, run `skerry store verify` to see what else has gone"

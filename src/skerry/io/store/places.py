@@ -117,6 +117,10 @@ class Store:
         """Raise if the store that was seen before is out of sight, and blank disks or another
         store's are in its place."""
 
+    def await_mount(self, catalog: Catalog, name: str) -> None:
+        """A save's chunks are about to be counted. That must be done in the store itself, and not
+        in what the save has made under its mount point."""
+
     def found(self, fleet: Fleet) -> None:
         """All the disks are blank, and are about to be made a store."""
 
@@ -292,6 +296,10 @@ class InFolder(Store):
             )
         if store and (store != self._seen or not (self._site or self._is_bucket)):
             self._site, self._seen = self._find_site(fleet, view), store
+
+    def await_mount(self, catalog: Catalog, name: str) -> None:
+        if not self._is_bucket:
+            catalog.current_folder(name)  # Only the store's own disks can answer that.
 
     def _is_in_sight(self, fleet: Fleet) -> bool:
         if self._is_bucket:  # One that has gone answers a read as an empty one does.

@@ -75,6 +75,7 @@ def attempt(
         disks = Disks(addresses, own, nonce(), crowd=ranks, patience=catalog.fleet.patience)
         for labels in batches(specs):
             draft.note(labels, list(write(labels, (disks, [draft.targets[x] for x in labels]))))
+        catalog.store.await_mount(catalog, name)
         draft.finish()
     return version
 
