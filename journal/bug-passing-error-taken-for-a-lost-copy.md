@@ -22,7 +22,7 @@ Repair still replaces a copy that it cannot read, if there is another.
 
 ## Cost
 
-An endpoint where nothing listens takes 15 s to be refused. A chunk on a bad sector, with no other copy, shows as `NOT ANSWERING` for ever.
+An endpoint where nothing listens takes 15 s to be refused, and a mesh that has loaded from it then takes 20 s to close. A chunk on a bad sector, with no other copy, shows as `NOT ANSWERING` for ever.
 
 ## Tests
 
