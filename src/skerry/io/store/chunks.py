@@ -12,10 +12,12 @@ import numpy as np
 
 from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError
 from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
+from skerry.io.store.disks.disk import may_pass
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.grids import Slab, edges
 from skerry.io.store.format.manifest import Index, Saved, checksum_of
+from skerry.io.store.protocol.voter import is_blank
 from skerry.layout import Layout
 from skerry.layout.tiles import Box, extent, inside, intersect, relative
 from skerry.net import values
@@ -318,13 +320,25 @@ class _Reader:
             f"\n  {disk}: {'the copy is damaged' if disk in damaged else errors[disk]}"
             for disk in sorted(errors, key=lambda d: isinstance(errors[d], FileNotFoundError))[:8]
         )
-        are_away = [isinstance(x, (TimeoutError, ConnectionError)) for x in errors.values()]
-        if all(are_away):
+        if all(isinstance(x, (TimeoutError, ConnectionError)) for x in errors.values()):
             raise Unanswered(f"the store has stopped answering{lines}")
-        raise (DiskAwayError if any(are_away) else StoreError)(
+        if any(map(may_pass, errors.values())):
+            raise DiskAwayError(
+                f"no sound copy of chunk {key} can be read for now, as a disk that may have one is "
+                f"failing{lines}"
+            )
+        if all(map(_is_blank, courier.links.values())):
+            raise DiskAwayError(f"the store is not there; it may have been unmounted{lines}")
+        raise StoreError(
             f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
             f"more than one disk is lost{lines}"
         )
+
+
+def _is_blank(disk: Any) -> bool:
+    with contextlib.suppress(OSError):
+        return is_blank(disk.call("seat"))
+    return False
 
 
 def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any]) -> None:

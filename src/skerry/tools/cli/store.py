@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import socket
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -12,8 +13,9 @@ from typing import Any
 import click
 
 from skerry.cluster.remote import secret
-from skerry.cluster.remote.finding import Finder
-from skerry.errors import MeshError, NotSavedError
+from skerry.cluster.remote.finding import AUTO, Finder
+from skerry.cluster.remote.protocol import parse_places
+from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog, Version
 from skerry.io.store.cluster import ClusterStore, store_at
@@ -26,7 +28,8 @@ from skerry.tools.cli._options import option
 from skerry.units import format_bytes
 
 _SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
-_SAFE = "ok"
+_MOST_LOOKS = 3  # at a name that keeps being saved over
+_SAFE, _UNHEARD = "ok", "NOT ANSWERING"
 # This lets an operator act on another person's names, which is no gain that was measured. It is off
 # so that a slip harms nobody else. Use it to clear up after someone who has left, or a save that is
 # lost. See journal/owners-and-pins.md.
@@ -73,13 +76,24 @@ def _open(where: str | None) -> Store:
         return store_at(where)
     if where and "/" in where:
         raise FileNotFoundError(f"there is no store at {where}")
+    if where and where != AUTO:
+        if not _names_a_host(where):
+            raise FileNotFoundError(f"there is no store at {where}: it is no folder, and no host")
+        return ClusterStore(where)  # It waits for a head that pauses, or is being chosen.
     try:
-        Finder(where or "auto").status(patience=3.0)
+        Finder(AUTO).status(patience=Store.deadline)
     except (MeshError, OSError, ValueError) as error:
-        what = f"there is no store at {where}: it is no folder, and no cluster answers there"
         ask = "say which store: a folder, a URL or a cluster's ADDRESS"
-        raise FileNotFoundError(f"{what if where else ask}\n({error})") from None
-    return ClusterStore(where or "auto")
+        raise FileNotFoundError(f"{ask}\n({error})") from None
+    return ClusterStore(AUTO)
+
+
+def _names_a_host(address: str) -> bool:
+    with contextlib.suppress(ValueError):
+        for host, _ in parse_places(address):
+            with contextlib.suppress(OSError):
+                return bool(socket.gethostbyname(host))
+    return False
 
 
 @main.command()
@@ -125,7 +139,7 @@ def mend(
         catalog, deep=True, without=view.absent, dead=list(forget), abandoned_after=_SILENCE
     )
     for version in catalog.versions():
-        store.publish(version.name, version.folder)
+        store.publish_again(catalog, version.name)
     print(f"made {sum(health.copied for health in healths.values())} copies")
     return _show(store, catalog, names, deep=False)
 
@@ -212,10 +226,16 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
         ):
             note = f"old version, kept for a reader who was last heard from {age / 60:.0f} min ago"
             say(version, _state(health), note)
-    is_safe = all(state == _SAFE for state in states)
-    if not is_safe and (advice := repair.advice(catalog.persist("list the store", catalog.view))):
+    if unsafe := [state for state in states if state != _SAFE]:
+        _advise(catalog, unsafe)
+    return int(bool(unsafe))
+
+
+def _advise(catalog: Catalog, states: Sequence[str]) -> None:
+    if advice := repair.advice(catalog.persist("list the store", catalog.view)):
         print(advice, file=sys.stderr)
-    return int(not is_safe)
+    if any(state.startswith(_UNHEARD) for state in states) and catalog.fleet.errors:
+        print(f"the disks' latest errors:{catalog.fleet.troubles()}", file=sys.stderr)
 
 
 def _note_on(catalog: Catalog, version: Version, versions: Sequence[Version]) -> str | None:
@@ -236,22 +256,45 @@ def _inspect(catalog: Catalog, version: Version, deep: bool) -> repair.Health:
 
 
 def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, str]:
-    """The chunks of a version that is saved over meanwhile go, but are not lost."""
-    while (health := _inspect(catalog, version, deep)).short:
-        seen, version = version, catalog.find(version.name)
-        if version.folder == seen.folder:
-            return version, _state(health)
+    """The chunks of a version that is saved over meanwhile go, but are not lost.
+
+    Its successor is pinned, since a job may well save faster than one machine can read.
+    """
+    with contextlib.ExitStack() as pins:
+        is_pinned = False
+        for _ in range(_MOST_LOOKS):
+            if (state := _state_of_files(catalog, version, deep)) == _SAFE:
+                return version, _state_of_record(catalog, version)
+            if is_pinned or (current := catalog.find(version.name)).folder == version.folder:
+                return version, state
+            version = current
+            with contextlib.suppress(StoreError):  # The store may be full.
+                pins.callback((pin := catalog.store.pins.pin(catalog, version.name)).release)
+                version = pin.version
+                is_pinned = version.folder in catalog.persist("list the store", catalog.pinned)
+    return version, "NOT CHECKED: it was saved over each time, and could not be pinned"
+
+
+def _state_of_files(catalog: Catalog, version: Version, deep: bool) -> str:
+    state = _state(_inspect(catalog, version, deep))
+    if state == _SAFE and (bad := repair.bad_metadata(catalog, version)):
+        file = min(bad).partition("/")[2]
+        return f"AT RISK: other programs cannot read it, for want of a sound {file}"
+    return state
+
+
+def _state_of_record(catalog: Catalog, version: Version) -> str:
     if risk := catalog.record_risk(version):
         catalog.await_silent()
         catalog.find(version.name)  # It completes a commit that has only reached some disks.
         risk = catalog.record_risk(version)
-    return version, f"AT RISK: {risk}" if risk else _SAFE
+    return f"AT RISK: {risk}" if risk else _SAFE
 
 
 def _state(health: repair.Health) -> str:
     of_all, unheard = f"of {health.chunks} chunks", ", ".join(health.unheard)
     if health.lost and unheard:
-        return f"NOT ANSWERING: {unheard}; {health.lost} {of_all} have no sound copy elsewhere"
+        return f"{_UNHEARD}: {unheard}; {health.lost} {of_all} have no sound copy elsewhere"
     if health.lost:
         return f"LOST: {health.lost} {of_all} have no sound copy"
     if health.short:
@@ -262,7 +305,7 @@ def _state(health: repair.Health) -> str:
 
 def _state_without_record(catalog: Catalog, key: str, why: str) -> str:
     if absent := catalog.persist("list the store", catalog.view).absent:
-        return f"NOT ANSWERING: {', '.join(absent)}; on the other disks, {why}"
+        return f"{_UNHEARD}: {', '.join(absent)}; on the other disks, {why}"
     return f"LOST: {why}; `rm --force {key}` removes what is left"
 
 
