@@ -191,8 +191,10 @@ def _unscrambled(data: Any) -> Any:
 
 
 def _sliced(array: Any, key: Key) -> np.ndarray:
-    block = np.array(_unscrambled(array)[key], array.dtype)
-    return block.view(np.int64) if block.dtype.kind in "mM" else block
+    lazy = _unscrambled(array)[key]
+    if array.dtype.kind in "mM":
+        return packing.exact_times(np.array(lazy), array.dtype).view(np.int64)
+    return np.array(lazy, array.dtype)
 
 
 def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:

@@ -25,6 +25,7 @@ from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
 from skerry.api.lazy import alias, marked
 from skerry.api.wrappers import is_wrapper
+from skerry.io.formats import packing
 
 _MOST_TIMES = 2**20
 
@@ -128,6 +129,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if encodes and dtype != np.int64 and (args[0].mesh.dry_run or np.isnat(args[0]).any()):
             dtype = np.int64  # whatever is stated, NaT is encoded as its least value, to be masked
         constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
+        if dtype is not None and np.dtype(dtype).kind in "mM":
+            func = functools.partial(packing.decode_times_exactly, func, np.dtype(dtype))
         call = times.WithConstants(functools.partial(func, **kwargs), constants)
         signature = ",".join(["()"] * len(arrays)) + "->()"
         return times.apply_gufunc(call, signature, *arrays, output_dtypes=dtype)

@@ -1,7 +1,7 @@
 """The CF conventions for packed data: a fill value, a scale and an offset."""
 
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from operator import methodcaller
 from typing import Any
@@ -29,6 +29,31 @@ def _masked(fills: Iterable[Any], replacement: Any, data: np.ndarray) -> np.ndar
     for fill in fills:
         np.copyto(data, replacement, "unsafe", where=data == fill)
     return data
+
+
+def exact_times(decoded: Any, dtype: np.dtype) -> np.ndarray:
+    """xarray declares the dtype of times from an attribute, or from the first and last of them. It
+    then decodes each block to whatever holds it: another unit, or cftime's objects."""
+    times = np.asarray(decoded)
+    if times.dtype == dtype or not times.size:
+        return times.astype(dtype, copy=False)
+    if times.dtype.kind == dtype.kind:
+        with contextlib.suppress(OverflowError):
+            if np.array_equal((held := times.astype(dtype)).astype(times.dtype), times, True):
+                return held
+    option, coder = ("times", "Datetime") if dtype.kind == "M" else ("timedelta", "Timedelta")
+    unit = "us" if times.dtype.kind == "O" else np.datetime_data(times.dtype)[0]
+    raise ValueError(
+        f"some of these times do not fit {dtype}, which xarray chose before it had seen them all. "
+        f'Pass decode_{option}=xr.coders.CF{coder}Coder(time_unit="{unit}"), or decode_{option}='
+        f"False. If a number stands for a missing time, give it as the missing_value"
+    )
+
+
+def decode_times_exactly(
+    decode: Callable[..., Any], dtype: np.dtype, /, *args: Any, **kwargs: Any
+) -> np.ndarray:
+    return exact_times(decode(*args, **kwargs), dtype)
 
 
 def scaled(factor: Any, offset: Any, data: np.ndarray) -> np.ndarray:
