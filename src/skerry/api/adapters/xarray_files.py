@@ -14,15 +14,15 @@ import sys
 import time
 import traceback
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from types import FrameType
-from typing import Any
+from typing import Any, Literal
 
 import cloudpickle
 import numpy as np
-from xarray import DataTree, Variable
+from xarray import Dataset, DataTree, IndexVariable, Variable
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
@@ -32,6 +32,7 @@ from skerry.io.formats import netcdf, packing, plain, sandbox, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import (
     ANYWHERE,
+    REPLACED,
     Decoder,
     File,
     Key,
@@ -46,13 +47,16 @@ from skerry.io.formats.zarrs import ZarrFile
 from skerry.layout.tiles import tiles
 from skerry.units import MiB
 
+# What has happened to a file since xarray opened it. If "replaced", its handle is of the old one.
+_Change = Literal["none", "possible", "replaced"]
+
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
 _USE_HDF5 = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper")
 _HOLD_DESCRIPTORS = (*_USE_HDF5, "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
 _FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"}
-_REPLACED = "{} has been replaced since it was opened; open it again"
+_FROM_FILES = ("ZarrArrayWrapper", *_HOLD_DESCRIPTORS)
 _numbers = itertools.count(1)
 _in_sandbox: dict[int, Any] = {}
 _once_closed = weakref.WeakSet[Any]()  # xarray's managers of files
@@ -81,7 +85,7 @@ class Wrapped(File):
             innermost(self.array)._array = source.guarded  # in this worker's own copy
         try:
             if self.packing and self.packing != _packing_in_hand(innermost(self.array)):
-                raise StoreError(_REPLACED.format(self.name))
+                raise StoreError(REPLACED.format(self.name))
             return self._read_in_sandbox(key) if self.has_index else _sliced(self.array, key)
         finally:
             self.verify([np.arange(side.start, side.stop, side.step) for side in key])
@@ -180,12 +184,16 @@ class _Unscrambled(BackendArray):
 
 def _unscrambled(data: Any) -> Any:
     """A copy of the layers. Only a variable of several dimensions can be scrambled."""
-    *layers, backend = _layers(data)
+    backend = innermost(data)
     is_netcdf = type(backend).__name__ == "NetCDF4ArrayWrapper"
     if not is_netcdf or len(backend.shape) < 2 or backend.datastore.is_remote:
         return data
-    below: Any = _Unscrambled(backend)
-    for layer in map(copy.copy, reversed(layers)):
+    return _layers_over(_Unscrambled(backend), data)
+
+
+def _layers_over(below: Any, data: Any) -> Any:
+    """A copy of the layers of `data`, with `below` in place of its backend's array."""
+    for layer in map(copy.copy, reversed(_layers(data)[:-1])):
         layer.array, below = below, layer
     return below
 
@@ -220,14 +228,15 @@ def _has_index(backend: Any) -> bool:
 
 
 class OnDriver(BackendArray):
-    """A file's names or dates, which stay on the driver, and are checked as any read is."""
+    """A file's names, dates or scalars, which stay on the driver and are checked as any read is."""
 
-    def __init__(self, data: Any) -> None:
-        source, backend = _backend_file(data), innermost(data)
+    def __init__(self, data: Any, variable: Variable | None) -> None:
+        source, backend = _backend_file(data, variable), innermost(data)
         if not source and (path := path_behind(backend)):  # Another engine reads it.
             chunks = backend.shape if _has_index(backend) else None
             source = NetcdfFile(path, _place_of(backend), backend.shape, backend.dtype, chunks)
         self._file = Wrapped(data, data.shape, source or _remote_behind(backend), None)
+        self.unguarded = data
         self._untried = source if isinstance(source, NetcdfFile) else None
         self.shape, self.dtype = data.shape, data.dtype
         self._elements: np.ndarray | None = None
@@ -248,7 +257,7 @@ class OnDriver(BackendArray):
             if self._untried:
                 self._untried.rehearse()
                 self._untried = None
-            lazy = _unscrambled(self._file.array)
+            lazy = _unscrambled(self.unguarded)
             # xarray cannot give an outer index to characters that were picked point by point.
             if not any(isinstance(side, np.ndarray) for side in key):
                 lazy = type(lazy)(lazy.array, indexing.BasicIndexer)
@@ -256,13 +265,44 @@ class OnDriver(BackendArray):
         finally:
             self._file.verify(positions)
 
+    def check_is_current(self, is_replaced: bool) -> None:
+        """Raise if the file has changed since this was stamped, and now has other elements.
+        `is_replaced` says that xarray's handle is of an earlier file, whatever the stamp."""
+        if not is_replaced:
+            if self._elements is None:  # Each read is checked against the stamps.
+                return
+            with contextlib.suppress(StoreError):
+                self._file.verify(list(map(np.arange, self.shape)))
+                return
+        data = self.unguarded
+        held = np.asarray(_unscrambled(data)) if self._elements is None else self._elements
+        if (now := _elements_now(data, is_replaced)) is None or not _are_alike(held, now):
+            raise StoreError(REPLACED.format(self._file.name))
 
-def left_on_driver(data: Any) -> Any:
+
+def left_on_driver(data: Any, variable: Variable | None = None) -> Any:
     """What xarray is to keep in place of a lazy array that does not go to the mesh."""
-    if type(innermost(data)).__name__ not in ("ZarrArrayWrapper", *_HOLD_DESCRIPTORS):
+    if type(innermost(data)).__name__ not in _FROM_FILES:
         return data.array
-    lazy: Any = indexing.LazilyIndexedArray(OnDriver(data))
+    lazy: Any = indexing.LazilyIndexedArray(OnDriver(data, variable))
     return indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
+
+
+def guard_scalars() -> None:
+    """xarray hands no scalar to a chunk manager, so they are sought in what it is chunking."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        name = {"_chunk_ds": "backend_ds", "chunk": "self"}.get(frame.f_code.co_name)
+        if not name or not isinstance(whole := frame.f_locals.get(name), (Dataset, DataTree)):
+            continue
+        nodes = whole.subtree if isinstance(whole, DataTree) else [whole]
+        for variable in (x for node in nodes for x in node.variables.values() if not x.dims):
+            if type(innermost(variable._data)).__name__ in _FROM_FILES:
+                variable._data = left_on_driver(_lazy_array_of(variable), variable)
+
+
+def _lazy_array_of(variable: Variable) -> Any:
+    """In the form in which xarray gives one to a chunk manager."""
+    return indexing.ImplicitToExplicitIndexingAdapter(variable._data, indexing.OuterIndexer)
 
 
 def persist_on_driver(data: Any) -> None:
@@ -329,7 +369,7 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
     )
     grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
     wrapped = Wrapped(data, grain, file or _remote_behind(backend), path_behind(backend))
-    if path := _path_given_to_another_engine(backend):
+    if path := _path_to_watch(backend):
         wrapped.path = wrapped.name = path
     if type(backend).__name__ in _USE_HDF5 and not wrapped.path:
         with contextlib.suppress(Exception):  # as if its file object has been closed
@@ -345,10 +385,10 @@ def _layers(data: Any) -> list[Any]:
     return found
 
 
-def _backend_file(data: Any) -> File | None:
+def _backend_file(data: Any, variable: Variable | None = None) -> File | None:
     kind = type(backend := innermost(data)).__name__
-    if not _opening() or _remote_behind(backend):  # A file object may be of an earlier version.
-        _check_is_current(data)
+    if not opening() or _remote_behind(backend):  # A file object may be of an earlier version.
+        _check_is_current(data, variable)
     if kind == "ZarrArrayWrapper":
         return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
@@ -364,33 +404,157 @@ def _backend_file(data: Any) -> File | None:
     return None
 
 
-def _opening() -> FrameType | None:
+def opening() -> FrameType | None:
     """In which xarray's `open_dataset` is chunking what it has only just described, if it is."""
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe().f_back))
     return next((frame for frame in frames if frame.f_code.co_name == "_chunk_ds"), None)
 
 
-def _path_given_to_another_engine(backend: Any) -> str | None:
-    """Such as one for GRIB or for a model's own binaries, whose arrays we know nothing about."""
-    if type(backend).__module__.startswith("xarray.") or not (frame := _opening()):
-        return None
+def _path_to_watch(backend: Any) -> str | None:
+    """That of a file that has gone, or the one that was given to another engine, such as one for
+    GRIB or for a model's own binaries, whose arrays we know nothing about."""
+    if type(backend).__module__.startswith("xarray.") or not (frame := opening()):
+        return _path_that_has_gone(backend)
     return _local_file(frame.f_locals.get("filename_or_obj"))
 
 
-def _check_is_current(data: Any) -> None:
-    """Workers open the file by its name, but decode it as xarray found it when it was opened."""
-    if type(backend := innermost(data)).__name__ == "ZarrArrayWrapper":
-        zarrs.check_is_current(backend.get_array())
-    elif remote := _remote_behind(backend):
+@contextlib.contextmanager
+def checked_once_stamped(data: Any) -> Iterator[None]:
+    """For a block that stamps the file behind `data`. xarray described that earlier, so the stamps
+    may be of a later version. A dataset that is being opened is checked after its last variable."""
+    backend, frame = innermost(data), opening()
+    path = None if frame else path_behind(backend) or _path_that_has_gone(backend)
+    stamp = path and stamp_of_path(path)
+    yield
+    if _remote_behind(backend) or (path and stamp != stamp_of_path(path)):
+        _check_is_current(data)
+    if frame:
+        backwards = reversed(list(frame.f_locals["backend_ds"].variables.items()))
+        last = next((name for name, x in backwards if x.dims and not x._in_memory), None)
+        if frame.f_locals["name"] == last:
+            _check_opened(frame)
+            _check_strings(frame, backend)
+
+
+def _check_opened(frame: FrameType) -> None:
+    """Raise unless the file still has the packing, coordinates and scalars that xarray has read."""
+    unindexed, chunked = _before_indexing(frame), frame.f_locals["variables"]
+    changes: dict[int, _Change] = {}  # by the identities of xarray's stores
+    for name, variable in frame.f_locals["backend_ds"].variables.items():
+        is_index = isinstance(variable, IndexVariable)
+        data = _lazy_array_of(unindexed.get(name, variable) if is_index else variable)
+        if isinstance(kept := innermost(chunked.get(name, variable)._data), OnDriver):
+            data = kept.unguarded
+        if type(backend := innermost(data)).__name__ not in _FROM_FILES:
+            continue
+        if (store := id(getattr(backend, "datastore", None))) not in changes:
+            changes[store] = _change_to(backend)
+        if changes[store] == "none":
+            continue
+        is_replaced = changes[store] == "replaced"
+        if path := path_behind(backend):
+            is_alike = not _is_packed_otherwise(data, path, variable)
+            if not is_alike or (is_replaced and not _has_units_of(variable, backend, path)):
+                raise StoreError(REPLACED.format(path))
+        elif is_index and type(backend).__name__ == "ZarrArrayWrapper":
+            zarrs.check_is_current(backend.get_array())  # `Watched` has seen to the others.
+        if isinstance(kept, OnDriver):
+            kept.check_is_current(is_replaced)
+        elif is_index:
+            now = _elements_now(data, is_replaced)
+            if now is None or not _are_alike(variable.values, IndexVariable(name, now).values):
+                raise StoreError(REPLACED.format(path or frame.f_locals["filename_or_obj"]))
+
+
+def _check_strings(frame: FrameType, backend: Any) -> None:
+    """xarray reads strings of varying length as it opens a file, and keeps no lazy array of them.
+    `backend` is that of another variable in their group."""
+    engine, kind = frame.f_locals["engine"], type(backend).__name__
+    if engine == "zarr" and kind == "ZarrArrayWrapper":
+        array = backend.get_array()
+        place, read = (
+            array.path,
+            partial(zarrs.elements_now, array.store, array.metadata.zarr_format),
+        )
+    elif engine in ("netcdf4", "h5netcdf") and kind in _USE_HDF5:
+        if _change_to(backend) != "replaced":
+            return
+        place, read = _place_of(backend), partial(netcdf.elements_now, path_behind(backend) or "")
+    else:
+        return
+    for name, variable in _before_indexing(frame).items():
+        held = innermost(variable._data)
+        if not isinstance(held, np.ndarray) or held.dtype.kind not in "OTU":
+            continue
+        # A coordinate may be inherited from a group further up.
+        tries = (read(str(group / name), held.shape) for group in Path(place).parents)
+        now = next((x for x in tries if x is not None), None)
+        if now is not None and not _are_alike(held, now):
+            raise StoreError(REPLACED.format(frame.f_locals["filename_or_obj"]))
+
+
+def _before_indexing(frame: FrameType) -> Mapping[Any, Variable]:
+    """The callers of `_chunk_ds` still have the lazy variables from which they made its indexes."""
+    for caller, _ in traceback.walk_stack(frame):
+        if caller.f_code.co_name == "_dataset_from_backend_dataset":
+            return dict(caller.f_locals["backend_ds"].variables)
+        if caller.f_code.co_name == "_datatree_from_backend_datatree":
+            node = caller.f_locals["backend_tree"][frame.f_locals["extra_tokens"]["node"]]
+            lineage = *reversed(node.parents), node
+            return {name: x for group in lineage for name, x in group.variables.items()}
+    return {}
+
+
+def _change_to(backend: Any) -> _Change:
+    if type(backend).__name__ == "ZarrArrayWrapper":
+        return "possible"
+    if not (path := path_behind(backend)) or backend.datastore._manager._kwargs.get("memory"):
+        return "none"
+    if _has_descriptor(backend) and _is_replaced(backend, path):
+        return "replaced"
+    return "possible" if os.stat(path).st_ctime > _process_began() else "none"
+
+
+def _has_units_of(variable: Variable, backend: Any, path: str) -> bool:
+    """Whether the file that has this name now holds the variable, and in the same units."""
+    now = netcdf.described_now(path, _place_of(backend))
+    units = variable.attrs.get("units", variable.encoding.get("units"))
+    return bool(now) and _listed(now[-1].get("units", units)) == _listed(units)
+
+
+def _elements_now(data: Any, is_replaced: bool) -> np.ndarray | None:
+    """What the layers of `data` make of what is stored now, or None if that cannot be read."""
+    backend = innermost(data)
+    # A handle may answer from its cache. But two libraries can read one file differently, so
+    # another engine's handle is asked unless it is known to be of an earlier file.
+    if is_replaced or type(backend).__name__ == "NetCDF4ArrayWrapper":
+        stored = netcdf.elements_now(path_behind(backend) or "", _place_of(backend), backend.shape)
+        if stored is not None:
+            data = _layers_over(indexing.NumpyIndexingAdapter(stored), data)
+        elif is_replaced:
+            return None
+    return np.asarray(_unscrambled(data))
+
+
+def _are_alike(held: np.ndarray, now: np.ndarray) -> bool:
+    is_plain = held.dtype == now.dtype and not held.dtype.hasobject
+    return (is_plain and held.tobytes() == now.tobytes()) or _listed(held) == _listed(now)
+
+
+def _check_is_current(data: Any, variable: Variable | None = None) -> None:
+    """Workers open a NetCDF file by its name, but decode it as xarray found it when it was opened.
+    A Zarr array is checked by `Watched`."""
+    if remote := _remote_behind(backend := innermost(data)):
         if remote.differs_from(_opened_by_xarray(backend).details):
-            raise StoreError(_REPLACED.format(remote.name))
+            raise StoreError(REPLACED.format(remote.name))
     elif type(backend).__name__ in _HOLD_DESCRIPTORS and (path := path_behind(backend)):
         if backend.datastore._manager._kwargs.get("memory"):
             return
         if not (is_open := _has_descriptor(backend)):
             _once_closed.add(backend.datastore._manager)  # Chunking a variable opens it again.
-        if (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(data, path):
-            raise StoreError(_REPLACED.format(path))
+        variable = _being_chunked() if variable is None else variable
+        if (is_open and _is_replaced(backend, path)) or _is_packed_otherwise(data, path, variable):
+            raise StoreError(REPLACED.format(path))
 
 
 def _has_descriptor(backend: Any) -> bool:
@@ -402,7 +566,7 @@ def _has_descriptor(backend: Any) -> bool:
     return not getattr(_opened_by_xarray(backend), "closed", False)
 
 
-def _is_packed_otherwise(data: Any, path: str) -> bool:
+def _is_packed_otherwise(data: Any, path: str, variable: Variable | None) -> bool:
     """Descriptors tell nothing of a file that was closed, or written over. But the layers that
     `open_dataset` made, which end with one that copies on writing, still decode as for the old."""
     backend, *above = reversed(_layers(data))
@@ -411,8 +575,7 @@ def _is_packed_otherwise(data: Any, path: str) -> bool:
     ):
         return False
     _, shape, dtype, _, attributes = now
-    has_shrunk = len(shape) != len(backend.shape) or any(np.less(shape, backend.shape))
-    if has_shrunk or dtype.name != backend.dtype.name:
+    if netcdf.has_shrunk(backend.shape, shape) or dtype.name != backend.dtype.name:
         return True
     first = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
     used = _keywords_of(first)
@@ -425,7 +588,7 @@ def _is_packed_otherwise(data: Any, path: str) -> bool:
             _listed(used.get(name)) != _listed(attributes.get(name)) for name in _SCALES
         )
     # Either the old file had none, or it was opened with `mask_and_scale=False`.
-    if os.stat(path).st_ctime <= _process_began() or (variable := _being_chunked()) is None:
+    if os.stat(path).st_ctime <= _process_began() or variable is None:
         return False
     gained = attributes.keys() & (_SCALES | _FILLS if fills else _SCALES)
     decoded = {name for name in gained if _listed(variable.encoding.get(name, np.nan)) != "[nan]"}
@@ -501,6 +664,14 @@ def path_behind(backend: Any) -> str | None:
     if type(path).__name__ == "LocalFileOpener" and path.mode == "rb" and not path.compression:
         path = path.path  # which fsspec opens again on each worker
     return _local_file(path)
+
+
+def _path_that_has_gone(backend: Any) -> str | None:
+    """Another file may yet take its name, and must not be read in its place."""
+    path = _opened_by_xarray(backend) if type(backend).__name__ in _HOLD_DESCRIPTORS else None
+    if not isinstance(path, str) or backend.datastore._manager._kwargs.get("memory"):
+        return None
+    return path if os.path.isabs(path) and not os.path.exists(path) else None
 
 
 def _local_file(path: Any) -> str | None:

@@ -48,13 +48,17 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         dtype: Any = None,
         previous_chunks: Any = None,
     ) -> Any:
+        if xarray_files.opening():  # It comes here even if a dataset has nothing but scalars.
+            xarray_files.guard_scalars()
         labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
         return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
 
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh` and `placements`."""
         adapters.for_xarray.turn_on(for_good=True)
-        array = self._from_array(data, chunks, kwargs)
+        xarray_files.guard_scalars()
+        with xarray_files.checked_once_stamped(data):
+            array = self._from_array(data, chunks, kwargs)
         return marked(array) if isinstance(array, Array) else array
 
     def _from_array(self, data: Any, chunks: Any, kwargs: dict[str, Any]) -> Any:

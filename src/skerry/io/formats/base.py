@@ -20,6 +20,7 @@ Decoder = Callable[[np.ndarray], np.ndarray]
 
 EMPTY = 1  # the stamp of a part that is there, but has no bytes
 ANYWHERE = "?"  # the location of data that another library reads, from files unknown to us
+REPLACED = "{} has been replaced since it was opened; open it again"
 _MOST_PARTS = 2**26  # the driver keeps a stamp for each
 _LONGEST_ADVISED = 2**26  # bytes
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
@@ -78,6 +79,9 @@ class File(ABC):
     def survey(self) -> np.ndarray:
         """Every part's stamp."""
         return np.full((1,) * len(self.shape), self.stamp((0,) * len(self.shape)), np.uint32)
+
+    def check_is_current(self) -> None:  # noqa: B027
+        """Raise `StoreError` if what is stored now has to be decoded in another way."""
 
     def close(self) -> None:  # noqa: B027
         """Let go of whatever reading has opened."""

@@ -9,8 +9,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats import classic, sandbox
 from skerry.io.formats.base import (
+    REPLACED,
     File,
     Key,
     NoSuchVariable,
@@ -33,6 +35,9 @@ _handles: dict[int, Any] = {}  # in the sandbox
 
 class NetcdfFile(File):
     """One variable. `variable` is its path, which may lead through groups."""
+
+    # If we described it, and not xarray: the file's stamp just before, and the dtype and packing.
+    described: tuple[int, np.dtype, dict[str, Any]] | None = None
 
     def __init__(
         self, path: str, variable: str, shape: tuple[int, ...], dtype: np.dtype, chunks: Any
@@ -77,6 +82,17 @@ class NetcdfFile(File):
     def stamp(self, part: tuple[int, ...]) -> int:
         return stamp_of_path(self.path)
 
+    def check_is_current(self) -> None:
+        """Growing, as by an append, does no harm."""
+        if not self.described or self.described[0] == stamp_of_path(self.path):
+            return
+        if now := described_now(self.path, self.variable):
+            _, shape, dtype, _, packing = now
+            is_alike = _meaning(dtype, packing) == _meaning(*self.described[1:])
+            if is_alike and not has_shrunk(self.shape, shape):
+                return
+        raise StoreError(REPLACED.format(self.path))
+
     def close(self) -> None:
         if self._number:
             sandbox.tell(_close, self._number)
@@ -84,6 +100,14 @@ class NetcdfFile(File):
         if self._dataset is not None:
             self._dataset.close()
             self._dataset = None
+
+
+def _meaning(dtype: np.dtype, packing: dict[str, Any]) -> tuple[Any, ...]:
+    return dtype, {name: repr(np.ravel(x).tolist()) for name, x in packing.items()}
+
+
+def has_shrunk(before: tuple[int, ...], now: tuple[int, ...]) -> bool:
+    return len(now) != len(before) or any(np.less(now, before))
 
 
 def _positions(side: Any) -> Any:
@@ -179,11 +203,13 @@ def extent(path: str, variable: str) -> Extent | None:
 def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
     def file_of(place: str, shape: Any, dtype: np.dtype, chunks: Any, attributes: Any) -> File:
         file = NetcdfFile(path, place, shape, dtype, chunks)
+        file.described = stamp, dtype, attributes
         if decode:
             file.dtype, file.decoders = unpacking(dtype, attributes)
         return file
 
     with opening(path := os.path.abspath(path)):
+        stamp = stamp_of_path(path)
         described = sandbox.call(_describe, path, variable)
         if isinstance(described, dict):
             return {name: file_of(*fields) for name, fields in described.items()}
@@ -201,6 +227,22 @@ def described_now(path: str, variable: str) -> Any:
     with contextlib.suppress(Exception):
         return sandbox.call(_describe, path, variable)
     return None
+
+
+def elements_now(path: str, variable: str, shape: tuple[int, ...]) -> np.ndarray | None:
+    """The first elements, as stored in the file that has this name now, or None if it cannot."""
+    with contextlib.suppress(Exception):
+        stored = sandbox.call(_first_elements, path, variable, shape)
+        return np.array(stored, object if isinstance(stored, list) else None).reshape(shape)
+    return None
+
+
+def _first_elements(path: str, variable: str, shape: tuple[int, ...]) -> Any:
+    """Strings come as a list, since an answer cannot hold an array of objects."""
+    with _open(path) as dataset:
+        dataset.set_auto_chartostring(False)
+        stored = elements(dataset[variable], tuple(slice(0, size, 1) for size in shape))
+        return stored.ravel().tolist() if dataset[variable].dtype is str else stored
 
 
 def _describe(path: str, variable: str | None) -> Any:

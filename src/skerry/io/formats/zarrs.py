@@ -20,6 +20,7 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import (
+    REPLACED,
     File,
     Key,
     NoSuchVariable,
@@ -91,6 +92,9 @@ class ZarrFile(File):
             if inside and self.array.metadata.encode_chunk_key(part) == key:
                 stamps[part] = stamp
         return stamps
+
+    def check_is_current(self) -> None:
+        check_is_current(self.array)
 
 
 class Stamps:
@@ -191,8 +195,6 @@ def open_zarr(
                 raise NoSuchVariable(f"{where} has no {variable!r}; it has {has}")
             node = node[variable]
         if isinstance(node, zarr.Array):
-            if node is where:
-                check_is_current(node)
             return describe(node)
         return {name: describe(array) for name, array in sorted(node.arrays())}
 
@@ -234,6 +236,8 @@ def check_is_current(array: Any) -> None:
             return is_alike(listing[array.path[len(group) :].lstrip("/")])
         return False
 
+    if _is_of_a_replaced_zip_file(array.store):
+        raise StoreError(REPLACED.format(array.store_path))
     if not is_shared(array.store):
         return
     version = array.metadata.zarr_format
@@ -241,7 +245,26 @@ def check_is_current(array: Any) -> None:
         if is_alike(zarr.Array(sync(zarr.AsyncArray.open(array.store_path, zarr_format=version)))):
             return
     if not (array.path and any(map(is_listed_in, {"", array.path.rpartition("/")[0]}))):
-        raise StoreError(f"{array.store_path} has been replaced since it was opened; open it again")
+        raise StoreError(REPLACED.format(array.store_path))
+
+
+def elements_now(store: Any, version: Any, path: str, shape: tuple[int, ...]) -> np.ndarray | None:
+    """The first elements of the array that is at `path` now, or None if there is none."""
+    import zarr
+
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        array = zarr.open_array(store, path=path, mode="r", zarr_format=version)
+        return np.asarray(array[tuple(map(slice, shape))])
+    return None
+
+
+def _is_of_a_replaced_zip_file(store: Any) -> bool:
+    """Such a store goes on reading the file that it has open, but workers open it by its name."""
+    inner = _unwrapped(store)
+    opened = getattr(getattr(inner, "_zf", None), "fp", None)
+    if _kind(store) != "ZipStore" or not opened or not os.path.exists(inner.path):
+        return False
+    return not os.path.samestat(os.fstat(opened.fileno()), os.stat(inner.path))
 
 
 def store_at(where: Any, options: Options, *, read_only: bool) -> Any:

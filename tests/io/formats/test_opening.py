@@ -1,0 +1,250 @@
+"""A file that changes while it is being opened gives one version or an error, and never a mixture.
+
+Each change is made just before a variable is stamped, which is after it has been described.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import zipfile
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import skerry as sk
+from skerry.io.formats import archives
+
+pytestmark = pytest.mark.filterwarnings(
+    "ignore:Consolidated", "ignore::zarr.errors.UnstableSpecificationWarning"
+)
+
+SKERRY = {"chunks": {}, "chunked_array_type": "skerry"}
+ENGINES = "netcdf4", "h5netcdf", "scipy", "zarr"
+REPLACED = "since it was opened"
+
+
+def forecast(sst=10.0, scale=0.5, first=0, since="2000", cycle=1, ship="Ada", units="K", days=4):
+    ds = xr.Dataset(
+        {"cycle": cycle, "sst": (("t", "x"), np.full((days, 5), sst))},
+        {"t": ("t", first + np.arange(days), {"units": f"days since {since}-01-01"})},
+    )
+    ds.coords["x"] = np.array([f"{ship} {k}" for k in range(5)], object)
+    ds.sst.attrs["units"] = units
+    ds.sst.encoding = {"dtype": "int16", "scale_factor": scale, "_FillValue": -1}
+    return ds
+
+
+def publish(ds, path, engine, **options):
+    new = path.with_name("new")
+    if engine == "zarr":
+        ds.to_zarr(new)
+        shutil.rmtree(path, ignore_errors=True)
+    else:
+        ds.to_netcdf(new, engine=engine, **options)
+    os.replace(new, path)
+
+
+@pytest.fixture
+def meanwhile(monkeypatch):
+    """`meanwhile(change)` has that called once, just before a file's `sst` is stamped."""
+    stamp, changes = archives.Watched.__init__, []
+
+    def change_and_stamp(self, file):
+        if changes and (file.name.endswith("sst") or file.shape == (4, 5)):
+            changes.pop()()
+        stamp(self, file)
+
+    monkeypatch.setattr(archives.Watched, "__init__", change_and_stamp)
+    yield changes.append
+    assert not changes
+
+
+CHANGES = {
+    "packing": {"scale": 0.25},
+    "coordinates": {"first": 100},
+    "epoch": {"since": "2010"},
+    "scalar": {"cycle": 2},
+    "names": {"ship": "Eve"},
+    "units": {"units": "degC"},
+}
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("change", CHANGES)
+def test_new_values_are_not_put_beside_the_old(mesh, tmp_path, meanwhile, engine, change):
+    publish(forecast(), path := tmp_path / "ocean", engine)
+    newer = forecast(20.0, **CHANGES[change])
+    meanwhile(lambda: publish(newer, path, engine))
+    with pytest.raises(sk.StoreError, match=REPLACED):
+        xr.open_dataset(path, engine=engine, **SKERRY)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "zarr"])
+def test_nor_does_skerry_decode_them_with_the_old_scale(mesh, tmp_path, meanwhile, engine):
+    publish(forecast(), path := tmp_path / "ocean", engine)
+    meanwhile(lambda: publish(forecast(20.0, 0.25), path, engine))
+    with pytest.raises(sk.StoreError, match=REPLACED):
+        (sk.open_zarr if engine == "zarr" else sk.open_netcdf)(path, "sst")
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_nor_does_a_later_chunk(mesh, tmp_path, meanwhile, engine):
+    publish(forecast(), path := tmp_path / "ocean", engine)
+    meanwhile(lambda: publish(forecast(20.0, 0.25), path, engine))
+    with xr.open_dataset(path, engine=engine) as ds, pytest.raises(sk.StoreError, match=REPLACED):
+        ds.sst.chunk(chunked_array_type="skerry")
+
+
+@pytest.mark.parametrize("change", ["packing", "coordinates"])
+def test_nor_if_the_file_is_written_over(mesh, tmp_path, meanwhile, change):
+    publish(forecast(), path := tmp_path / "ocean", "netcdf4")
+    publish(forecast(20.0, **CHANGES[change]), newer := tmp_path / "newer", "netcdf4")
+    meanwhile(lambda: path.write_bytes(newer.read_bytes()))
+    with pytest.raises(sk.StoreError, match=REPLACED):
+        xr.open_dataset(path, **SKERRY)
+
+
+def test_nor_if_it_is_away_as_it_is_chunked(mesh, tmp_path):
+    publish(forecast(), path := tmp_path / "ocean", "netcdf4")
+    with xr.open_dataset(path) as ds:
+        path.unlink()
+        sst = ds.sst.chunk(chunked_array_type="skerry")
+        publish(forecast(20.0, 0.25), path, "netcdf4")
+        with pytest.raises(sk.StoreError, match=REPLACED):
+            float(sst.mean())
+
+
+def test_nor_if_it_is_a_zip_file(mesh, tmp_path, meanwhile):
+    def pack(ds):
+        publish(ds, folder := tmp_path / "ocean", "zarr")
+        with zipfile.ZipFile(tmp_path / "new.zip", "w") as archive:
+            for member in filter(os.path.isfile, folder.rglob("*")):
+                archive.write(member, member.relative_to(folder))
+        os.replace(tmp_path / "new.zip", tmp_path / "ocean.zip")
+
+    pack(forecast())
+    meanwhile(lambda: pack(forecast(20.0, 0.25)))
+    with pytest.raises(sk.StoreError, match=REPLACED):
+        sk.open_zarr(tmp_path / "ocean.zip", "sst")
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "zarr"])
+@pytest.mark.parametrize("change", ["coordinates", "names"])
+def test_nor_beside_the_coordinates_that_a_group_inherits(
+    mesh, tmp_path, meanwhile, engine, change
+):
+    def publish_tree(ds):
+        groups = {"/": ds[["t", "x"]], "/run": ds[["sst"]].drop_vars(["t", "x"])}
+        tree = xr.DataTree.from_dict(groups)
+        (tree.to_zarr if engine == "zarr" else tree.to_netcdf)(tmp_path / "new")
+        shutil.rmtree(path, ignore_errors=True)
+        os.replace(tmp_path / "new", path)
+
+    path = tmp_path / "ocean"
+    publish_tree(forecast())
+    with xr.open_datatree(path, engine=engine, **SKERRY) as tree:
+        assert tree["run"].sst.mean() == 10
+    meanwhile(lambda: publish_tree(forecast(20.0, **CHANGES[change])))
+    with pytest.raises(sk.StoreError, match=REPLACED):
+        xr.open_datatree(path, engine=engine, **SKERRY)
+
+
+@pytest.mark.parametrize("by_xarray", [False, True])
+@pytest.mark.parametrize("engine", [*ENGINES, "in place"])
+def test_an_append_meanwhile_is_harmless(mesh, tmp_path, meanwhile, engine, by_xarray):
+    def append():
+        if engine == "zarr":
+            forecast(first=4)[["sst"]].pipe(xr.decode_cf).to_zarr(path, append_dim="t")
+        elif engine == "in place":
+            with netCDF4.Dataset(path, "a") as file:
+                file["t"][4], file["sst"][4] = 4, 10
+        else:  # by way of a copy, as our own appends to NetCDF are made
+            publish(forecast(days=8), path, engine)
+
+    classic = {"format": "NETCDF3_CLASSIC", "unlimited_dims": ["t"]} if engine == "in place" else {}
+    publish(
+        forecast(), path := tmp_path / "ocean", engine.replace("in place", "netcdf4"), **classic
+    )
+    meanwhile(append)
+    if by_xarray:
+        with xr.open_dataset(path, engine=engine.replace("in place", "netcdf4"), **SKERRY) as ds:
+            xr.testing.assert_identical(ds.compute(), xr.decode_cf(forecast()))
+    else:
+        assert (sk.open_zarr if engine == "zarr" else sk.open_netcdf)(path, "sst").sum() == 200
+
+
+def constants(rho=1025.0, scale=0.5):
+    ds = xr.Dataset({"rho": rho, "run": f"run {rho}", "began": np.datetime64(int(rho), "D")})
+    ds.rho.encoding = {"dtype": "int32", "scale_factor": scale, "_FillValue": -1}
+    return ds.assign_coords(depth=rho / 5)
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("way", ["opened", "chunked later", "only scalars"])
+@pytest.mark.parametrize("fate", ["removed", "replaced"])
+def test_scalars_stay_as_they_were_opened(mesh, tmp_path, engine, way, fate):
+    arrays = {} if way == "only scalars" else {"sst": forecast().sst}
+    publish(constants().assign(arrays), path := tmp_path / "ocean", engine)
+    with xr.open_dataset(path, engine=engine, **{} if way == "chunked later" else SKERRY) as ds:
+        chunked = ds.chunk(chunked_array_type="skerry") if way == "chunked later" else ds
+    if fate == "replaced":
+        publish(constants(1030.0, 0.01).assign(arrays), path, engine)
+    else:
+        shutil.rmtree(path) if engine == "zarr" else path.unlink()
+    xr.testing.assert_equal(chunked[["rho", "run", "began"]], constants())
+
+
+@pytest.mark.parametrize("how", ["open_datatree(path, **o)", "open_datatree(path).chunk(**o)"])
+def test_so_do_those_of_a_tree_that_is_the_first_thing_that_a_script_chunks(tmp_path, how):
+    groups = {"/": constants(), "/inner": forecast()}
+    xr.DataTree.from_dict(groups).to_zarr(tmp_path / "ocean.zarr")
+    script = f"""if True:
+        import shutil, skerry as sk, xarray as xr
+        with sk.Mesh(1):
+            path, o = "ocean.zarr", {SKERRY}
+            tree = xr.{how}
+            shutil.rmtree(path)
+            assert tree["rho"] == 1025 and tree["inner/cycle"] == 1
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+
+
+def test_a_damaged_scalar_costs_only_itself(mesh, tmp_path):
+    publish(forecast(), path := tmp_path / "ocean", "zarr")
+    assert zarr.open_array(path / "cycle").compressors
+    (path / "cycle/c").write_bytes(b"not a chunk")
+    ds = xr.open_zarr(path, **SKERRY)
+    assert ds.sst.mean() == 10
+    with pytest.raises(RuntimeError):
+        int(ds.cycle)
+    shutil.rmtree(path)
+    with pytest.raises(sk.StoreError, match="is gone"):
+        int(ds.cycle)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_no_sound_file_is_refused_whatever_it_holds(mesh, tmp_path, engine):
+    with netCDF4.Dataset(path := tmp_path / "ocean.nc", "w") as file:
+        for name, length in {"name": 2, "code": 2, "gaps": 3, "day": 2, "none": 0, "n": 3}.items():
+            file.createDimension(name, length)
+        file.createVariable("name", str, "name")[:] = np.array(["Ada", "Évé"], object)
+        file.createVariable("code", "S1", ("code", "n"))[:] = [list("abc"), list("def")]
+        file.createVariable("gaps", ">f4", "gaps", fill_value=-1, endian="big")[:] = 1, -1, 3
+        file.createVariable("day", "i2", "day")[:] = 1, 2
+        file["day"].setncatts({"units": "days since 0001-01-01", "calendar": "360_day"})
+        file.createVariable("none", "f8", "none")
+        file.createVariable("word", "S1", "n")[:] = list("abc")
+        file.createVariable("crs", "S1")
+        file.createVariable("unwritten", "i4")
+        pair = file.createCompoundType(np.dtype([("a", "i1"), ("b", "f8")], align=True), "pairs")
+        file.createVariable("pair", pair)
+        file.createVariable("sst", "f8", "gaps")[:] = 1, 2, 3
+    with xr.open_dataset(path, engine=engine) as plain:
+        expected = plain.load()
+    with xr.open_dataset(path, engine=engine, **SKERRY) as ds:
+        xr.testing.assert_identical(ds.compute(), expected)
+        assert ds.dtypes == expected.dtypes
