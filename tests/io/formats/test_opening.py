@@ -27,13 +27,15 @@ ENGINES = "netcdf4", "h5netcdf", "scipy", "zarr"
 REPLACED = "since it was opened"
 
 
-def forecast(sst=10.0, scale=0.5, first=0, since="2000", cycle=1, ship="Ada", units="K", days=4):
+def forecast(
+    sst=10.0, scale=0.5, first=0, since="2000", cycle=1, ship="Ada", units="K", days=4, run="00Z"
+):
     ds = xr.Dataset(
         {"cycle": cycle, "sst": (("t", "x"), np.full((days, 5), sst))},
         {"t": ("t", first + np.arange(days), {"units": f"days since {since}-01-01"})},
     )
     ds.coords["x"] = np.array([f"{ship} {k}" for k in range(5)], object)
-    ds.sst.attrs["units"] = units
+    ds.attrs["run"], ds.sst.attrs["units"] = run, units
     ds.sst.encoding = {"dtype": "int16", "scale_factor": scale, "_FillValue": -1}
     return ds
 
@@ -70,6 +72,7 @@ CHANGES = {
     "scalar": {"cycle": 2},
     "names": {"ship": "Eve"},
     "units": {"units": "degC"},
+    "attributes": {"run": "12Z"},
 }
 
 
@@ -108,12 +111,13 @@ def test_nor_if_the_file_is_written_over(mesh, tmp_path, meanwhile, change):
         xr.open_dataset(path, **SKERRY)
 
 
-def test_nor_if_it_is_away_as_it_is_chunked(mesh, tmp_path):
-    publish(forecast(), path := tmp_path / "ocean", "netcdf4")
-    with xr.open_dataset(path) as ds:
+@pytest.mark.parametrize(("engine", "change"), [("netcdf4", "coordinates"), ("scipy", "packing")])
+def test_nor_if_it_is_away_as_it_is_chunked(mesh, tmp_path, engine, change):
+    publish(forecast(), path := tmp_path / "ocean", engine)
+    with xr.open_dataset(path, engine=engine) as ds:
         path.unlink()
         sst = ds.sst.chunk(chunked_array_type="skerry")
-        publish(forecast(20.0, 0.25), path, "netcdf4")
+        publish(forecast(20.0, **CHANGES[change]), path, engine)
         with pytest.raises(sk.StoreError, match=REPLACED):
             float(sst.mean())
 
@@ -158,12 +162,12 @@ def test_nor_beside_the_coordinates_that_a_group_inherits(
 def test_an_append_meanwhile_is_harmless(mesh, tmp_path, meanwhile, engine, by_xarray):
     def append():
         if engine == "zarr":
-            forecast(first=4)[["sst"]].pipe(xr.decode_cf).to_zarr(path, append_dim="t")
+            forecast(first=4, run="12Z")[["sst"]].pipe(xr.decode_cf).to_zarr(path, append_dim="t")
         elif engine == "in place":
             with netCDF4.Dataset(path, "a") as file:
                 file["t"][4], file["sst"][4] = 4, 10
         else:  # by way of a copy, as our own appends to NetCDF are made
-            publish(forecast(days=8), path, engine)
+            publish(forecast(days=8, run="12Z"), path, engine)
 
     classic = {"format": "NETCDF3_CLASSIC", "unlimited_dims": ["t"]} if engine == "in place" else {}
     publish(
@@ -175,6 +179,34 @@ def test_an_append_meanwhile_is_harmless(mesh, tmp_path, meanwhile, engine, by_x
             xr.testing.assert_identical(ds.compute(), xr.decode_cf(forecast()))
     else:
         assert (sk.open_zarr if engine == "zarr" else sk.open_netcdf)(path, "sst").sum() == 200
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "zarr"])
+def test_so_is_a_new_variable(mesh, tmp_path, meanwhile, engine):
+    def add():
+        if engine == "zarr":
+            salt.to_zarr(path, mode="a")
+        else:
+            publish(forecast(run="12Z").assign(salt), path, engine)
+
+    salt = xr.Dataset({"salt": ("x", np.ones(5))}, attrs={"run": "12Z"})
+    publish(forecast(), path := tmp_path / "ocean", engine)
+    meanwhile(add)
+    with xr.open_dataset(path, engine=engine, **SKERRY) as ds:
+        assert ds.sst.mean() == 10
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("consolidated", [False, True])
+@pytest.mark.parametrize("options", [{}, {"decode_cf": False}, {"drop_variables": "cycle"}])
+def test_so_is_consolidated_metadata_that_lags(mesh, tmp_path, version, consolidated, options):
+    ds = forecast().assign_attrs(ragged=[[1], [2, 3]], nested={"a": float("nan")})
+    ds.assign(salt=ds.sst.drop_encoding()).to_zarr(tmp_path, group="a/b", zarr_format=version)
+    for place in "a/b", "a/b/sst":
+        zarr.open(tmp_path / place).attrs["run"] = "corrected"
+    options = {"group": "a/b", "consolidated": consolidated, **options}
+    expected = xr.open_zarr(tmp_path, chunks=None, **options)
+    xr.testing.assert_equal(xr.open_zarr(tmp_path, **options, **SKERRY).compute(), expected)
 
 
 def constants(rho=1025.0, scale=0.5):

@@ -7,6 +7,7 @@ our own, so that workers need not import xarray. Any other stack is sent to them
 import contextlib
 import copy
 import itertools
+import json
 import math
 import os
 import pickle
@@ -36,6 +37,7 @@ from skerry.io.formats.base import (
     Decoder,
     File,
     Key,
+    Outline,
     contiguous_grain,
     location_of_file,
     span,
@@ -433,7 +435,7 @@ def checked_once_stamped(data: Any) -> Iterator[None]:
         last = next((name for name, x in backwards if x.dims and not x._in_memory), None)
         if frame.f_locals["name"] == last:
             _check_opened(frame)
-            _check_strings(frame, backend)
+            _check_group(frame, backend)
 
 
 def _check_opened(frame: FrameType) -> None:
@@ -466,31 +468,63 @@ def _check_opened(frame: FrameType) -> None:
                 raise StoreError(REPLACED.format(path or frame.f_locals["filename_or_obj"]))
 
 
-def _check_strings(frame: FrameType, backend: Any) -> None:
-    """xarray reads strings of varying length as it opens a file, and keeps no lazy array of them.
-    `backend` is that of another variable in their group."""
+def _check_group(frame: FrameType, backend: Any) -> None:
+    """The same for what has no lazy array: attributes, and strings of varying length, which xarray
+    reads as it opens a file. `backend` is that of any variable in their group."""
     engine, kind = frame.f_locals["engine"], type(backend).__name__
+    outlines: Iterable[Outline]
     if engine == "zarr" and kind == "ZarrArrayWrapper":
         array = backend.get_array()
-        place, read = (
-            array.path,
-            partial(zarrs.elements_now, array.store, array.metadata.zarr_format),
-        )
-    elif engine in ("netcdf4", "h5netcdf") and kind in _USE_HDF5:
-        if _change_to(backend) != "replaced":
-            return
-        place, read = _place_of(backend), partial(netcdf.elements_now, path_behind(backend) or "")
+        place, read = array.path, partial(zarrs.elements_now, array)
+        outlines = zarrs.outlines_now(array, place.rpartition("/")[0])
+    elif engine in ("netcdf4", "h5netcdf", "scipy") and _change_to(backend) == "replaced":
+        path = path_behind(backend) or ""
+        place, read = _place_of(backend), partial(netcdf.elements_now, path)
+        outlines = netcdf.outlines_now(path, place.rpartition("/")[0])
     else:
         return
+    error = StoreError(REPLACED.format(frame.f_locals["filename_or_obj"]))
     for name, variable in _before_indexing(frame).items():
         held = innermost(variable._data)
-        if not isinstance(held, np.ndarray) or held.dtype.kind not in "OTU":
-            continue
-        # A coordinate may be inherited from a group further up.
-        tries = (read(str(group / name), held.shape) for group in Path(place).parents)
-        now = next((x for x in tries if x is not None), None)
-        if now is not None and not _are_alike(held, now):
-            raise StoreError(REPLACED.format(frame.f_locals["filename_or_obj"]))
+        if isinstance(held, np.ndarray) and held.dtype.kind in "OTU":
+            # A coordinate may be inherited from a group further up.
+            tries = (read(str(group / name), held.shape) for group in Path(place).parents)
+            now = next((x for x in tries if x is not None), None)
+            if now is not None and not _are_alike(held, now):
+                raise error
+    opened = frame.f_locals["backend_ds"]
+    dropped = frame.f_locals["extra_tokens"].get("drop_variables")
+    agrees = True  # if there is nothing to go by
+    for outline in outlines:
+        if agrees := _has_grown(opened, dropped, outline) or _has_attributes_of(opened, outline):
+            break
+    if not agrees:
+        raise error
+
+
+def _has_grown(opened: Dataset, dropped: Any, now: Outline) -> bool:
+    """An append may well bring new attributes, such as a longer history."""
+    known = {"", *opened.variables}
+    if dropped is not None:
+        known.update([dropped] if isinstance(dropped, str) else dropped)
+    shapes = [(x.shape, now[name][0]) for name, x in opened.variables.items() if name in now]
+    return bool(now.keys() - known) or any(a < b for pair in shapes for a, b in zip(*pair))
+
+
+def _has_attributes_of(opened: Dataset, now: Outline) -> bool:
+    """xarray adds some attributes and converts the packing's, so only the others are compared."""
+    held = {"": opened.attrs} | {name: x.attrs for name, x in opened.variables.items()}
+    return all(
+        _text_of(value) == _text_of(stored[key])
+        for name, (_, stored) in now.items()
+        for key, value in held.get(name, {}).items()
+        if key in stored and key not in packing.ATTRIBUTES
+    )
+
+
+def _text_of(attribute: Any) -> str:
+    """Zarr's may be any JSON, such as a ragged list, and NetCDF's may be an array."""
+    return json.dumps(attribute, sort_keys=True, default=_listed)
 
 
 def _before_indexing(frame: FrameType) -> Mapping[Any, Variable]:

@@ -17,6 +17,8 @@ from skerry.linux import has_lasting_inodes
 
 Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
+# The shape and attributes of each array in a group, by its name. The group's own name is empty.
+Outline = dict[Any, tuple[tuple[int, ...], Mapping[str, Any]]]
 
 EMPTY = 1  # the stamp of a part that is there, but has no bytes
 ANYWHERE = "?"  # the location of data that another library reads, from files unknown to us

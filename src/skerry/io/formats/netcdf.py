@@ -16,6 +16,7 @@ from skerry.io.formats.base import (
     File,
     Key,
     NoSuchVariable,
+    Outline,
     advise_reading,
     contiguous_grain,
     location_of_file,
@@ -243,6 +244,20 @@ def _first_elements(path: str, variable: str, shape: tuple[int, ...]) -> Any:
         dataset.set_auto_chartostring(False)
         stored = elements(dataset[variable], tuple(slice(0, size, 1) for size in shape))
         return stored.ravel().tolist() if dataset[variable].dtype is str else stored
+
+
+def outlines_now(path: str, group: str) -> list[Outline]:
+    """That of a group in the file that has this name now, or none if it cannot be read."""
+    with contextlib.suppress(Exception):
+        return [sandbox.call(_outline, path, group)]
+    return []
+
+
+def _outline(path: str, group: str) -> Outline:
+    with _open(path) as dataset:
+        node = dataset[group] if group else dataset
+        outline = {name: (x.shape, x.__dict__) for name, x in node.variables.items()}
+        return outline | {"": ((), node.__dict__)}
 
 
 def _describe(path: str, variable: str | None) -> Any:

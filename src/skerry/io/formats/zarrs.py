@@ -24,6 +24,7 @@ from skerry.io.formats.base import (
     File,
     Key,
     NoSuchVariable,
+    Outline,
     opening,
     stamp_of,
     stamp_of_entry,
@@ -231,7 +232,7 @@ def check_is_current(array: Any) -> None:
 
     def is_listed_in(group: str) -> bool:
         """Consolidated metadata may lag behind the array's own, and is what xarray goes by."""
-        with contextlib.suppress(KeyError, ValueError, FileNotFoundError):
+        with contextlib.suppress(Exception):
             listing = zarr.open_group(array.store, path=group, mode="r", zarr_format=version)
             return is_alike(listing[array.path[len(group) :].lstrip("/")])
         return False
@@ -240,22 +241,44 @@ def check_is_current(array: Any) -> None:
         raise StoreError(REPLACED.format(array.store_path))
     if not is_shared(array.store):
         return
-    version = array.metadata.zarr_format
-    with contextlib.suppress(FileNotFoundError, ValueError):
+    version, cause = array.metadata.zarr_format, None
+    try:
         if is_alike(zarr.Array(sync(zarr.AsyncArray.open(array.store_path, zarr_format=version)))):
             return
-    if not (array.path and any(map(is_listed_in, {"", array.path.rpartition("/")[0]}))):
-        raise StoreError(REPLACED.format(array.store_path))
+    except Exception as error:  # Its own metadata may be absent or damaged, and not be needed.
+        cause = error
+    names = array.path.split("/") if array.path else []
+    if not any(is_listed_in("/".join(names[:depth])) for depth in range(len(names))):
+        raise StoreError(REPLACED.format(array.store_path)) from cause
 
 
-def elements_now(store: Any, version: Any, path: str, shape: tuple[int, ...]) -> np.ndarray | None:
-    """The first elements of the array that is at `path` now, or None if there is none."""
+def elements_now(beside: Any, path: str, shape: tuple[int, ...]) -> np.ndarray | None:
+    """The first elements now at `path` in the store of the array `beside`, or None."""
     import zarr
 
-    with contextlib.suppress(FileNotFoundError, ValueError):
+    store, version = beside.store, beside.metadata.zarr_format
+    with contextlib.suppress(Exception):
         array = zarr.open_array(store, path=path, mode="r", zarr_format=version)
         return np.asarray(array[tuple(map(slice, shape))])
     return None
+
+
+def outlines_now(beside: Any, group: str) -> Iterator[Outline]:
+    """Of a group in the store of the array `beside`: by the consolidated metadata of the root and
+    of the group, either of which may lag behind, and then by each array's own."""
+    import zarr
+
+    store, version = beside.store, beside.metadata.zarr_format
+    for top, is_consolidated in dict.fromkeys([("", True), (group, True), (group, False)]):
+        try:
+            node: Any = zarr.open_group(
+                store, path=top, mode="r", zarr_format=version, use_consolidated=is_consolidated
+            )
+            node = node if top == group else node[group]
+            outline = {name: (x.shape, dict(x.attrs)) for name, x in node.arrays()}
+        except Exception:  # It may have no such metadata, or the store may not allow a listing.
+            continue
+        yield outline | {"": ((), dict(node.attrs))}
 
 
 def _is_of_a_replaced_zip_file(store: Any) -> bool:

@@ -1,0 +1,43 @@
+# A file that was replaced while it was being opened gave new values with the old scale
+
+Kind: wrong. State: fixed.
+
+Found by a tester of the connectors.
+
+## How it showed
+
+One program replaced a packed forecast three times a second, while another opened and read it. About one read in sixty gave 200 for 20,
+or 1 for 10, with no error. That went for NetCDF and Zarr, through xarray and through `sk.open_netcdf` and `sk.open_zarr`.
+With the same packing, the new values came beside the old coordinates.
+
+## Cause
+
+A file is described first, and stamped afterwards, by its path. Nothing compared the two, so a file that arrived in between passed every later check.
+[bug-stale-description](bug-stale-description.md) had covered only a later `chunk()`, and its check too came before the stamps.
+
+## Fix
+
+What was described is compared with what is stored once the stamps have been taken. A change after that is seen by the stamps.
+
+- `Watched` ends by calling `File.check_is_current`. A Zarr array reads its metadata again, and a zip file must be the one that is open.
+  A NetCDF variable that we described is described again, if the file's stamp is not what it was just before.
+- xarray has no hook at the end of opening, so its last variable to be chunked stands for one. The packing, the indexes, and the scalars,
+  dates and names on the driver must then be those now stored. A NetCDF file is spared this if xarray's descriptor is still that of the path,
+  and the file has not changed since the script began.
+- The attributes of a Zarr group or a replaced NetCDF file, and of its variables, must be those now stored too, unless it has grown or gained a variable.
+- A later `chunk()` repeats its check if the file's stamp changed meanwhile.
+- A NetCDF file that was absent as it was chunked had no stamp at all. It now has that of an absent file, so no successor is read in its place.
+
+Only as many elements are compared as were opened, so an append does no harm, even one that is made in a copy of the file.
+A replacement that cannot be told from an append, or that differs only in its values, gives the new values.
+
+As with a later `chunk()`, only the packing is compared for the time that a file of `open_mfdataset(parallel=True)` takes to come from a Dask `Client`'s worker.
+Another engine's description cannot be read again, so its file is watched only from the time that it is stamped.
+
+## Cost
+
+COST
+
+## Tests
+
+`tests/io/formats/test_opening.py`, which makes each change just before a variable is stamped.

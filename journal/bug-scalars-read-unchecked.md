@@ -1,0 +1,32 @@
+# A dataset's scalars were read later, with no check
+
+Kind: wrong. State: fixed.
+
+Found by a tester of the connectors.
+
+## How it showed
+
+A Zarr dataset with a constant `rho` was opened for Skerry. Once the store had been removed, `total * ds.rho` gave 0 for 1,025,000.
+Once it had been replaced, it gave 51,500,000, which is the new number with the old scale. A NetCDF file that had been closed did the like.
+
+## Cause
+
+xarray hands no variable without dimensions to a chunk manager. So a scalar stayed xarray's bare lazy array, while arrays, names and dates were guarded.
+
+## Fix
+
+Whenever xarray calls on our manager as it opens or chunks a dataset or a tree, `guard_scalars` finds that object in the callers' frames.
+It puts each scalar that is still in a Zarr store or a NetCDF file in an `OnDriver`, as names and dates are. That reads it at once, between stamps.
+A scalar that cannot be read raises when it is used, and costs nothing else.
+
+A patch would not do, since a script's first `chunk()` may pass its scalars before any patch is in place.
+A later `chunk()` of a dataset that has nothing but scalars never calls on Skerry, and leaves them to xarray.
+
+## Cost
+
+COST
+A later `chunk()` raises if a scalar's file has been replaced, as it does for names and arrays. It also guards the scalars of the dataset that it was called on, which are the same objects.
+
+## Tests
+
+`test_scalars_stay_as_they_were_opened` and the two tests after it, in `tests/io/formats/test_opening.py`.
