@@ -245,8 +245,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Every run's folder gives the first run's data](bug-relative-paths.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
 - [A variable that had just been replaced was missing from its dataset](bug-replaced-member-left-its-groups-list.md)
+- [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md)
 - [One persisted array has a different value on each worker](bug-replicas-of-a-function.md)
 - [The first and last rows were swapped on a long mesh axis](bug-rows-swapped-on-a-long-axis.md)
+- [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md)
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
 - [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md)
@@ -259,6 +261,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function runs with other code or settings than the script has](bug-stale-settings.md)
 - [A function forgets what the script's caches, contexts and registries hold](bug-state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md)
+- [A file's dates wrapped round, or were cut short](bug-times-cast-unsafely.md)
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
 - [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)

@@ -25,6 +25,7 @@ What was described is compared with what is stored once the stamps have been tak
   dates and names on the driver must then be those now stored. A NetCDF file is spared this if xarray's descriptor is still that of the path,
   and the file has not changed since the script began.
 - The attributes of a Zarr group or a replaced NetCDF file, and of its variables, must be those now stored too, unless it has grown or gained a variable.
+  xarray's own append writes the attributes first, so a Zarr group is given 1.4 s to grow. Without that, a reader beside an appender was refused about once in fifty.
 - A later `chunk()` repeats its check if the file's stamp changed meanwhile.
 - A NetCDF file that was absent as it was chunked had no stamp at all. It now has that of an absent file, so no successor is read in its place.
 
@@ -36,7 +37,11 @@ Another engine's description cannot be read again, so its file is watched only f
 
 ## Cost
 
-COST
+Opening a Zarr array reads its metadata once more. Opening a dataset also reads its indexes, its strings and its group's metadata once more.
+With [its scalars](bug-scalars-read-unchecked.md), a local dataset of 20 arrays and 10 scalars opened in 225 ms against 89. As a NetCDF file it took 78 ms against 66,
+or 205 against 62 if it had been written since the script began. Those are medians of 15 on a busy machine.
+
+A Zarr group whose attributes are edited just as it is being opened, by anything but an append, is refused after 1.4 s, and must be opened again.
 
 ## Tests
 

@@ -17,6 +17,7 @@ xarray hands no variable without dimensions to a chunk manager. So a scalar stay
 
 Whenever xarray calls on our manager as it opens or chunks a dataset or a tree, `guard_scalars` finds that object in the callers' frames.
 It puts each scalar that is still in a Zarr store or a NetCDF file in an `OnDriver`, as names and dates are. That reads it at once, between stamps.
+An append to a Zarr store writes every scalar again, so one that changes just then is tried three times.
 A scalar that cannot be read raises when it is used, and costs nothing else.
 
 A patch would not do, since a script's first `chunk()` may pass its scalars before any patch is in place.
@@ -24,7 +25,7 @@ A later `chunk()` of a dataset that has nothing but scalars never calls on Skerr
 
 ## Cost
 
-COST
+Each scalar is stamped and read as the dataset is opened, whether or not it is used. [The times](bug-replaced-while-opening.md#cost) include that.
 A later `chunk()` raises if a scalar's file has been replaced, as it does for names and arrays. It also guards the scalars of the dataset that it was called on, which are the same objects.
 
 ## Tests

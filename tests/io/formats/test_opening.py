@@ -7,7 +7,9 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 import zipfile
+from types import SimpleNamespace
 
 import netCDF4
 import numpy as np
@@ -16,6 +18,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.api.adapters import xarray_files
 from skerry.io.formats import archives
 
 pytestmark = pytest.mark.filterwarnings(
@@ -194,6 +197,31 @@ def test_so_is_a_new_variable(mesh, tmp_path, meanwhile, engine):
     meanwhile(add)
     with xr.open_dataset(path, engine=engine, **SKERRY) as ds:
         assert ds.sst.mean() == 10
+
+
+def test_so_is_an_append_that_writes_a_scalar_just_as_that_is_stamped(mesh, tmp_path, monkeypatch):
+    def stamp_and_append(self, file):
+        stamp(self, file)
+        if file.name.endswith("cycle") and more:
+            more.pop().to_zarr(path, append_dim="t")
+
+    publish(forecast(), path := tmp_path / "ocean", "zarr")
+    stamp, more = archives.Watched.__init__, [xr.decode_cf(forecast(first=4))]
+    monkeypatch.setattr(archives.Watched, "__init__", stamp_and_append)
+    assert xr.open_zarr(path, **SKERRY).cycle == 1 and not more
+
+
+def test_or_one_that_has_only_written_its_attributes_so_far(mesh, tmp_path, meanwhile, monkeypatch):
+    def finish_in_a_pause(seconds):
+        if seconds and more:
+            more.pop().to_zarr(path, append_dim="t")
+
+    publish(forecast(), path := tmp_path / "ocean", "zarr")
+    more = [xr.decode_cf(forecast(first=4, run="12Z"))]
+    meanwhile(lambda: zarr.open_group(path, use_consolidated=False).attrs.put({"run": "12Z"}))
+    clock = SimpleNamespace(**vars(time) | {"sleep": finish_in_a_pause})
+    monkeypatch.setattr(xarray_files, "time", clock)
+    assert xr.open_zarr(path, **SKERRY).sst.mean() == 10 and not more
 
 
 @pytest.mark.parametrize("version", [2, 3])

@@ -15,7 +15,7 @@ import sys
 import time
 import traceback
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from types import FrameType
@@ -267,15 +267,24 @@ class OnDriver(BackendArray):
         finally:
             self._file.verify(positions)
 
+    def _has_changed(self) -> bool:
+        try:
+            self._file.verify(list(map(np.arange, self.shape)))
+        except StoreError:
+            return True
+        return False
+
+    @property
+    def was_disturbed(self) -> bool:
+        """Whether it was to be read at once, but its file changed just then."""
+        is_small = math.prod(self.shape) <= _READ_AT_ONCE
+        return is_small and self._elements is None and self._has_changed()
+
     def check_is_current(self, is_replaced: bool) -> None:
         """Raise if the file has changed since this was stamped, and now has other elements.
         `is_replaced` says that xarray's handle is of an earlier file, whatever the stamp."""
-        if not is_replaced:
-            if self._elements is None:  # Each read is checked against the stamps.
-                return
-            with contextlib.suppress(StoreError):
-                self._file.verify(list(map(np.arange, self.shape)))
-                return
+        if not is_replaced and (self._elements is None or not self._has_changed()):
+            return  # If nothing is held, each read is checked against the stamps.
         data = self.unguarded
         held = np.asarray(_unscrambled(data)) if self._elements is None else self._elements
         if (now := _elements_now(data, is_replaced)) is None or not _are_alike(held, now):
@@ -286,7 +295,10 @@ def left_on_driver(data: Any, variable: Variable | None = None) -> Any:
     """What xarray is to keep in place of a lazy array that does not go to the mesh."""
     if type(innermost(data)).__name__ not in _FROM_FILES:
         return data.array
-    lazy: Any = indexing.LazilyIndexedArray(OnDriver(data, variable))
+    for _ in range(3):  # An append to a Zarr store writes each of its scalars again.
+        if not (kept := OnDriver(data, variable)).was_disturbed:
+            break
+    lazy: Any = indexing.LazilyIndexedArray(kept)
     return indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
 
 
@@ -472,15 +484,15 @@ def _check_group(frame: FrameType, backend: Any) -> None:
     """The same for what has no lazy array: attributes, and strings of varying length, which xarray
     reads as it opens a file. `backend` is that of any variable in their group."""
     engine, kind = frame.f_locals["engine"], type(backend).__name__
-    outlines: Iterable[Outline]
+    outlines: Callable[[str], Iterable[Outline]]
     if engine == "zarr" and kind == "ZarrArrayWrapper":
         array = backend.get_array()
         place, read = array.path, partial(zarrs.elements_now, array)
-        outlines = zarrs.outlines_now(array, place.rpartition("/")[0])
+        outlines = partial(zarrs.outlines_now, array)
     elif engine in ("netcdf4", "h5netcdf", "scipy") and _change_to(backend) == "replaced":
         path = path_behind(backend) or ""
         place, read = _place_of(backend), partial(netcdf.elements_now, path)
-        outlines = netcdf.outlines_now(path, place.rpartition("/")[0])
+        outlines = partial(netcdf.outlines_now, path)
     else:
         return
     error = StoreError(REPLACED.format(frame.f_locals["filename_or_obj"]))
@@ -494,12 +506,17 @@ def _check_group(frame: FrameType, backend: Any) -> None:
                 raise error
     opened = frame.f_locals["backend_ds"]
     dropped = frame.f_locals["extra_tokens"].get("drop_variables")
-    agrees = True  # if there is nothing to go by
-    for outline in outlines:
-        if agrees := _has_grown(opened, dropped, outline) or _has_attributes_of(opened, outline):
-            break
-    if not agrees:
-        raise error
+    # xarray's own append writes a Zarr group's attributes a moment before it makes anything grow.
+    for pause in (0, 0.1, 0.3, 1) if engine == "zarr" else (0,):
+        time.sleep(pause)
+        agrees = True  # if there is nothing to go by
+        for outline in outlines(place.rpartition("/")[0]):
+            agrees = _has_grown(opened, dropped, outline) or _has_attributes_of(opened, outline)
+            if agrees:
+                break
+        if agrees:
+            return
+    raise error
 
 
 def _has_grown(opened: Dataset, dropped: Any, now: Outline) -> bool:
