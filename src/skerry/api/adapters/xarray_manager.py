@@ -25,6 +25,7 @@ from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
 from skerry.api.lazy import alias, marked
 from skerry.api.wrappers import is_wrapper
+from skerry.io.formats import packing
 
 _MOST_TIMES = 2**20
 
@@ -47,13 +48,17 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         dtype: Any = None,
         previous_chunks: Any = None,
     ) -> Any:
+        if xarray_files.opening():  # It comes here even if a dataset has nothing but scalars.
+            xarray_files.guard_scalars()
         labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
         return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
 
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh` and `placements`."""
         adapters.for_xarray.turn_on(for_good=True)
-        array = self._from_array(data, chunks, kwargs)
+        xarray_files.guard_scalars()
+        with xarray_files.checked_once_stamped(data):
+            array = self._from_array(data, chunks, kwargs)
         return marked(array) if isinstance(array, Array) else array
 
     def _from_array(self, data: Any, chunks: Any, kwargs: dict[str, Any]) -> Any:
@@ -128,6 +133,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if encodes and dtype != np.int64 and (args[0].mesh.dry_run or np.isnat(args[0]).any()):
             dtype = np.int64  # whatever is stated, NaT is encoded as its least value, to be masked
         constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
+        if dtype is not None and np.dtype(dtype).kind in "mM":
+            func = functools.partial(packing.decode_times_exactly, func, np.dtype(dtype))
         call = times.WithConstants(functools.partial(func, **kwargs), constants)
         signature = ",".join(["()"] * len(arrays)) + "->()"
         return times.apply_gufunc(call, signature, *arrays, output_dtypes=dtype)
