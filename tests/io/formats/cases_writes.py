@@ -21,7 +21,7 @@ import xarray as xr
 
 import skerry as sk
 from skerry.api.adapters import writing
-from skerry.io.formats import errands, folders, leases, trees, zarrs
+from skerry.io.formats import contents, errands, folders, leases, trees, zarrs
 from skerry.net.watchdog import comes_true
 from tests.io.formats.cases_files import dataset, noise, s3_server, stored
 from tests.support.cases import case, known_bug, main
@@ -94,6 +94,70 @@ def a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_templa
         with contextlib.suppress(sk.StoreError):
             later.compute()
     assert (xr.load_dataset("ocean.nc").sst == 0).all(), "the later write is lost"
+
+
+def with_an_alarm(function):
+    """It is called just after a time limit's signal has been sent."""
+
+    def time_out(*_):
+        raise TimeoutError("the time limit")
+
+    def call(*arguments):
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGALRM)
+        time.sleep(1)
+        return function(*arguments)
+
+    signal.signal(signal.SIGALRM, time_out)
+    return call
+
+
+@case("lost", seconds=90)
+def the_old_file_comes_back_if_a_write_times_out_as_it_checks_its_template():
+    """Under a client, as no scheduler of Dask's own is then there to bring it back."""
+    from distributed import Client
+
+    (old := dataset(rain=noise(4, 5))).to_netcdf("ocean.nc")
+    options = {"engine": "netcdf4", "format": "NETCDF3_64BIT", "compute": False}
+    with Client(processes=False, dashboard_address=None), sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", **options)
+        with mock.patch.object(contents, "digests", with_an_alarm(contents.digests)):
+            with pytest.raises(TimeoutError):
+                later.compute()
+        assert comes_true(lambda: b"rain" in Path("ocean.nc").read_bytes(), within=10, pause=0.2)
+    assert xr.load_dataset("ocean.nc").equals(old)
+
+
+@case("promise", seconds=60)
+def a_time_limit_is_not_swallowed_as_many_templates_are_made():
+    """They are read on the caller's thread, where a `TimeoutError` is one more `OSError`."""
+    with sk.Mesh(1):
+        for step in "_in_hdf5", "_checksum":
+            slowed = mock.patch.object(contents, step, with_an_alarm(getattr(contents, step)))
+            with slowed, pytest.raises(TimeoutError):
+                xr.save_mfdataset([dataset(sst=sk.ones((4, 5)))], [f"{step}.nc"], compute=False)
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write():
+    """Cause: that cannot be told from a file that has been written over."""
+    lat = noise(4, 5)
+    with sk.Mesh(1):
+        ours = dataset(sst=sk.ones((4, 5)), lat=sk.asarray(lat)).set_coords("lat")
+        later = ours.to_netcdf("ocean.nc", compute=False)
+        dataset(mask=noise(4, 5), lat=lat).set_coords("lat").to_netcdf("ocean.nc", mode="a")
+        later.compute()
+    assert (xr.load_dataset("ocean.nc").sst == 1).all()
+
+
+@known_bug
+@case("wrong", seconds=60)
+def scipys_engine_writes_no_scalar_over_a_record():
+    """Cause: SciPy puts a scalar after the first record, which is where the second begins."""
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError, ValueError):
+        level = xr.Dataset({"sst": (("time", "x"), sk.ones((4, 5)))}, {"depth": 77.0})
+        level.to_netcdf("ocean.nc", engine="scipy", unlimited_dims=["time"])
+        assert (xr.load_dataset("ocean.nc", engine="scipy").sst == 1).all(), "it has the depth"
 
 
 @known_bug
@@ -231,6 +295,17 @@ def a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write():
             dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")
             store.store.delete("sst/c/0/0")
             assert (stored(store).sst == 1).all(), "a write that had returned has lost a chunk"
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again():
+    """Cause: its template deletes the very chunks that it then fills, so those are spared."""
+    process = dead_process()
+    with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
+        store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
+        leave_lease(store, deleted=["sst/c/0/0"], process=process, written=folders.now())
+        dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w", compute=False).compute()
 
 
 @known_bug

@@ -8,7 +8,6 @@ from typing import Any
 
 import numpy as np
 
-from skerry.errors import StoreError
 from skerry.io.formats import contents
 
 _pending: "weakref.WeakSet[PendingFill]" = weakref.WeakSet()
@@ -50,17 +49,23 @@ class PendingFill:
         with self._store.lock:  # HDF5 allows one thread at a time
             return contents.digests(self._path, self._names)
 
+    def _is_in_place(self) -> bool:
+        return os.path.exists(self._path) and os.path.samestat(os.stat(self._path), self._status)
+
+    def is_written_over(self) -> bool:
+        """`Template` sees to a file that has been replaced."""
+        if not (self._digests and self._is_in_place()):
+            return False
+        return not self._digests.items() <= self._read().items()
+
     def begin(self) -> None:
-        """It raises if the file has been written over. `Template` sees to one that is replaced."""
-        if os.path.exists(self._path) and os.path.samestat(os.stat(self._path), self._status):
-            self._refuse_if_written_over()
+        if self._is_in_place():
+            self._expect_changes()
             self._reopen_if_appended_to()
         if self._scipys is not None:
             vars(self._scipys)["mode"] = "a"
 
-    def _refuse_if_written_over(self) -> None:
-        if self._digests and not self._digests.items() <= self._read().items():
-            raise StoreError(f"the template at {self._path} has been written over; write it anew")
+    def _expect_changes(self) -> None:
         for pending in list(_pending):  # These variables are about to change, but not by another.
             if os.path.samestat(pending._status, self._status):
                 pending._digests = {

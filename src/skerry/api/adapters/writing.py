@@ -18,6 +18,7 @@ from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
 from skerry.driver import looks, sites
+from skerry.errors import StoreError
 from skerry.io.formats import errands, file_drafts, netcdf, working_folder
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
 from skerry.units import MiB
@@ -171,9 +172,19 @@ def _filling(
     if template:
         template.note_version()
 
+    def filled() -> contextlib.AbstractContextManager[None]:
+        return template.filled(file.close) if template else contextlib.nullcontext()
+
     def fill() -> None:
+        try:
+            is_written_over = pending.is_written_over()
+        except BaseException:  # That may read the whole file, and so is often where a write stops.
+            with filled():
+                raise
+        if is_written_over:
+            raise StoreError(f"the template at {path} has been written over; write it anew")
         pending.begin()
-        with template.filled(file.close) if template else contextlib.nullcontext():
+        with filled():
             write()
 
     return fill

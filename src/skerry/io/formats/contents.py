@@ -5,28 +5,30 @@ a variable or a group is only added, which does a template no harm.
 """
 
 import contextlib
+import itertools
 import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, BinaryIO
 
 from skerry.io.formats import classic, errands
+from skerry.net.signals import held_back
 from skerry.units import MiB
 
 _BLOCK = 4 * MiB
 # h5py may be missing, and the rest are what a file that is half written raises.
 _UNREADABLE = ImportError, OSError, RuntimeError, ValueError, LookupError
-_Described = Iterator[tuple[str, Any, Iterable[tuple[int, int]]]]  # a path, a form, and its bytes
+_Described = tuple[str, Any, Iterable[tuple[int, int]]]  # a path, a form, and its bytes
 
 
 def digests(path: str, variables: Iterable[str]) -> dict[str, Any]:
     """Of the variables at these paths in the file, and of their coordinates. Those that cannot be
     read are left out. It goes round any library's open handle, which would answer from memory."""
-    found: dict[str, Any] = {}
-    with open(path, "rb") as file, contextlib.suppress(*_UNREADABLE):
-        describe = _in_netcdf_3 if is_classic(path) else _in_hdf5
-        for name, form, spans in describe(file, variables):
-            found[name] = form, _checksum(file, spans)
-    return found
+    describe, found = _in_netcdf_3 if is_classic(path) else _in_hdf5, list[_Described]()
+    with open(path, "rb") as file:
+        # What a signal's handler raises must not be taken for a fault of the file.
+        with held_back(), contextlib.suppress(*_UNREADABLE):
+            found += describe(file, variables)
+        return {name: (form, _checksum(file, spans)) for name, form, spans in found}
 
 
 def is_classic(path: str) -> bool:
@@ -34,17 +36,17 @@ def is_classic(path: str) -> bool:
         return file.read(4) in classic.MAGICS
 
 
-def _in_netcdf_3(file: BinaryIO, variables: Iterable[str]) -> _Described:
+def _in_netcdf_3(file: BinaryIO, variables: Iterable[str]) -> Iterator[_Described]:
     stored = classic.variables_in(file)
     names = [name for path in variables if (name := path.lstrip("/")) in stored]
     axes = {axis for name in names for axis in stored[name].dimensions if axis in stored}
     for name in sorted({*names, *axes}):
         x = stored[name]
         form = x.dimensions, x.size, x.units if name in axes else None
-        yield f"/{name}", form, ((start, x.size) for start in x.starts)
+        yield f"/{name}", form, zip(x.starts, itertools.repeat(x.size))
 
 
-def _in_hdf5(file: BinaryIO, variables: Iterable[str]) -> _Described:
+def _in_hdf5(file: BinaryIO, variables: Iterable[str]) -> Iterator[_Described]:
     import h5py
 
     with h5py.File(file) as root:
