@@ -168,6 +168,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
+- [Testing the fixes to NetCDF and delayed writes](reading-netcdf-fixes.md)
 
 ### Data was lost
 
@@ -188,6 +189,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
+- [A NetCDF write to a temporary file's descriptor went to another file](bug-netcdf-to-a-nameless-file.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
 - [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
@@ -197,6 +199,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
+- [A delayed write that was stopped as it checked its template lost the old file](bug-stopped-as-it-checks-its-template.md)
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
 - [A colleague could have a write or a look delete your closed folder](bug-swapped-folder-is-deleted.md)
 - [A temporary file that was still open read as empty after `to_netcdf`](bug-temporary-file-reads-as-empty.md)
@@ -209,6 +212,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [SciPy's engine writes a scalar over the second record](bug-scipy-writes-a-scalar-over-a-record.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -370,6 +374,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An enormous length in a header raises OverflowError](bug-enormous-shape.md)
 - [An error outlived the elements that had it](bug-error-outlives-its-elements.md)
 - [An error that does not come again stops a recovery](bug-error-that-did-not-come-again.md)
+- [To explain a delayed NetCDF write took its template away](bug-explaining-undid-a-template.md)
 - [A mesh says that it has failed, and then carries on without a recovery](bug-failed-mesh-carries-on-after-a-cancel.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)

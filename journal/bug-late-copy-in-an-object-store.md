@@ -25,6 +25,8 @@ Only a write of one of those chunks is refused, and the same job deletes them ag
 
 The chunks that a script which is known to be dead was deleting were at first taken to be safe after 20 s. Now its `-late` file stays until it has been silent for an hour,
 which is four times as long as S3 accepts a signed request. The same job can still be run again at once: the sweep's kills at every step of six kinds of write to S3 passed with such a file kept for good.
+That is not so for a job that puts a template in a store's place and then fills it, as it deletes the very chunks that it will write. If it is killed as it deletes them,
+its next run leaves a blank template and is refused, for an hour or until the file that the error names is deleted.
 
 Two things are left, as a dead script cannot be told from a paused one, nor a lost request from a slow one:
 
@@ -53,5 +55,5 @@ Leases are now JSON. An earlier version's says nothing, and is taken over as bef
 ## Tests
 
 `tests/io/formats/cases_files.py`: `a_copy_that_was_sent_before_a_pause_spoils_no_later_write`. `tests/io/formats/test_leases.py`.
-`tests/io/formats/cases_writes.py`: `a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write`; and `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody` and
-`a_dead_scripts_slow_deletion_of_metadata_spoils_no_write`, which are expected to fail.
+`tests/io/formats/cases_writes.py`: `a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write`; and `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody`,
+`a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again` and `a_dead_scripts_slow_deletion_of_metadata_spoils_no_write`, which are expected to fail.

@@ -41,6 +41,10 @@ One fix is left to try: to close every template as soon as it is made. Then a sc
 
 One more descriptor for each template, until it is filled. The variables of a NetCDF 3 template are read twice, and so are those of NetCDF 4 that an append is to replace. New ones of NetCDF 4 take no room, and are not read.
 A delayed write is refused if another library has meanwhile changed its variables, their coordinates or the coordinates' units, or has added records to them in NetCDF 3.
+That includes an append by plain xarray that has the same two-dimensional coordinate as the template, and so fills it.
+
+Under a `Client` we no longer open the template again once xarray has closed it. So a script that has a NetCDF 4 template open to look at it cannot fill it, as with Dask's arrays.
+To keep it open would expose it to the damage above.
 
 ## Tests
 
@@ -48,3 +52,4 @@ A delayed write is refused if another library has meanwhile changed its variable
 `test_a_second_group_is_not_filled_once_it_has_been_written_over`, `test_a_netcdf_template_may_be_added_to_before_it_is_filled`.
 `tests/io/formats/cases_writes.py`: `a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_template`, and
 `an_open_netcdf_4_template_does_not_damage_a_file_that_was_copied_over_it`, which is expected to fail.
+So are `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` and `a_template_that_is_being_looked_at_can_be_filled_under_a_client`.

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -137,6 +138,31 @@ def a_time_limit_is_not_swallowed_as_many_templates_are_made():
                 xr.save_mfdataset([dataset(sst=sk.ones((4, 5)))], [f"{step}.nc"], compute=False)
 
 
+@case("lost", seconds=60)
+def a_file_that_has_no_name_is_written_through_its_descriptor():
+    """Its link in /proc gives a name that ends in "(deleted)", which is not the place to write."""
+    os.mkdir("scratch")
+    with sk.Mesh(1):
+        for compute in False, True:
+            with tempfile.TemporaryFile(dir="scratch") as file:
+                path, options = f"/dev/fd/{file.fileno()}", {"engine": "scipy", "compute": compute}
+                dask.compute(dataset(sst=sk.ones((4, 5))).to_netcdf(path, **options))
+                assert not os.listdir("scratch"), "it has written another file"
+                assert (xr.load_dataset(path, engine="scipy").sst == 1).all()
+
+
+@case("promise", seconds=60)
+def a_delayed_netcdf_write_can_be_explained_and_then_made():
+    """P42. An explanation stops at the first value, which is no failure of the write."""
+    with sk.Mesh(1):
+        for engine in "netcdf4", "scipy":
+            dataset(rain=noise(4, 5)).to_netcdf(engine, engine=engine)
+            later = dataset(sst=sk.ones((4, 5))).to_netcdf(engine, engine=engine, compute=False)
+            sk.explain(later.compute)
+            later.compute()
+            assert (xr.load_dataset(engine, engine=engine).sst == 1).all()
+
+
 @known_bug
 @case("promise", seconds=60)
 def a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write():
@@ -147,6 +173,19 @@ def a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write():
         later = ours.to_netcdf("ocean.nc", compute=False)
         dataset(mask=noise(4, 5), lat=lat).set_coords("lat").to_netcdf("ocean.nc", mode="a")
         later.compute()
+    assert (xr.load_dataset("ocean.nc").sst == 1).all()
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_template_that_is_being_looked_at_can_be_filled_under_a_client():
+    """Cause: xarray has closed it, and HDF5 will not write what it has open for reading."""
+    from distributed import Client
+
+    with Client(processes=False, dashboard_address=None), sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False)
+        with xr.open_dataset("ocean.nc"):
+            later.compute()
     assert (xr.load_dataset("ocean.nc").sst == 1).all()
 
 

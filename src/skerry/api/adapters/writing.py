@@ -176,6 +176,9 @@ def _filling(
         return template.filled(file.close) if template else contextlib.nullcontext()
 
     def fill() -> None:
+        if looks.here():  # It is only planned, or refused, and the template awaits the real one.
+            write()
+            return
         try:
             is_written_over = pending.is_written_over()
         except BaseException:  # That may read the whole file, and so is often where a write stops.
@@ -206,7 +209,7 @@ class DelayedWrite:
             self._write()
         except BaseException as error:
             for other in others:
-                if other._template:
+                if other._template and not looks.here():
                     other._template.give_up(error)
             raise
 

@@ -9,6 +9,7 @@ import errno
 import fcntl
 import glob
 import os
+import re
 import secrets
 import shutil
 import stat
@@ -306,7 +307,16 @@ def _may_be_replaced(final: str) -> bool:
 
 
 def is_local(path: Any) -> bool:
-    return isinstance(path, (str, os.PathLike)) and "://" not in os.fspath(path)
+    """Whether it is a name in a file system. Anything else is written as xarray would write it."""
+    is_path = isinstance(path, (str, os.PathLike)) and "://" not in os.fspath(path)
+    return is_path and not _is_nameless(os.fspath(path))
+
+
+def _is_nameless(path: str) -> bool:
+    """A `TemporaryFile` can be reached only by its descriptor, whose link gives a false name."""
+    with contextlib.suppress(OSError):
+        return bool(re.fullmatch(r"/(dev|proc/\w+)/fd/\d+", path)) and not os.stat(path).st_nlink
+    return False
 
 
 def destination_of(path: Any) -> str:
