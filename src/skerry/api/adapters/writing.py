@@ -19,6 +19,7 @@ from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
 from skerry.driver import looks, sites
 from skerry.driver.program import Program
+from skerry.errors import StoreError
 from skerry.io.formats import errands, file_drafts, netcdf, working_folder
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
 from skerry.units import MiB
@@ -181,9 +182,22 @@ def _filling(
     if template:
         template.note_version()
 
+    def filled() -> contextlib.AbstractContextManager[None]:
+        return template.filled(file.close) if template else contextlib.nullcontext()
+
     def fill() -> None:
+        if looks.here():  # It is only planned, or refused, and the template awaits the real one.
+            write()
+            return
+        try:
+            is_written_over = pending.is_written_over()
+        except BaseException:  # That may read the whole file, and so is often where a write stops.
+            with filled():
+                raise
+        if is_written_over:
+            raise StoreError(f"the template at {path} has been written over; write it anew")
         pending.begin()
-        with template.filled(file.close) if template else contextlib.nullcontext():
+        with filled():
             write()
 
     return fill
@@ -205,7 +219,7 @@ class DelayedWrite:
             self._write()
         except BaseException as error:
             for other in others:
-                if other._template:
+                if other._template and not looks.here():
                     other._template.give_up(error)
             raise
 
