@@ -632,6 +632,92 @@ def recovery_by_hand_does_not_keep_the_machine_that_reports_each_cut():
         raise AssertionError(f"n{faulty} was cut off twice, and the mesh is on {left}")
 
 
+def slurm_with_an_epilog(seconds, settings=""):
+    """While that runs, Slurm says of a job that has ended only that it is completing."""
+    Path("epilog").write_text(f"#!/bin/sh\n/bin/sleep {seconds}\n")
+    Path("epilog").chmod(0o755)
+    slurm(2, f"Epilog={Path('epilog').absolute()}\n{settings}")
+
+
+def error_of(work):
+    import skerry as sk
+
+    try:
+        work()
+    except sk.MeshError as error:
+        return str(error)
+    raise AssertionError(f"it carried on, and the jobs are {every_job()}")
+
+
+def every_job():
+    return sh("squeue -h --states=all --sort=i -o%i").split()
+
+
+def keep_busy(x):
+    for _ in range(80):
+        assert float(x.sum()) == x.size
+        time.sleep(0.25)
+
+
+@case("promise", seconds=120)
+@isolated
+def cancelled_job_is_not_replaced_during_its_epilog():
+    """docs/slurm.md: `on_failure="recover"` "raises first if the job was rejected or cancelled"."""
+    import skerry as sk
+
+    slurm_with_an_epilog(8)
+    with sk.Mesh(2, cluster="slurm", on_failure="recover") as mesh:
+        x = rows(sk, 8)
+        sh("scancel 1")
+        assert "Slurm job 1 was cancelled" in error_of(lambda: keep_busy(x))
+        assert every_job() == ["1"]
+        mesh.recover()
+        assert float(x.sum()) == 8
+
+
+@case("promise", seconds=120)
+@isolated
+def job_that_is_cancelled_as_it_starts_is_not_replaced_during_its_epilog():
+    """The same holds before the mesh has any workers."""
+    import skerry as sk
+
+    slurm_with_an_epilog(8)
+    job = {"prologue": "if [ $SLURM_JOB_ID = 1 ]; then scancel 1; sleep 60; fi"}
+    said = error_of(lambda: sk.Mesh(2, cluster="slurm", on_failure="recover", job=job))
+    assert "Slurm job 1 was cancelled" in said and every_job() == ["1"], said
+
+
+@case("promise", seconds=120)
+@isolated
+def error_says_how_the_job_ended_without_waiting_for_its_epilog():
+    """Nor does `recover()` wait for that, since whoever calls it has heard the error."""
+    import skerry as sk
+
+    preemption = "PreemptType=preempt/partition_prio\nPreemptMode=CANCEL\n"
+    slurm_with_an_epilog(600, f"{preemption}PartitionName=urgent Nodes=n2 PriorityTier=2\n")
+    with sk.Mesh(2, cluster="slurm") as mesh:
+        x = rows(sk, 8)
+        sh("scancel 1")
+        assert "Slurm job 1 was cancelled" in (said := error_of(lambda: keep_busy(x))), said
+        mesh.recover()
+        assert float(x.sum()) == 8
+        sh("sbatch -p urgent --exclusive -o /dev/null --wrap true")
+        assert "Slurm job 2 was pre-empted" in (said := error_of(lambda: keep_busy(x))), said
+
+
+@case("promise", seconds=120)
+@isolated
+def job_that_ended_uncancelled_is_replaced_after_its_epilog():
+    """Until then it looks just like one that was cancelled."""
+    import skerry as sk
+
+    slurm_with_an_epilog(8)
+    with sk.Mesh(2, cluster="slurm", on_failure="recover") as mesh:
+        x = rows(sk, 8)
+        sh("scancel --batch --signal=HUP 1")  # Its script then ends as if the work were done.
+        assert until(lambda: float(x.sum()) == 8 and mesh.recoveries, 60)
+
+
 @case("promise", seconds=90)
 @isolated
 def what_a_function_prints_reaches_the_log():

@@ -23,6 +23,7 @@ class Launcher:
     instruction_set: str | None = None
     ends = math.inf  # when the engine will take the machines back, by the monotonic clock
     can_renew = False  # the driver will outlive that, and can ask again
+    recovers_unasked = False  # it is started again after a failure that the user has not heard of
     is_futile = False  # if the time ran out now, the next job would get no further than this one
     cut_ends: tuple[str, ...] = ()  # the machines at both ends of each cut that has ended a session
     # A start calls this at least once a second, and is ended by whatever it raises.

@@ -229,7 +229,7 @@ class Mesh:
 
     def _open(self, start: Callable[[], Session], recovers: bool) -> None:
         program, launcher, store = self._program, self._launcher, self._store
-        launcher.look = program.look_for_caller
+        launcher.look, launcher.recovers_unasked = program.look_for_caller, recovers
         if store:
             program.count_disks = store.count_known
         launcher.lease = self._lease if store else math.inf  # or arrays might be lost

@@ -70,6 +70,7 @@ class _Allocation:
         self._sent = self._answered = 0
         self.state: Waiting | Granted | Ended = Waiting("it has just been asked for")
         self.wanted, self.ends = False, math.inf
+        self.end_is_told = False  # its end has been given as the cause of a failure
         self._send(request)
 
     def hear(self, within: float = 0.0) -> None:
@@ -169,7 +170,10 @@ class RemoteLauncher(Launcher):
         with self._lock:
             if allocation := self._allocation:
                 allocation.confirm(self._term, diagnose=True)
-                if isinstance(ended := allocation.state, Ended):
+                if isinstance(ended := allocation.state, Waiting):
+                    return Failed(ended.reason)  # The engine has yet to say how it ended.
+                if isinstance(ended, Ended):
+                    allocation.end_is_told = True
                     if ended.timed_out and self.is_futile:
                         return Failed(ended.reason + _FUTILE, lasting=True)
                     return Failed(ended.reason, lasting=ended.lasting)
@@ -240,7 +244,7 @@ class RemoteLauncher(Launcher):
 
     def _reuse(self) -> list[Offer]:
         """The machines for a recovery, or none if a new allocation is needed."""
-        if not (self._allocation and self._allocation.confirm(self._term)):
+        if not ((allocation := self._allocation) and allocation.confirm(self._term)):
             return []
         self._call([offer for offer in self._offers if offer.id not in self._blamed], _ANSWER)
         if len(seated := self._seat()) < len(self._seats):
@@ -250,6 +254,7 @@ class RemoteLauncher(Launcher):
                 self._call([offer for offer in self._offers if offer.id in self._blamed], _ANSWER)
                 seated = self._seat()
             if not self._has_memory(seated):
+                allocation.confirm(self._term, diagnose=True)  # It may just have ended.
                 return []
             if len(seated) < len(self._seats):
                 _log.warning("skerry: no spare is left, so %d machines go on alone", len(seated))
@@ -261,7 +266,14 @@ class RemoteLauncher(Launcher):
         shares = list(_shares(request.workers, offers))
         return bool(shares) and all(o.memory >= needed * len(ranks) for o, ranks in shares)
 
+    def _raise_if_cancelled(self) -> None:
+        """An allocation that somebody has cancelled is not replaced until the user has heard so."""
+        if self.recovers_unasked and self._allocation and not self._allocation.end_is_told:
+            with contextlib.suppress(FalseStart):  # It ended in some other way.
+                self._await_grant(self._allocation)
+
     def _allocate(self) -> list[Offer]:
+        self._raise_if_cancelled()
         self._give_back()
         request = self._request._replace(
             instruction_set=self.instruction_set,
@@ -323,6 +335,7 @@ class RemoteLauncher(Launcher):
             allocation.confirm(self._term, diagnose=True, unreachable=unreachable)
             if isinstance(allocation.state, Ended):
                 raise self._refusal(allocation.state) from None
+            self._raise_if_cancelled()
 
     def _refusal(self, ended: Ended) -> MeshError:
         self._blamed.update(ended.suspects)

@@ -50,7 +50,7 @@ class Offer(NamedTuple):
 
 class Waiting(NamedTuple):
     reason: str
-    placed: bool = False  # the machines have been granted, and their pilots are starting
+    placed: bool = False  # it is past the queue: its pilots are starting, or it is being ended
 
 
 class Granted(NamedTuple):

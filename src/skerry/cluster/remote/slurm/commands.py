@@ -84,10 +84,18 @@ def _seconds(duration: str) -> float:
     return float(sum(int(part) * unit for part, unit in zip(parts, (1, 60, 3600, 86400))))
 
 
+def _description(job: str, patience: float | None) -> str:
+    tasks = re.split(r"(?m)^(?=JobId=)", ask("scontrol", "show", "job", job, patience=patience))
+    return next((task for task in tasks if task.startswith(f"JobId={job} ")), "")
+
+
+def was_preempted(job: str) -> bool:
+    return bool(re.search(r"\sPreemptTime=\d", _description(job, _ANSWER)))
+
+
 def memory_of(job: str) -> tuple[int, bool] | None:
     """The job's bytes, and whether they are for each CPU or each node. None if it has no limit."""
-    tasks = re.split(r"(?m)^(?=JobId=)", ask("scontrol", "show", "job", job, patience=None))
-    description = next((task for task in tasks if task.startswith(f"JobId={job} ")), "")
+    description = _description(job, patience=None)
     if not (match := re.search(r"MinMemory(CPU|Node)=([\d.]+[KMGT])", description)):
         return None
     return parse_bytes(match[2]), match[1] == "CPU"

@@ -27,6 +27,7 @@ from skerry.net.watchdog import Watchdog, attempts
 
 _ASK_SOONEST, _ASK_LATEST = 0.1, 30.0  # seconds between questions about the job
 _COMPLETING = 2.0  # seconds to wait for a job that is ending to say how
+_EPILOG = 120.0  # seconds to wait for that, if the job may have been cancelled
 _LATE_ANSWER = 300.0  # seconds to look for a job whose submission timed out
 _NOBODY = 65534  # who seems to own root's links, in a container and on some file servers
 _QUEUED = ("PENDING", "CONFIGURING")
@@ -40,6 +41,14 @@ _ENDINGS = {
     "CANCELLED": "was cancelled",
     "NODE_FAIL": "lost a node",
     "OUT_OF_MEMORY": "ran out of memory",
+}
+# While a job is completing, Slurm hides how it ended, but these reasons give that away.
+_ENDING_BY_REASON = {
+    "TimeLimit": "TIMEOUT",
+    "NodeDown": "NODE_FAIL",
+    "OutOfMemory": "OUT_OF_MEMORY",
+    "JobLaunchFailure": "FAILED",
+    "NonZeroExitCode": "FAILED",
 }
 _REASONS = {
     "Resources": "the nodes that it needs are busy",
@@ -77,6 +86,7 @@ class SlurmJob:
         self._is_ours = not _fits_this_job(request)
         self._id = "" if self._is_ours else os.environ["SLURM_JOB_ID"]
         self._state: Waiting | Granted | Ended = Waiting("Slurm has not answered yet")
+        self._completing: Waiting | None = None  # the job has ended, and Slurm has not said how
         self._unanswered = ""  # the mark of a submission that may have been accepted late
         self._step: Step | None = None
         self._salloc: subprocess.Popen[str] | None = None
@@ -85,10 +95,11 @@ class SlurmJob:
         self._thread = in_background(self._live)
 
     def poll(self) -> Waiting | Granted | Ended:
-        return self._state
+        state = self._state
+        return state if isinstance(state, Ended) else self._completing or state
 
     def confirm(self, renewal: Renew) -> None:
-        if not (self._step and isinstance(self._state, Granted)):
+        if not (self._step and isinstance(self.poll(), Granted)):
             return
         if renewal.unreachable and self._step.answering(renewal.unreachable):
             offer = self._step.offers[renewal.unreachable[0]]
@@ -115,6 +126,8 @@ class SlurmJob:
     def _live(self) -> None:
         try:
             ended = self._follow()
+            if self._completing:
+                ended = self._final_ending(self._completing) or ended
         except Exception as error:  # A driver that was not told would wait for ever.
             ended = Ended(str(error), lasting=True)
         if not isinstance(self._state, Ended):
@@ -141,7 +154,7 @@ class SlurmJob:
         if self._may_get_other_processors(nodes):  # The next job must give the same bits.
             grant = grant._replace(instruction_sets=("x86-64-v3", "x86-64-v2"))
         self._state, unasked = grant, Watchdog(_ASK_LATEST)
-        while not (step.has_ended or self._released.wait(_ASK_SOONEST)):
+        while not (step.has_ended or self._completing or self._released.wait(_ASK_SOONEST)):
             if unasked.expired():  # Its limit may have been changed.
                 unasked.feed()
                 status = commands.status_of(self._id)
@@ -150,7 +163,7 @@ class SlurmJob:
                 if not is_paused and (ended := self._ending(status)):
                     return ended
                 self._note_time_left(status)
-        return self._obituary(step) if step.has_ended else Ended("the mesh was closed")
+        return Ended("the mesh was closed") if self._released.is_set() else self._obituary(step)
 
     def _may_get_other_processors(self, nodes: dict[str, commands.Node]) -> bool:
         """`nodes` are the partition's, if they are known. No answer is not taken for "no"."""
@@ -256,19 +269,32 @@ class SlurmJob:
             self._ends = ends if status.time_left else min(ends, self._ends)
 
     def _ending(self, status: JobStatus | None) -> Ended | None:
-        """While a job is completing, Slurm does not say how it ended, unless by its time limit."""
+        """How the job ended. If Slurm will not say until its epilog is over, that is noted."""
         deadline = Watchdog(_COMPLETING)
         while status and status.state == "COMPLETING" and not deadline.expired():
-            if status.reason == "TimeLimit":
-                status = status._replace(state="TIMEOUT")
+            if status.reason in _ENDING_BY_REASON:
+                status = status._replace(state=_ENDING_BY_REASON[status.reason])
+            elif commands.was_preempted(self._id):
+                status = status._replace(state="PREEMPTED")
             else:
                 time.sleep(0.2)
-                status = commands.status_of(self._id)
+                status = commands.status_of(self._id) or status
+        if status and status.state == "COMPLETING":
+            reason = f"Slurm job {self._id} was cancelled or has failed, and is still completing"
+            self._completing = Waiting(reason, placed=True)
         if not status or status.state not in _ENDINGS:
             return None
         # Somebody chose to cancel it, so it should not be submitted again unasked.
         lasting, timed_out = status.state == "CANCELLED", status.state == "TIMEOUT"
         return Ended(f"Slurm job {self._id} {_ENDINGS[status.state]}", lasting, timed_out=timed_out)
+
+    def _final_ending(self, completing: Waiting) -> Ended | None:
+        """Wait for the epilog. A job that may have been cancelled is not to be replaced unasked."""
+        deadline = Watchdog(_EPILOG, blocking=_ASK_LATEST)
+        while not (deadline.expired() or self._released.wait(_COMPLETING / 2)):
+            if (status := commands.status_of(self._id)) and status.state != "COMPLETING":
+                return self._ending(status)
+        return Ended(completing.reason, lasting=True)
 
     def _obituary(self, step: Step) -> Ended:
         if ended := self._ending(commands.status_of(self._id)):
