@@ -353,6 +353,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [Ctrl-C left a package half imported on the workers](bug-cancel-left-half-a-package.md)
+- [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A delayed write under a Dask `Client` kept its arrays until the garbage collector ran](bug-client-keeps-a-delayed-write.md)
@@ -370,6 +371,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
 - [A full spill disk lets workers grow without bound](bug-full-spill-disk.md)
+- [A half-upgraded Ray cluster refused a mesh with an internal error](bug-half-upgraded-cluster.md)
+- [An open mesh never learnt of hosts that were added to `--head`](bug-heads-added-later.md)
 - [A plain redistribution took up to 1.87 shards](bug-huge-pages-in-a-redistribution.md)
 - [A time series of spilled maps passed the limit by hundreds of MiB](bug-huge-pages-in-spill.md)
 - [`interp` copied both of its tables](bug-interp-copies-its-tables.md)
@@ -388,6 +391,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An open mesh could not save after machines were added to the store](bug-open-mesh-misses-added-disks.md)
 - [An array that carries an `OSError` keeps the others from recovering](bug-oserror-blocked-recovery.md)
 - [`map_overlap` of a long chunked series fills the driver](bug-overlap-index-on-the-driver.md)
+- [`skerry store` said that there was no store while the head paused](bug-paused-head-is-no-store.md)
 - [What a function printed never reached the log](bug-prints-never-reach-the-log.md)
 - [A program that a function started outlives the mesh](bug-programs-outlived-the-mesh.md)
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
@@ -401,6 +405,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cancelled Slurm job sometimes printed `Terminated` in the notebook](bug-shell-says-terminated.md)
 - [A short pause of a disk or of the head failed a save](bug-short-pause-fails-a-save.md)
 - [A redistribution just after other work held two shards](bug-spare-pages-in-a-redistribution.md)
+- [In a job that had lost a node, the next mesh still set its spares aside](bug-spare-set-aside-twice.md)
 - [A mesh that recovers while its spill disk is full never spills again](bug-spill-room-is-measured-once.md)
 - [A recovery was now and then refused for want of memory](bug-stacks-kept-arrays-alive.md)
 - [A large mesh's load ran a stand-in disk out of open files](bug-stand-in-disk-out-of-files.md)

@@ -369,6 +369,26 @@ def last_task_of_a_job_array_can_open_a_mesh():
         assert last == "9.0", f"task {task}: {last}"
 
 
+@case("promise", seconds=120)
+@isolated
+def next_mesh_in_a_job_that_has_lost_a_node_does_without_that_spare():
+    """docs/deployment.md: "With `--no-kill`, that job outlives any node but the first"."""
+    slurm(3)
+    code = """
+        def machines(workers, spares):
+            with sk.Mesh(workers, cluster="slurm", spares=spares) as mesh:
+                print(float(sk.ones(9).sum()), len({worker.machine for worker in mesh.workers}))
+        os.system("scontrol update nodename=n3 state=down reason=lost")
+        machines(4, spares=1)
+        machines(2, spares=1)  # This mesh is small enough to keep its spare.
+        os.system("scontrol update nodename=n2 state=down reason=lost")
+        machines(2, spares=2)
+    """
+    sh(f"sbatch --wait -N3 --exclusive --no-kill -o out --wrap '{script('job.py', code)}' || true")
+    said = [line for line in text_of("out").splitlines() if line.startswith("9.0")]
+    assert said == ["9.0 2", "9.0 1", "9.0 1"], text_of("out")
+
+
 @case("crash", seconds=120)
 @isolated
 def long_collective_in_local_map_is_not_taken_for_a_stuck_mesh():

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -135,6 +136,85 @@ def test_unlike_machines_agree_and_outlive_their_head(tmp_path):
             assert bits(x) == bits(program()) == bits(sk.load("kept")) == want
         with sk.Mesh((2, 3), shard_above=0, instruction_set=levels[-1] if levels else None):
             assert bits(program()) == want
+
+
+def node(folder, first, k, heads, **more):
+    """Machine "a" or "b", each of which has a hundred ports."""
+    name, ports = "ab"[k], f"--ports={first + 100 * k}-{first + 100 * k + 99}"
+    words = f"--head={heads}", f"--name={name}", f"--data={folder / name}", "--cores=1", ports
+    return command("node", *words, **more)
+
+
+# In 212931b, a pilot's offer crosses Ray as an object.
+EARLIER_RELEASE = """
+import types
+class PilotActor(Pilot):
+    def __init__(self, driver_key, host, all_cores):
+        ports = json.loads(os.environ[NODE_VARIABLE])["ports"]
+        super().__init__(driver_key, host, range(*ports))
+    def get_offer(self):
+        return self.offer
+_Actor = ray.remote(PilotActor)
+_ask_for_offer = lambda actor: actor.get_offer.remote()
+wire = types.SimpleNamespace(**vars(wire) | {"parse": lambda offer, _: offer})
+"""
+
+
+@pytest.mark.parametrize("earlier", "ab")
+def test_in_a_half_upgraded_cluster_a_mesh_gets_machines_of_its_own_release(
+    tmp_path, monkeypatch, earlier
+):
+    copy, first = tmp_path / "earlier/skerry", free_ports(200)
+    shutil.copytree(sk.__path__[0], copy, ignore=shutil.ignore_patterns("__pycache__"))
+    with open(copy / "cluster/remote/ray_group.py", "a") as file:
+        file.write(EARLIER_RELEASE)
+    head, settings = f"127.0.0.1:{first}", {earlier: {"PYTHONPATH": str(copy.parent)}}
+    with (
+        node(tmp_path, first, 0, head, env=settings.get("a")),
+        node(tmp_path, first, 1, head, env=settings.get("b")),
+    ):
+        wait_for(head, has("a", "b"))
+        with monkeypatch.context() as patch:  # No machine suits this mesh, so it waits for both.
+            patch.setattr(numerics, "SOURCE", "a third")
+            with pytest.raises(sk.MeshError, match=r"machine a .* Install the same on both"):
+                sk.Mesh(2, cluster=head)
+        with sk.Mesh(1, cluster=head) as mesh:
+            assert mesh.workers[0].machine != earlier
+        code = f"import skerry as sk; print(sk.Mesh(1, cluster={head!r}).workers[0].machine)"
+        said = subprocess.check_output(
+            [sys.executable, "-c", code], env=os.environ | settings[earlier], text=True
+        )
+        assert said.strip() == earlier
+
+
+def test_a_driver_learns_of_a_head_that_is_listed_later(tmp_path):
+    first = free_ports(200)
+    one, both = f"127.0.0.1:{first}", f"127.0.0.1:{first},127.0.0.1:{first + 100}"
+    finder = Finder(one)
+    with node(tmp_path, first, 0, one):
+        wait_for(one, has("a"))
+        finder.status()
+    with node(tmp_path, first, 0, both):
+        wait_for(one, has("a"))
+        finder.status()
+    with node(tmp_path, first, 1, both):
+        wait_for(both, has("b"))
+        assert has("b")(finder.status())
+
+
+def test_the_tools_of_the_store_wait_for_a_head_that_pauses(tmp_path, capsys):
+    first = free_ports(200)
+    heads = f"127.0.0.1:{first},127.0.0.1:{first + 100}"
+    with node(tmp_path, first, 0, heads) as head, node(tmp_path, first, 1, heads):
+        wait_for(heads, has("a", "b"))
+        with sk.Mesh(1, cluster=heads):
+            sk.save(sk.ones(3), "kept")
+        head.send_signal(signal.SIGSTOP)
+        (waking := threading.Timer(10, head.send_signal, [signal.SIGCONT])).start()
+        assert cli.main(["store", "verify", heads]) == 0, capsys.readouterr().err
+        waking.join()
+    assert cli.main(["store", "verify", heads]) == 1
+    assert "there is no store at" in capsys.readouterr().err
 
 
 def test_a_load_stops_looking_for_a_silent_head_once_its_mesh_has_failed(tmp_path):

@@ -134,6 +134,11 @@ class Finder:
         except OSError as error:
             raise MeshError(f"the head at {self.address} gave no status: {error}") from None
 
+    def may_have_nodes(self) -> bool:
+        """After `status` has failed: whether a node answers without a head, or may be paused."""
+        answers = ask_nodes(self._places, self._key).values()
+        return any(isinstance(answer, NodeStatus | TimeoutError) for answer in answers)
+
     def settled_status(self, deadline: float = 0.0) -> Status:
         """The machines, once those that were joining have. Ray's own clusters list none.
 
@@ -157,6 +162,7 @@ class Finder:
         if self._last:  # asking every head is slow if one of them is down
             head = best_head(ask_nodes([self._last], self._key, call))
             if head and head[1].gateway and not self._is_deserted(*head):
+                self._learn_heads([head[1]])
                 return self._follow(*head)
         waiting, path = Watchdog(patience, blocking=_NO_HEAD), secret.location()
         self._key = secret.read(path) if path.exists() else secrets.token_bytes(32)
@@ -169,8 +175,7 @@ class Finder:
                     f"{'' if path.exists() else ', which is missing'}; copy that file from the "
                     f"head, or name it in {secret.VARIABLE}"
                 )
-            if nodes and not set(nodes[0].heads) <= set(self._places):
-                self._places = tuple(dict.fromkeys((*self._places, *nodes[0].heads)))
+            if self._learn_heads(nodes):
                 continue
             waiting.limit = min(patience, max(_NO_HEAD, silence) if nodes else silence)
             if (head := best_head(answers)) and head[1].gateway:
@@ -182,6 +187,12 @@ class Finder:
                 why = "its nodes have no head yet" if nodes else answers[self._places[0]]
                 raise MeshError(f"no cluster answers at {self.address}: {why}")
             time.sleep(0.25)
+
+    def _learn_heads(self, nodes: Sequence[NodeStatus]) -> bool:
+        """Returns whether any is new. The operator may have added hosts to `--head`."""
+        known, listed = self._places, (place for node in nodes for place in node.heads)
+        self._places = tuple(dict.fromkeys((*known, *listed)))
+        return not set(self._places) <= set(known)
 
     def _follow(self, place: Place, head: NodeStatus) -> NodeStatus:
         self._most_followers = max(head.followers, self._most_followers * (place == self._last))

@@ -70,12 +70,20 @@ class PilotActor(Pilot):
         host = host._replace(memory=int(memory * host.cores // all_cores))
         super().__init__(driver_key, host, range(*node["ports"]) if node else None)
 
-    def get_offer(self) -> bytes:
-        """Ray pickles anything but bytes; see `_refuse_pickles`."""
-        return bytes(wire.frame(self.offer))
+    def get_offer(self) -> Offer:
+        """Only an earlier release's holder calls this. Its driver then compares the versions."""
+        return self.offer
 
 
 _Actor: Any = ray.remote(PilotActor)
+
+
+def _ask_for_offer(actor: Any) -> Any:
+    """Ray pickles anything but bytes; see `_refuse_pickles`.
+
+    A lambda is sent with its code, so the pilot of an earlier release answers in the same way.
+    """
+    return actor.__ray_call__.remote(lambda pilot: bytes(wire.frame(pilot.offer)))
 
 
 def _shared(look: Callable[[], _T]) -> Callable[[], _T]:
@@ -278,7 +286,7 @@ class RayGroup:
 
     def _ask(self, host: Host, new_actor: Callable[[], Any]) -> None:
         self._actors.append(new_actor())
-        self._starting[self._actors[-1].get_offer.remote()] = host, new_actor
+        self._starting[_ask_for_offer(self._actors[-1])] = host, new_actor
         self._tries[host] += 1
 
     def _start(self) -> Waiting | Granted | Ended:

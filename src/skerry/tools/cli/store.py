@@ -74,8 +74,10 @@ def _open(where: str | None) -> Store:
     if where and "/" in where:
         raise FileNotFoundError(f"there is no store at {where}")
     try:
-        Finder(where or "auto").status(patience=3.0)
+        (finder := Finder(where or "auto")).status(patience=3.0)
     except (MeshError, OSError, ValueError) as error:
+        if isinstance(error, MeshError) and finder.may_have_nodes():
+            return ClusterStore(finder.address)  # It waits for a head, or says why there is none.
         what = f"there is no store at {where}: it is no folder, and no cluster answers there"
         ask = "say which store: a folder, a URL or a cluster's ADDRESS"
         raise FileNotFoundError(f"{what if where else ask}\n({error})") from None

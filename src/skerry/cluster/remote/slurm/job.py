@@ -10,7 +10,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TextIO
@@ -56,6 +56,12 @@ _REASONS = {
 }
 
 
+def _is_enough(cpus: Sequence[int], spares: int, request: Request) -> bool:
+    """Whether nodes of so many cores will do, with the last `spares` of them set aside."""
+    working = cpus[: max(0, len(cpus) - spares)]
+    return sum(working) >= request.slots and len(working) >= request.machines
+
+
 def _fits_this_job(request: Request) -> bool:
     """Whether the driver is in a job already, and one that will do."""
     if "SLURM_JOB_ID" not in os.environ:
@@ -63,8 +69,7 @@ def _fits_this_job(request: Request) -> bool:
     # Slurm writes [4, 4, 2] as "4(x2),2".
     runs = re.findall(r"(\d+)(?:\(x(\d+)\))?", os.environ.get("SLURM_JOB_CPUS_PER_NODE", ""))
     cpus = [int(count) for count, times in runs for _ in range(int(times or 1))]
-    working = cpus[: max(0, len(cpus) - request.spares)]
-    if sum(working) >= request.slots and len(working) >= request.machines:
+    if _is_enough(cpus, request.spares, request):
         return True
     if request.may_submit:  # A notebook may itself be a small job.
         return False
@@ -260,7 +265,11 @@ class SlurmJob:
         if memory:
             each, is_per_cpu = USABLE * memory[0], memory[1]
             offers = [o._replace(memory=int(each * (o.cores if is_per_cpu else 1))) for o in offers]
-        return Granted(tuple(offers), request.spares - len(missing), has_driver=not self._is_ours)
+        spares, cores = request.spares - len(missing), [offer.cores for offer in offers]
+        # The driver's own job may have lost nodes since it began, and spares take their places.
+        while spares and not self._is_ours and not _is_enough(cores, spares, request):
+            spares -= 1
+        return Granted(tuple(offers), spares, has_driver=not self._is_ours)
 
     def _note_time_left(self, status: JobStatus | None) -> None:
         """Past the limit Slurm says only that none is left, and the overtime must still count."""
