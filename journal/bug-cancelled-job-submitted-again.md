@@ -21,6 +21,10 @@ Those are told at once. Any other job that is completing is reported as "was can
 A mesh that recovers by itself waits for the answer before it submits another job, and raises if that is `CANCELLED`.
 It now also raises for a cancellation that it learns of only after the failure, as during a recovery.
 
+Two more ways to miss a cancellation were found while testing this. A job that is cancelled in its prolog keeps "Prolog" as its reason,
+and was waited for until Slurm forgot it. And if `srun` was just starting, it lingered, so the nodes were taken for silent and the job was replaced.
+Both now go by the job's state.
+
 It would be quicker to take every such job for cancelled, but one whose script has ended looks the same,
 and that should be replaced.
 
@@ -33,4 +37,5 @@ of a job that is cancelled before its workers have started. After two minutes th
 
 `tests/cluster/cases_clusters.py`: `cancelled_job_is_not_replaced_during_its_epilog`,
 `job_that_is_cancelled_as_it_starts_is_not_replaced_during_its_epilog` and `error_says_how_the_job_ended_without_waiting_for_its_epilog`.
+`job_that_is_cancelled_in_its_prolog_is_not_waited_for` and `job_that_is_cancelled_as_srun_starts_is_not_replaced` show the other two.
 `job_that_ended_uncancelled_is_replaced_after_its_epilog` guards against the quicker fix.

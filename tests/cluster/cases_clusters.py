@@ -707,6 +707,31 @@ def job_that_is_cancelled_as_it_starts_is_not_replaced_during_its_epilog():
     assert "Slurm job 1 was cancelled" in said and every_job() == ["1"], said
 
 
+def cancel_during_a_prolog(settings, has_begun):
+    import skerry as sk
+
+    Path("prolog").write_text("#!/bin/sh\n/bin/sleep 8\n")
+    Path("prolog").chmod(0o755)
+    slurm(2, f"Prolog={Path('prolog').absolute()}\n{settings}")
+    threading.Thread(target=lambda: until(has_begun, 60) and sh("scancel 1")).start()
+    said = error_of(lambda: sk.Mesh(2, cluster="slurm", on_failure="recover", queue_timeout=60))
+    assert "Slurm job 1 was cancelled" in said and every_job() == ["1"], said
+
+
+@case("hang", seconds=120)
+@isolated
+def job_that_is_cancelled_in_its_prolog_is_not_waited_for():
+    """Slurm goes on giving "Prolog" as the reason of such a job."""
+    cancel_during_a_prolog("PrologFlags=Alloc\n", lambda: sh("squeue -h -o%r") == "Prolog")
+
+
+@case("promise", seconds=120)
+@isolated
+def job_that_is_cancelled_as_srun_starts_is_not_replaced():
+    """`srun` then lingers for half a minute, so its pilots seem only to be silent."""
+    cancel_during_a_prolog("", lambda: "skerry" in sh("squeue -hs -o%j"))
+
+
 @case("promise", seconds=120)
 @isolated
 def error_says_how_the_job_ended_without_waiting_for_its_epilog():

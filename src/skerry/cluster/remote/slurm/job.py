@@ -225,8 +225,10 @@ class SlurmJob:
         began, pause = time.monotonic(), 0.0
         while not self._released.wait(pause):
             if status := commands.status_of(self._id, patience=None):
-                # A site's own prolog may check the nodes' health for minutes.
-                if status.state not in _QUEUED and status.reason != "Prolog":
+                # A site's own prolog may check the nodes' health for minutes. A job that is ended
+                # meanwhile keeps that reason.
+                is_in_prolog = status.reason == "Prolog" and status.state in _UNENDED
+                if status.state not in _QUEUED and not is_in_prolog:
                     return status
                 self._state = Waiting(_why_it_waits(self._id, status))
             pause = min(max(_ASK_SOONEST, (time.monotonic() - began) / 10), _ASK_LATEST)
@@ -252,6 +254,8 @@ class SlurmJob:
             if step.has_ended or len(step.failed) > request.spares:
                 return self._obituary(step)
             if len(silent := step.silent(request.patience)) > request.spares:
+                if ended := self._ending(commands.status_of(self._id)):  # `srun` may linger.
+                    return ended
                 reason = (
                     f"machine {', '.join(silent[:4])} of Slurm job {self._id} did not start in "
                     f"{request.patience:g} s: paused, cut off or lost"
