@@ -151,7 +151,7 @@ import types
 class PilotActor(Pilot):
     def __init__(self, driver_key, host, all_cores):
         ports = json.loads(os.environ[NODE_VARIABLE])["ports"]
-        super().__init__(driver_key, host, range(*ports))
+        super().__init__(driver_key, host._replace(memory=int(host.memory)), range(*ports))
     def get_offer(self):
         return self.offer
 _Actor = ray.remote(PilotActor)
