@@ -16,14 +16,17 @@ Until its epilog is over, Slurm shows a job that has ended as `COMPLETING`, and 
 
 ## Fix
 
-A time limit, a lost node, a failed script and a lack of memory show in the job's reason, and pre-emption in its `PreemptTime`.
-Those are told at once. Any other job that is completing is reported as "was cancelled or has failed", and its holder goes on asking.
+A time limit, a lost node, a failed script and a lack of memory show in the job's reason, pre-emption in its `PreemptTime`,
+and a launch that failed in its count of restarts. Those are acted on at once. Any other job that is completing is reported as "was cancelled or has failed", and its holder goes on asking.
 A mesh that recovers by itself waits for the answer before it submits another job, and raises if that is `CANCELLED`.
 It now also raises for a cancellation that it learns of only after the failure, as during a recovery.
 
 Two more ways to miss a cancellation were found while testing this. A job that is cancelled in its prolog keeps "Prolog" as its reason,
 and was waited for until Slurm forgot it. And if `srun` was just starting, it lingered, so the nodes were taken for silent and the job was replaced.
 Both now go by the job's state.
+
+The first version of this fix overlooked the launch that fails on a paused node. Such a job stays `COMPLETING` for as long as the node is silent,
+so the mesh raised where it used to try again. `a_node_is_paused_before_the_job_starts`, in `tests/cluster/test_slurm.py`, caught that.
 
 It would be quicker to take every such job for cancelled, but one whose script has ended looks the same,
 and that should be replaced.

@@ -93,6 +93,12 @@ def was_preempted(job: str) -> bool:
     return bool(re.search(r"\sPreemptTime=\d", _description(job, _ANSWER)))
 
 
+def restarts_of(job: str, patience: float | None = _ANSWER) -> int:
+    """How often it has been requeued, or 0 if the controller is away."""
+    count = re.search(r"\sRestarts=(\d+)", _description(job, patience))
+    return int(count[1]) if count else 0
+
+
 def memory_of(job: str) -> tuple[int, bool] | None:
     """The job's bytes, and whether they are for each CPU or each node. None if it has no limit."""
     description = _description(job, patience=None)

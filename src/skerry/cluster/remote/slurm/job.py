@@ -92,6 +92,7 @@ class SlurmJob:
         self._id = "" if self._is_ours else os.environ["SLURM_JOB_ID"]
         self._state: Waiting | Granted | Ended = Waiting("Slurm has not answered yet")
         self._completing: Waiting | None = None  # the job has ended, and Slurm has not said how
+        self._restarts = 0  # how often it had been requeued when it was seen to start
         self._unanswered = ""  # the mark of a submission that may have been accepted late
         self._step: Step | None = None
         self._salloc: subprocess.Popen[str] | None = None
@@ -150,6 +151,7 @@ class SlurmJob:
             return self._ending(status) or Ended(f"Slurm job {self._id} ended before it started")
         self._note_time_left(status)
         self._state = Waiting(f"Slurm job {self._id} is starting", placed=True)
+        self._restarts = commands.restarts_of(self._id, patience=None)
         names = commands.ask("scontrol", "show", "hostnames", status.nodes, patience=None).split()
         words = ["own" if self._is_ours else "step", self._request.key.hex()]
         words += [self._options.get(key) or "" for key in ("interface", "ports")]
@@ -289,6 +291,9 @@ class SlurmJob:
                 status = status._replace(state=_ENDING_BY_REASON[status.reason])
             elif commands.was_preempted(self._id):
                 status = status._replace(state="PREEMPTED")
+            elif commands.restarts_of(self._id) > self._restarts:
+                # Slurm requeues a job that it could not launch, even with `--no-requeue`.
+                status = status._replace(state="REQUEUED")
             else:
                 time.sleep(0.2)
                 status = commands.status_of(self._id) or status
