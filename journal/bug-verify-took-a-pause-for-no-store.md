@@ -23,3 +23,4 @@ A host that has no cluster is refused after 15 s, and not after 3.
 ## Tests
 
 `tests/cluster/cases_heads.py`: `verify_waits_for_a_head_that_pauses`.
+`tests/cluster/test_ray.py`: `test_the_tools_of_the_store_wait_for_a_head_that_pauses`.

@@ -10,7 +10,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TextIO
@@ -27,6 +27,7 @@ from skerry.net.watchdog import Watchdog, attempts
 
 _ASK_SOONEST, _ASK_LATEST = 0.1, 30.0  # seconds between questions about the job
 _COMPLETING = 2.0  # seconds to wait for a job that is ending to say how
+_EPILOG = 120.0  # seconds to wait for that, if the job may have been cancelled
 _LATE_ANSWER = 300.0  # seconds to look for a job whose submission timed out
 _NOBODY = 65534  # who seems to own root's links, in a container and on some file servers
 _QUEUED = ("PENDING", "CONFIGURING")
@@ -41,10 +42,24 @@ _ENDINGS = {
     "NODE_FAIL": "lost a node",
     "OUT_OF_MEMORY": "ran out of memory",
 }
+# While a job is completing, Slurm hides how it ended, but these reasons give that away.
+_ENDING_BY_REASON = {
+    "TimeLimit": "TIMEOUT",
+    "NodeDown": "NODE_FAIL",
+    "OutOfMemory": "OUT_OF_MEMORY",
+    "JobLaunchFailure": "FAILED",
+    "NonZeroExitCode": "FAILED",
+}
 _REASONS = {
     "Resources": "the nodes that it needs are busy",
     "Priority": "jobs of higher priority are ahead of it",
 }
+
+
+def _is_enough(cpus: Sequence[int], spares: int, request: Request) -> bool:
+    """Whether nodes of so many cores will do, with the last `spares` of them set aside."""
+    working = cpus[: max(0, len(cpus) - spares)]
+    return sum(working) >= request.slots and len(working) >= request.machines
 
 
 def _fits_this_job(request: Request) -> bool:
@@ -54,8 +69,7 @@ def _fits_this_job(request: Request) -> bool:
     # Slurm writes [4, 4, 2] as "4(x2),2".
     runs = re.findall(r"(\d+)(?:\(x(\d+)\))?", os.environ.get("SLURM_JOB_CPUS_PER_NODE", ""))
     cpus = [int(count) for count, times in runs for _ in range(int(times or 1))]
-    working = cpus[: max(0, len(cpus) - request.spares)]
-    if sum(working) >= request.slots and len(working) >= request.machines:
+    if _is_enough(cpus, request.spares, request):
         return True
     if request.may_submit:  # A notebook may itself be a small job.
         return False
@@ -77,6 +91,8 @@ class SlurmJob:
         self._is_ours = not _fits_this_job(request)
         self._id = "" if self._is_ours else os.environ["SLURM_JOB_ID"]
         self._state: Waiting | Granted | Ended = Waiting("Slurm has not answered yet")
+        self._completing: Waiting | None = None  # the job has ended, and Slurm has not said how
+        self._restarts = 0  # how often it had been requeued when it was seen to start
         self._unanswered = ""  # the mark of a submission that may have been accepted late
         self._step: Step | None = None
         self._salloc: subprocess.Popen[str] | None = None
@@ -85,10 +101,11 @@ class SlurmJob:
         self._thread = in_background(self._live)
 
     def poll(self) -> Waiting | Granted | Ended:
-        return self._state
+        state = self._state
+        return state if isinstance(state, Ended) else self._completing or state
 
     def confirm(self, renewal: Renew) -> None:
-        if not (self._step and isinstance(self._state, Granted)):
+        if not (self._step and isinstance(self.poll(), Granted)):
             return
         if renewal.unreachable and self._step.answering(renewal.unreachable):
             offer = self._step.offers[renewal.unreachable[0]]
@@ -115,6 +132,8 @@ class SlurmJob:
     def _live(self) -> None:
         try:
             ended = self._follow()
+            if self._completing:
+                ended = self._final_ending(self._completing) or ended
         except Exception as error:  # A driver that was not told would wait for ever.
             ended = Ended(str(error), lasting=True)
         if not isinstance(self._state, Ended):
@@ -132,6 +151,7 @@ class SlurmJob:
             return self._ending(status) or Ended(f"Slurm job {self._id} ended before it started")
         self._note_time_left(status)
         self._state = Waiting(f"Slurm job {self._id} is starting", placed=True)
+        self._restarts = commands.restarts_of(self._id, patience=None)
         names = commands.ask("scontrol", "show", "hostnames", status.nodes, patience=None).split()
         words = ["own" if self._is_ours else "step", self._request.key.hex()]
         words += [self._options.get(key) or "" for key in ("interface", "ports")]
@@ -141,7 +161,7 @@ class SlurmJob:
         if self._may_get_other_processors(nodes):  # The next job must give the same bits.
             grant = grant._replace(instruction_sets=("x86-64-v3", "x86-64-v2"))
         self._state, unasked = grant, Watchdog(_ASK_LATEST)
-        while not (step.has_ended or self._released.wait(_ASK_SOONEST)):
+        while not (step.has_ended or self._completing or self._released.wait(_ASK_SOONEST)):
             if unasked.expired():  # Its limit may have been changed.
                 unasked.feed()
                 status = commands.status_of(self._id)
@@ -150,7 +170,7 @@ class SlurmJob:
                 if not is_paused and (ended := self._ending(status)):
                     return ended
                 self._note_time_left(status)
-        return self._obituary(step) if step.has_ended else Ended("the mesh was closed")
+        return Ended("the mesh was closed") if self._released.is_set() else self._obituary(step)
 
     def _may_get_other_processors(self, nodes: dict[str, commands.Node]) -> bool:
         """`nodes` are the partition's, if they are known. No answer is not taken for "no"."""
@@ -207,8 +227,10 @@ class SlurmJob:
         began, pause = time.monotonic(), 0.0
         while not self._released.wait(pause):
             if status := commands.status_of(self._id, patience=None):
-                # A site's own prolog may check the nodes' health for minutes.
-                if status.state not in _QUEUED and status.reason != "Prolog":
+                # A site's own prolog may check the nodes' health for minutes. A job that is ended
+                # meanwhile keeps that reason.
+                is_in_prolog = status.reason == "Prolog" and status.state in _UNENDED
+                if status.state not in _QUEUED and not is_in_prolog:
                     return status
                 self._state = Waiting(_why_it_waits(self._id, status))
             pause = min(max(_ASK_SOONEST, (time.monotonic() - began) / 10), _ASK_LATEST)
@@ -234,6 +256,8 @@ class SlurmJob:
             if step.has_ended or len(step.failed) > request.spares:
                 return self._obituary(step)
             if len(silent := step.silent(request.patience)) > request.spares:
+                if ended := self._ending(commands.status_of(self._id)):  # `srun` may linger.
+                    return ended
                 reason = (
                     f"machine {', '.join(silent[:4])} of Slurm job {self._id} did not start in "
                     f"{request.patience:g} s: paused, cut off or lost"
@@ -247,7 +271,11 @@ class SlurmJob:
         if memory:
             each, is_per_cpu = USABLE * memory[0], memory[1]
             offers = [o._replace(memory=int(each * (o.cores if is_per_cpu else 1))) for o in offers]
-        return Granted(tuple(offers), request.spares - len(missing), has_driver=not self._is_ours)
+        spares, cores = request.spares - len(missing), [offer.cores for offer in offers]
+        # The driver's own job may have lost nodes since it began, and spares take their places.
+        while spares and not self._is_ours and not _is_enough(cores, spares, request):
+            spares -= 1
+        return Granted(tuple(offers), spares, has_driver=not self._is_ours)
 
     def _note_time_left(self, status: JobStatus | None) -> None:
         """Past the limit Slurm says only that none is left, and the overtime must still count."""
@@ -256,19 +284,35 @@ class SlurmJob:
             self._ends = ends if status.time_left else min(ends, self._ends)
 
     def _ending(self, status: JobStatus | None) -> Ended | None:
-        """While a job is completing, Slurm does not say how it ended, unless by its time limit."""
+        """How the job ended. If Slurm will not say until its epilog is over, that is noted."""
         deadline = Watchdog(_COMPLETING)
         while status and status.state == "COMPLETING" and not deadline.expired():
-            if status.reason == "TimeLimit":
-                status = status._replace(state="TIMEOUT")
+            if status.reason in _ENDING_BY_REASON:
+                status = status._replace(state=_ENDING_BY_REASON[status.reason])
+            elif commands.was_preempted(self._id):
+                status = status._replace(state="PREEMPTED")
+            elif commands.restarts_of(self._id) > self._restarts:
+                # Slurm requeues a job that it could not launch, even with `--no-requeue`.
+                status = status._replace(state="REQUEUED")
             else:
                 time.sleep(0.2)
-                status = commands.status_of(self._id)
+                status = commands.status_of(self._id) or status
+        if status and status.state == "COMPLETING":
+            reason = f"Slurm job {self._id} was cancelled or has failed, and is still completing"
+            self._completing = Waiting(reason, placed=True)
         if not status or status.state not in _ENDINGS:
             return None
         # Somebody chose to cancel it, so it should not be submitted again unasked.
         lasting, timed_out = status.state == "CANCELLED", status.state == "TIMEOUT"
         return Ended(f"Slurm job {self._id} {_ENDINGS[status.state]}", lasting, timed_out=timed_out)
+
+    def _final_ending(self, completing: Waiting) -> Ended | None:
+        """Wait for the epilog. A job that may have been cancelled is not to be replaced unasked."""
+        deadline = Watchdog(_EPILOG, blocking=_ASK_LATEST)
+        while not (deadline.expired() or self._released.wait(_COMPLETING / 2)):
+            if (status := commands.status_of(self._id)) and status.state != "COMPLETING":
+                return self._ending(status)
+        return Ended(completing.reason, lasting=True)
 
     def _obituary(self, step: Step) -> Ended:
         if ended := self._ending(commands.status_of(self._id)):
