@@ -170,6 +170,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](reading-constants-and-singletons.md)
 - [Testing the fixes to NetCDF and delayed writes](reading-netcdf-fixes.md)
+- [What four testers found at e6a87bc](testers.md)
 
 ### Data was lost
 

@@ -1,0 +1,28 @@
+# What four testers found at e6a87bc
+
+Four people who had written none of the code spent an hour each on the real system. They were given the promises and the known bugs, and nobody's view of what was safe.
+Each find was repeated, and passed with its trigger left out. Each has its own entry, which says who found it. Others then tried to break each fix; see the readings in [the index](README.md#bugs).
+
+| Part | Finds | What was run beside the reading |
+|---|---|---|
+| The core | 8 | About 7,900 operations of xarray's under 653 cancels and kills, 14,900 calls of NumPy's, and 6,869 operations with threads, spill and saves under 274 faults |
+| Files and connectors | 10 | 983 histories of writes and reads beside xarray, 470 streaming jobs, 3,650 expressions, 73 rounds of faults on MPI and 11 on Ray, and 2,640 writes of regions at once |
+| The operator's tools | 15 | About 3,000 checked requests under 131 upgrades, rollbacks, wipes, backups, restores and repairs; and pre-emption, requeues and 12 time limits on real Slurm |
+| [The promises](promise-checks.md) | 2 | 19,400 calls under 1,010 faults |
+
+Nearly all came from reading the code and then trying the likeliest way. The random runs found few. Most are in 212931b too, so earlier readings had missed them.
+
+## Leads that nobody has followed up
+
+None of these has been repeated or traced, so none has a test.
+
+- Differences from NumPy or xarray: the dtypes of some medians, grouped `any` and `all` with NaN, overflow in a grouped `prod`, three calls of Dask's, the shape of `nanpercentile(axis=())` with a 2-D `q`,
+  and `equals` against an array of objects. Of 43 histories that differed, most were xarray's own refusals or encodings of dates, but not all were traced.
+- `to_netcdf(mode="a")` over an `int32` variable of durations wraps in silence, as it does with Dask. An HDF5 virtual dataset whose source has gone reads as the fill value.
+- Writes through `simplecache::` and `filecache::` raise. One dry run gave 106 MB read against a real 90.
+- `np.insert` of many values and `np.unique(axis=)` of long slices take an operation for each element, and look hung. `bfill` and `cumprod` took over a minute on 223 MiB that spilled.
+- `verify` of a `file://` URL with no store exits with 0. It passes over stale removals and stale lists of readers. A server of 212931b does not repair saves of unevenly cut arrays.
+- The checkpoint before a time limit is tried only once. A repeated `--job prologue=` keeps only the last.
+- Twice a driver that had been stopped with SIGSTOP in the background died, for no known reason.
+
+Not tried: the units in `deploy/`, KubeRay, cuts of the network under MPI, and any real NFS, Lustre or S3.
