@@ -15,6 +15,7 @@ Each side left the comparison to the other, and Python then compares identities.
 ## Fix
 
 Dask's arrays are compared as the other operators take them. Any other array that does not answer for itself raises `TypeError`.
+xarray's `equals` takes that for a difference, as it did for an array of numbers that are held as objects. Those are now compared as numbers.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None.
 
 ## Tests
 
-`tests/api/test_comparing_with_others.py`: `test_equality_with_dasks_arrays_goes_by_their_elements` and `test_equality_with_an_array_that_neither_side_knows_raises`.
+`tests/api/test_comparing_with_others.py`: `test_equality_with_dasks_arrays_goes_by_their_elements` and `test_equality_with_an_array_that_neither_side_knows_raises`, and `test_numbers_that_are_held_as_objects_are_compared_as_numbers`.

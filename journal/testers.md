@@ -12,12 +12,18 @@ Each find was repeated, and passed with its trigger left out. Each has its own e
 
 Nearly all came from reading the code and then trying the likeliest way. The random runs found few. Most are in 212931b too, so earlier readings had missed them.
 
+## Leads that were tried
+
+- `equals` against an array of objects was wrong, and [is fixed](bug-equality-with-dask-is-false.md).
+- A grouped `any` of NaN is True for us, as it is in xarray without flox. flox gives False for NumPy's arrays.
+- xarray's median of `float32` is `float32` for us, as NumPy's is. With NumPy's arrays it was `float64` here, probably through numbagg.
+- `nanpercentile(axis=())` with a 2-D `q` puts the dimensions of `q` first for us. NumPy 2.4 parts them, against its own documentation.
+
 ## Leads that nobody has followed up
 
 None of these has been repeated or traced, so none has a test.
 
-- Differences from NumPy or xarray: the dtypes of some medians, grouped `any` and `all` with NaN, overflow in a grouped `prod`, three calls of Dask's, the shape of `nanpercentile(axis=())` with a 2-D `q`,
-  and `equals` against an array of objects. Of 43 histories that differed, most were xarray's own refusals or encodings of dates, but not all were traced.
+- Differences from NumPy or xarray: overflow in a grouped `prod`, which a small trial did not show, and three calls of Dask's. Of 43 histories that differed, most were xarray's own refusals or encodings of dates, but not all were traced.
 - `to_netcdf(mode="a")` over an `int32` variable of durations wraps in silence, as it does with Dask. An HDF5 virtual dataset whose source has gone reads as the fill value.
 - Writes through `simplecache::` and `filecache::` raise. One dry run gave 106 MB read against a real 90.
 - `np.insert` of many values and `np.unique(axis=)` of long slices take an operation for each element, and look hung. `bfill` and `cumprod` took over a minute on 223 MiB that spilled.

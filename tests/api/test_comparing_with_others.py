@@ -58,3 +58,11 @@ def test_a_reduction_along_the_first_axis_does_not_meet_numpys_bug_along_the_las
     data = np.random.default_rng(0).integers(1, 9, (3, 13)) / 4
     folded = ufunc(ufunc(data[0], data[1]), data[2])
     np.testing.assert_allclose(ufunc.reduce(sk.asarray(data), axis=0), folded)
+
+
+def test_numbers_that_are_held_as_objects_are_compared_as_numbers():
+    data = np.array([1, 2.5, np.nan])
+    assert xr.DataArray(sk.asarray(data)).equals(xr.DataArray(data.astype(object)))
+    assert not xr.DataArray(sk.asarray(data)).equals(xr.DataArray((data + 1).astype(object)))
+    with pytest.raises(TypeError):  # No dtype holds both exactly.
+        _ = sk.asarray(data[:2]) == np.array([2**53 + 1, 0.5], object)

@@ -102,6 +102,18 @@ def _cast_first(power_in_place: _Operator) -> _Operator:
     return apply
 
 
+def _as_numbers(x: Any) -> Any:
+    """An array of objects, if one dtype holds them all. xarray's `equals` takes a refusal for a
+    difference."""
+    if type(x) is np.ndarray and x.dtype == object and x.ndim and x.size:
+        items = x.ravel().tolist()
+        if all(isinstance(item, (int, float, np.bool_)) for item in items):
+            numbers = np.array(items)
+            if all(a == b or a != a for a, b in zip(items, numbers.tolist(), strict=True)):
+                return numbers.reshape(x.shape)
+    return x
+
+
 def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
     """Left to Python, `x == None` or `x == {1}` would be a single False."""
     compare, method = _operators(function)[0], "__eq__" if ufunc is np.equal else "__ne__"
@@ -116,7 +128,7 @@ def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
         return answer
 
     def apply(self: Array, other: Any) -> Any:
-        kind = type(other)
+        kind = type(other := _as_numbers(other))
         if isinstance(other, (str, bytes)):
             return compare(self, np.nan)  # nothing equals NaN either
         is_date = isinstance(other, (datetime.date, datetime.timedelta))
