@@ -144,8 +144,20 @@ A ninth reading took up the cases that were left:
 - **A look that is killed** is now ended by a sweeper: a small process that is started once there is something to remove, and told of each change to the record. It runs the same `Files.end`.
 - **Arrow's** `OSFile`, and its writers of Parquet, Feather, ORC, CSV and IPC files, get a private copy, which covers pandas. `write_dataset` is refused an old folder.
 
+A tenth reading [found that those fixes lost real data](reading-handles-and-buffers.md), and mended these:
+
+- **The sweeper removed the next job's results**, which were empty until flushed, and the input that it had just found. It now spares what has changed since the kill, and what came before any pretence.
+  No look removes an empty file, or moves a note, that any process has open for writing. Over NFS the kernel will not say, so only the sweeper's test of the time holds there.
+- **A refusal spoilt the real contents of an open file.** A compressor is now judged only at its top, and a zip file may write its list of members. A PDF is not judged, so `past_reads` is refused while one is open.
+- **A refused statement rolled back real rows**, or left a transaction open that swallowed a later `CREATE TABLE`. An authoriser now ignores the job's rollback of a real transaction, and replaces any that the user had set on it.
+  A connection that another thread opens in the look is made shareable, or it would stay read-only.
+- A note was moved out of a new folder of input whose other files the block had read. Arrow wrote over a file that was named by `~` or `file://`. A real task could not print, if its pool's initialiser had pointed `sys.stdout` at an old file.
+
 Still open, each with what was tried and whether a fix is left to try:
 
+- **A query whose rows are still being read** is aborted by `sk.explain`, if it has another table to open, since setting `query_only` expires it. *A fix is left to try:* an authoriser in its place, which would replace the user's own.
+- **A block's new file of text that only a program reads** is moved away as a note, so a real run that remembers it fails. The filter does not see reads. Nothing was tried.
+- **Another writer that keeps state**, as those of PDF and zip files do, may be left unable to finish a file that was open before the explanation, if one of its writes is refused.
 - **Other C libraries in `sk.explain` and in a block**, and SQLite in a block or through a connection that threads share. A filter cannot be lifted, and would leave the user's process for ever without `sudo` and dependent on a judge.
   A block has no other thread to run in. Running `sk.explain`'s function in one was tried: `signal.signal`, an open SQLite connection and thread-local
   data all failed in it. Tracing the calling thread with `ptrace`, which can be lifted, was tried in a prototype. It stopped the case's `unlink`. But Arrow's `write_dataset` still replaced
@@ -221,5 +233,6 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
+`a_query_that_is_being_read_goes_on_after_an_explanation`, `a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run`,
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

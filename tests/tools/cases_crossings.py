@@ -10,6 +10,7 @@ import functools
 import mmap
 import os
 import shutil
+import sqlite3
 import subprocess
 import sys
 import threading
@@ -461,6 +462,32 @@ def a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look():
         Path(name).write_text("old")
     python("-c", script)
     assert all(map(os.path.exists, "ab")), "the last output has gone"
+
+
+@known_bug
+@case("crash", seconds=60)
+def a_query_that_is_being_read_goes_on_after_an_explanation():
+    """Cause: setting `query_only` expires SQLite's statements. Fix: perhaps an authoriser."""
+    with contextlib.closing(sqlite3.connect("runs.db")) as runs, sk.Mesh(1):
+        runs.executescript("CREATE TABLE years AS VALUES (1), (2), (3)")
+        with contextlib.suppress(sqlite3.OperationalError):
+            for _ in runs.execute("SELECT * FROM years UNION ALL SELECT * FROM years"):
+                sk.explain(lambda: sk.ones(4).sum(), show=False)
+            return
+    raise AssertionError("the query was aborted")
+
+
+@known_bug
+@case("crash", seconds=60)
+def a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run():
+    """Cause: a program's reads are not seen, so it is moved as a note. Fix: none is known."""
+    make = functools.cache(lambda: Path("grid.txt").write_text("grid"))
+    with sk.Mesh(1, dry_run=True):
+        sk.to_zarr(sk.ones(4), "planned.zarr")
+        make()
+        subprocess.run(["cat", "grid.txt"], capture_output=True, check=True)
+    make()
+    assert os.path.exists("grid.txt"), "the real run's program has no grid"
 
 
 @known_bug

@@ -1,9 +1,11 @@
 """What is open as a look begins, what it leaves open, and what it leaves if it is killed."""
 
+import bz2
 import contextlib
 import csv
 import gzip
 import logging
+import lzma
 import mmap
 import multiprocessing
 import os
@@ -12,6 +14,8 @@ import subprocess
 import sys
 import textwrap
 import threading
+import time
+import zipfile
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from mmap import mmap as imported_by_name
 from pathlib import Path
@@ -25,6 +29,8 @@ import pyarrow.orc
 import pyarrow.parquet
 import pytest
 from joblib.externals import loky
+from matplotlib.backends.backend_pdf import PdfPages
+from matplotlib.figure import Figure
 
 import skerry as sk
 
@@ -101,6 +107,40 @@ def test_a_compressor_keeps_no_zeros_for_later(mesh):
     assert gzip.decompress(Path("totals.gz").read_bytes()) == b"real"
 
 
+@pytest.mark.parametrize("method", ["flush", "close"])
+@pytest.mark.parametrize("compressor", [gzip, bz2, lzma])
+def test_nor_does_it_lose_the_true_lines_that_it_holds(mesh, compressor, method):
+    def job():
+        table.write(" true")
+        print(total(), file=table)
+        getattr(table, method)()
+
+    with compressor.open("totals", "wt") as table:
+        table.write("real")
+        explained(job)
+    assert compressor.decompress(Path("totals").read_bytes()) == b"real true"
+
+
+def test_an_archive_that_the_job_closes_keeps_its_members(mesh):
+    def job():
+        with archive:
+            archive.writestr("zero", str(total()))
+
+    (archive := zipfile.ZipFile("totals.zip", "w")).writestr("real", "4")
+    assert "would really change" in str(explained(job))
+    with zipfile.ZipFile("totals.zip") as again:
+        assert again.namelist() == ["real"]
+
+
+@pytest.mark.parametrize(("pretence", "count"), [(total, 1), (planned, 2)])
+def test_an_open_pdf_keeps_its_pages_and_gets_no_zeros(mesh, pretence, count):
+    with PdfPages("report.pdf") as pages:
+        pages.savefig(Figure())
+        explained(lambda: (pretence(), pages.savefig(Figure())))
+        assert pages.get_pagecount() == count
+    assert Path("report.pdf").read_bytes().endswith(b"%%EOF\n")
+
+
 def test_but_a_log_and_a_real_thread_go_on_writing_to_it(mesh):
     has_zeros = threading.Event()
     with open(OLD, "a") as file, ThreadPoolExecutor(1) as pool:
@@ -150,6 +190,52 @@ def test_a_database_is_read_but_gets_no_zeros(mesh, is_open):
         connection.close()
 
 
+@pytest.fixture
+def database():
+    with contextlib.closing(sqlite3.connect("old.db")) as connection:
+        connection.execute("CREATE TABLE totals (total)")
+        yield connection
+
+
+def test_rows_that_are_yet_to_be_committed_are_not_rolled_back(mesh, database):
+    def job():
+        zero = total()
+        with database:
+            database.execute("INSERT INTO totals VALUES (?)", [zero])
+
+    database.execute("INSERT INTO totals VALUES (4)")
+    assert not explained(total).stopped
+    with pytest.raises(sqlite3.OperationalError):
+        explained(job)
+    assert list(database.execute("SELECT * FROM totals")) == [(4,)]
+    database.rollback()
+    assert not list(database.execute("SELECT * FROM totals"))
+
+
+def test_a_refused_row_leaves_no_transaction_to_swallow_a_real_table(mesh, database):
+    with pytest.raises(sqlite3.OperationalError):
+        explained(lambda: database.execute("INSERT INTO totals VALUES (?)", [total()]))
+    database.execute("CREATE TABLE real AS SELECT 4")
+    database.close()
+    with contextlib.closing(sqlite3.connect("old.db")) as again:
+        assert list(again.execute("SELECT * FROM real")) == [(4,)]
+
+
+def test_a_connection_that_a_pools_thread_has_kept_serves_the_real_run(mesh, database):
+    def add(value):
+        if not kept:
+            kept.append(sqlite3.connect("old.db", isolation_level=None))
+        kept[0].execute("INSERT INTO totals VALUES (?)", [value])
+
+    kept = []
+    with ThreadPoolExecutor(1) as pool:
+        with pytest.raises(sqlite3.OperationalError):
+            explained(lambda: pool.submit(add, total()).result())
+        pool.submit(add, total()).result()
+        pool.submit(kept[0].close).result()
+    assert list(database.execute("SELECT * FROM totals")) == [(4,)]
+
+
 def test_but_a_job_may_go_on_filling_a_database_of_its_own(mesh):
     def job():
         for year in range(2):
@@ -193,6 +279,13 @@ def test_arrows_writers_spare_an_old_file_but_make_a_new_one(mesh, look, writer)
     sizes = []
     look(job)
     assert OLD.read_bytes() == b"old" and sizes[0]
+
+
+@pytest.mark.parametrize("name", ["~/old.txt", "file://{}/old.txt"])
+def test_by_whichever_name_arrow_is_given_it(monkeypatch, name):
+    monkeypatch.setenv("HOME", os.getcwd())
+    in_a_block(lambda: ARROWS_WRITERS["table"](name.format(os.getcwd())))
+    assert OLD.read_bytes() == b"old"
 
 
 def test_nor_does_arrow_add_to_an_old_dataset():
@@ -298,6 +391,41 @@ def test_a_blocks_new_note_is_set_aside_and_not_lost(tmp_path, caplog, job):
     assert f"was moved to {aside}" in caplog.text
 
 
+def test_but_not_from_an_input_that_it_would_leave_incomplete():
+    def job():
+        planned()
+        os.mkdir("input")
+        Path("input/1998.bin").write_bytes(b"1998")
+        Path("input/1999.csv").write_text("1999")
+        Path("input/1998.bin").read_bytes()
+
+    in_a_block(job)
+    assert sorted(os.listdir("input")) == ["1998.bin", "1999.csv"]
+
+
+def test_nor_from_under_a_real_job_that_has_opened_it():
+    script = "read; exec 3>>progress.txt; echo; read; echo real >&3"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(["bash", "-c", script], **pipes) as real, sk.Mesh(2, dry_run=True):
+        opened_first()
+        real.stdin.write(b"\n")
+        real.stdout.readline()
+    assert Path("progress.txt").read_text().endswith("real\n")
+
+
+def test_nor_does_an_explanation_remove_results_that_a_real_job_has_just_opened(mesh):
+    def job():
+        Path("results.csv").write_text(str(total()))
+        real.stdin.write(b"\n")
+        real.stdout.readline()
+
+    script = "read; exec 3>results.csv; echo; read; echo real >&3"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(["bash", "-c", script], **pipes) as real:
+        explained(job)
+    assert Path("results.csv").read_text() == "real\n"
+
+
 def test_but_its_input_its_report_and_a_real_meshs_result_stay():
     with sk.Mesh(2, dry_run=True):
         planned()
@@ -384,6 +512,19 @@ def test_it_is_real_in_a_worker_that_starts_after_the_look(method):
     assert not OLD.exists()
 
 
+def print_to_the_old_file():
+    sys.stdout = open(OLD, "w", buffering=1)  # noqa: SIM115
+
+
+def test_what_a_real_task_prints_goes_on_in_the_real_file():
+    with contextlib.ExitStack() as stack:
+        with sk.Mesh(2, dry_run=True):
+            pool = stack.enter_context(multiprocessing.Pool(1, print_to_the_old_file))
+            pool.apply(print, [" planned"])
+        pool.apply(print, [" real"])
+    assert OLD.read_text().startswith("old") and OLD.read_text().endswith(" real\n")
+
+
 @pytest.mark.parametrize("method", ["fork", "spawn"])
 def test_a_refusal_in_it_fails_each_task_and_hangs_none(method):
     with contextlib.ExitStack() as stack:
@@ -427,6 +568,35 @@ def test_a_look_that_is_killed_leaves_only_what_another_has_written(tmp_path, lo
         job.wait()
         job.communicate(timeout=60)  # The sweeper has its standard error.
     assert sorted(os.listdir()) == ["old.txt", "shared.txt"]
+
+
+@pytest.mark.parametrize("mode", ["w", "a", "touch"])
+def test_nor_does_its_sweeper_take_an_empty_file_of_the_next_job(tmp_path, mode):
+    """The sweeper waits for its library to load, and by then a real job may have begun."""
+    (script := tmp_path / "job.py").write_text(textwrap.dedent(KILLED_JOB) + LOOKS["block"][1])
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([sys.executable, script], **pipes) as job, contextlib.ExitStack() as real:
+        assert job.stdout.readline() == b"ready\n"
+        if mode == "touch":  # Its time is that of a job which begins just after the kill.
+            os.utime("1998.done", (time.time() + 60,) * 2)
+        else:
+            real.enter_context(open("1998.done", mode))
+        job.kill()
+        job.wait()
+        job.communicate(timeout=60)
+    assert sorted(os.listdir()) == ["1998.done", "old.txt"]
+
+
+def test_nor_the_input_and_the_folders_that_the_next_job_may_have_found(tmp_path):
+    start = 'os.mkdir("out"); os.mkdir("in"); pathlib.Path("in/1998").write_text("4"); '
+    (script := tmp_path / "job.py").write_text(f"{textwrap.dedent(KILLED_JOB)}{start}job()")
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([sys.executable, *LOOKS["command"][0], script], **pipes) as job:
+        assert job.stdout.readline() == b"ready\n"
+        job.kill()
+        job.wait()
+        job.communicate(timeout=60)
+    assert sorted(map(str, Path().rglob("*"))) == ["in", "in/1998", "old.txt", "out"]
 
 
 def test_but_one_that_has_ended_removes_nothing_when_its_process_is_killed():

@@ -22,7 +22,9 @@ import shutil
 import stat
 import sys
 import tempfile
+import threading
 import traceback
+import urllib.parse
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
@@ -55,6 +57,7 @@ _DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
 _SETTINGS = "/__pycache__/", "/.config/", "/.ipython/"
 _ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
 _OF_ARRAYS = ".npy", ".nc", ".nc4", ".cdf", ".h5", ".hdf5"
+_OF_PAGES = ".pdf"  # A page that is refused halfway spoils all the others.
 _CALLERS: dict[str, _Caller] = {"logging": "log", "tempfile": "exempt"}
 # These call the job's own functions, which may be the standard library's.
 _RUN_JOBS = "skerry.driver.looks", "skerry.tools.", "skerry.api.adapters."
@@ -95,6 +98,7 @@ class Files:
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
         self.databases: set[int] = set()  # by `id`, the SQLite connections that it made read-only
+        self._uncommitted: dict[int, bool] = {}  # see `keep_transaction`
         self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
         self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
@@ -116,7 +120,7 @@ class Files:
         self._lent: set[int] = set()  # those of private copies that stay open for later looks
         self.sweeper: Sweeper | None = None
         self._warned: set[str] = set()
-        self._pid = os.getpid()
+        self._pid, self._thread = os.getpid(), threading.get_ident()
 
     def _groups(self) -> tuple[set[str], ...]:
         """With `made`, these say what becomes of a file as the look ends."""
@@ -132,12 +136,17 @@ class Files:
                 paths = tuple(self.made) if self.sweeper.start() else paths
         for path in paths if self.sweeper.is_running else ():
             groups = [path in group for group in self._groups()]
-            self.sweeper.tell((self.explains, path, self.made.get(path), groups))
+            is_true = path in self._true
+            self.sweeper.tell((self.explains, path, self.made.get(path), groups, is_true))
 
-    def replay(self, change: tuple[bool, str, object, list[bool]]) -> None:
-        """In the sweeper."""
-        self.explains, path, stamp, groups = change
-        self.made[path] = stamp
+    def replay(self, change: tuple[bool, str, object, list[bool], bool]) -> None:
+        """In the sweeper. What came before any pretence is kept as input, folders too, since the
+        next job may have found it already."""
+        self.explains, path, stamp, groups, is_true = change
+        self.made[path], self.has_input = stamp, True
+        if _is_folder(path):
+            is_true = not (any(groups) or _is_in_zarr(f"{path}/key"))
+        (self._true.add if is_true else self._true.discard)(path)
         for group, is_member in zip(self._groups(), groups, strict=True):
             (group.add if is_member and stamp is not None else group.discard)(path)
 
@@ -251,6 +260,7 @@ class Files:
         """This comes before any pretence, since `file.write(total())` looks its method up first."""
         paths = {k: x for k, x in self._open_already().items() if k not in self._searched}
         self._searched.update(paths)
+        paths = {k: x for k, x in paths.items() if not x.endswith(_OF_PAGES)}
         files = look_handles.file_objects(paths) if paths else {}
         texts = [x for x in files if isinstance(x, io.TextIOWrapper) and not x.readable()]
         tables = [*texts, *(x.buffer for x in texts if type(x.buffer) is io.BufferedWriter)]
@@ -260,11 +270,13 @@ class Files:
         databases = {x for k, x in paths.items() if look_handles.begins_with(k, b"SQLite")}
         for connection, path in look_handles.databases().items() if databases else ():
             if path in databases:
-                self._guard_database(connection)
+                self._guard_database(connection, connection.in_transaction)
 
-    def _guard_database(self, connection: Any) -> None:
+    def _guard_database(self, connection: Any, has_real_rows: bool = False) -> None:
         if look_handles.forbid_changes(connection):
             self.databases.add(id(connection))
+            if has_real_rows:
+                look_handles.keep_transaction(connection, self._uncommitted)
 
     def _open_already(self) -> dict[int, str]:
         """What is printed goes on reaching its file, as a log's lines do."""
@@ -284,7 +296,7 @@ class Files:
 
         def may_call(is_left_out: bool) -> bool:
             is_jobs = not _is_ours.get() and self._is_callers() and _caller() in ("job", "memmap")
-            if not (is_jobs and self.has_pretended):
+            if not (is_jobs and self.has_pretended) or look_handles.is_ending_an_archive():
                 return True
             if not is_left_out:
                 raise refusal(path)
@@ -321,7 +333,7 @@ class Files:
             path
             for descriptor, path in paths.items()
             if path in mapped
-            or path.endswith(_OF_ARRAYS)
+            or path.endswith((*_OF_ARRAYS, _OF_PAGES))
             or look_handles.begins_with(descriptor, b"\x89HDF", b"CDF")
         }
 
@@ -355,7 +367,7 @@ class Files:
         with _unguarded():
             self._guards.close()
             if self.databases:
-                look_handles.allow_changes(self.databases)
+                look_handles.allow_changes(self.databases, self._uncommitted)
             self._close_handles(going)
             if self._folder and "h5py" in sys.modules:
                 _close_hdf5_parts(self._folder)
@@ -409,6 +421,7 @@ class Files:
     def _set_notes_aside(self) -> None:
         """They are moved and not removed, since one may be a report that the user wants."""
         notes = [x for x in self._notes - _being_written() if self._is_as_left(x)]
+        notes = [x for x in notes if not look_handles.has_any_writer(x)]  # such as a real job
         for path in sorted(filter(os.path.isfile, notes)):
             with contextlib.suppress(OSError):
                 aside = shutil.move(path, tempfile.mkdtemp(prefix="skerry-dry-run-"))
@@ -435,7 +448,9 @@ class Files:
         for path in reversed(list(_downwards(root))):
             with contextlib.suppress(OSError):
                 is_input = keeps_input and path in self._true and not _is_in_zarr(path)
-                if not is_input and self._is_as_left(path):
+                # A real job's results are empty until it has flushed them.
+                is_taken = _stamp(path) == _EMPTY and look_handles.has_any_writer(path)
+                if not (is_input or is_taken) and self._is_as_left(path):
                     os.rmdir(path) if _is_folder(path) else os.remove(path)
         if not os.path.lexists(root):
             _log.info("skerry: %s was removed, since a look had made it", root)
@@ -444,7 +459,8 @@ class Files:
         """The job may remember where it has put a download, and need it in the real run."""
         if path in self._true and not _is_in_zarr(path):
             self.has_input = True
-        if path in self._notes:  # It is input, as is all that came with it to a new folder.
+        if path in self._notes or (self._notes and path in self._late):
+            # It is input, as is all that came with it to a new folder.
             self._notes.discard(path)
             is_new = (folder := os.path.dirname(path)) in self.made
             beside = [x for x in list(self._notes) if is_new and x.startswith(f"{folder}/")]
@@ -684,6 +700,11 @@ class Files:
         if _vouchers:
             with _unguarded(), contextlib.suppress(PlanError):  # A large one can only be read.
                 _vouch(database := self._copy_for(path, database, "a"))
+        elif threading.get_ident() != self._thread:  # which must make it writable again
+            if len(args) > 3:
+                args = *args[:3], False, *args[4:]
+            else:
+                kwargs["check_same_thread"] = False
         connection = original(database, *args, **kwargs)
         if not _vouchers:
             self._guard_database(connection)
@@ -723,6 +744,8 @@ class Files:
             return original(data)
 
         for handle, path in list(self._handles.items()):
+            if handle is sys.stdout or handle is sys.stderr:  # These go on in the real file.
+                continue
             if path in self._copies and type(handle) is io.TextIOWrapper and not handle.closed:
                 handle.reconfigure(write_through=True)
                 buffer: Any = handle.buffer
@@ -1006,20 +1029,29 @@ def write_by_arrow(
     target, system = args[1] if len(args) > 1 else kwargs.get(name), kwargs.get("filesystem")
     is_local = system is None or type(system).__name__ == "LocalFileSystem"
     files = here() if is_local and not _is_ours.get() else None
-    if not (files and (path := _resolved(target, follow=True))):
+    if not (files and (path := _resolved(local := _as_arrow_reads(target), follow=True))):
         return original(*args, **kwargs)
     if os.path.isdir(path) and os.listdir(path) and files.is_spared(path):
         raise refusal(path)
 
     def write(file: Any, mode: str) -> Any:
+        file = target if file is local else file
         if len(args) > 1:
             original(args[0], file, *args[2:], **kwargs)
         else:
             original(*args, **kwargs | {name: file})
         return args[0] if original.__name__ == "__init__" else None
 
-    files.open_in_c(write, target, "w")
+    files.open_in_c(write, local, "w")
     return None
+
+
+def _as_arrow_reads(target: Any) -> Any:
+    if not (isinstance(target, str | os.PathLike) and isinstance(name := os.fspath(target), str)):
+        return target
+    if name.startswith("file:/"):
+        return urllib.parse.unquote(urllib.parse.urlsplit(name).path)
+    return os.path.expanduser(name) if name.startswith("~") else target
 
 
 def map_file(here: "_Here", original: Function, kind: type, /, *args: Any, **kwargs: Any) -> Any:

@@ -15,8 +15,13 @@ import os
 import stat
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterator
 from typing import Any, Self
+
+from skerry.linux import has_writers
+
+_COMPRESSORS = {"gzip": "fileobj", "bz2": "_fp", "lzma": "_fp"}  # and what each calls its file
 
 
 def being_written() -> dict[int, str]:
@@ -30,6 +35,15 @@ def written_through(descriptor: int) -> str | None:
         if os.lstat(link := f"/proc/self/fd/{descriptor}").st_mode & stat.S_IWUSR:
             return os.readlink(link)
     return None
+
+
+def has_any_writer(path: str) -> bool:
+    """In any process, as far as the kernel will say."""
+    with contextlib.suppress(OSError):
+        if stat.S_ISREG(os.lstat(path).st_mode):
+            with io.FileIO(path) as file:
+                return bool(has_writers(file.fileno()))
+    return False
 
 
 def mapped_for_writing() -> set[str]:
@@ -62,7 +76,8 @@ def _instances_of(kind: type) -> list[Any]:
 
 
 def file_objects(paths: dict[int, str]) -> dict[Any, int]:
-    """Python's files on these descriptors, but for the raw ones that lie beneath a buffer."""
+    """Python's files on these descriptors, but for those beneath a buffer or a compressor.
+    What reaches those has been judged already, and would be lost if it were refused there."""
     descriptors = {}
     for file in _instances_of(io.IOBase.__base__):  # type: ignore[arg-type]
         with contextlib.suppress(Exception):
@@ -72,7 +87,15 @@ def file_objects(paths: dict[int, str]) -> dict[Any, int]:
     for file in list(descriptors):
         if type(file) in (io.BufferedWriter, io.BufferedRandom):
             descriptors.pop(file.raw, None)
+        elif name := _COMPRESSORS.get(type(file).__module__):
+            descriptors.pop(getattr(file, name, None), None)
     return descriptors
+
+
+def is_ending_an_archive() -> bool:
+    """A zip file's list of members comes last, and without it none of them can be read."""
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_code.co_qualname == "ZipFile._write_end_record" for frame, _ in frames)
 
 
 @contextlib.contextmanager
@@ -143,11 +166,31 @@ def forbid_changes(connection: Any) -> bool:
     return False
 
 
-def allow_changes(identities: set[int]) -> None:
+def keep_transaction(connection: Any, uncommitted: dict[int, bool]) -> None:
+    """A job that is refused rolls back, which would take the real rows that are waiting with it.
+    `uncommitted` says, by the connection's `id`, whether they still are."""
+    sqlite, identity = sys.modules["sqlite3"], id(connection)
+
+    def authorise(action: int, statement: str | None, *_: object) -> Any:
+        if action == sqlite.SQLITE_TRANSACTION and uncommitted[identity]:
+            if statement == "ROLLBACK":
+                return sqlite.SQLITE_IGNORE
+            uncommitted[identity] = statement != "COMMIT"
+        return sqlite.SQLITE_OK
+
+    uncommitted[identity] = True
+    connection.set_authorizer(authorise)
+
+
+def allow_changes(identities: set[int], uncommitted: dict[int, bool]) -> None:
     """They are known by `id`, since a reference would keep open each that the job has dropped."""
     for connection in (x for x in _connections() if id(x) in identities):
         with contextlib.suppress(sys.modules["sqlite3"].Error):  # It has been closed.
             _pragma(connection, "query_only = 0")
+            if id(connection) in uncommitted:
+                connection.set_authorizer(None)
+            if not uncommitted.get(id(connection)):
+                connection.rollback()  # A refused statement leaves an empty transaction open.
 
 
 class CopyMapping(mmap.mmap):

@@ -48,7 +48,7 @@ if not os.fork():
 """
 # It waits for its look's end or its process's, and loads the library only if that came first.
 _SWEEPER = """
-import os, select, sys
+import os, select, sys, time
 library, (process, dismissal, journal) = sys.argv[1], map(int, sys.argv[2:])
 if not os.fork():
     os.setsid()
@@ -56,11 +56,12 @@ if not os.fork():
     poller.register(process, select.POLLIN)
     poller.register(dismissal, select.POLLIN)
     poller.poll()
+    killed_at = time.time()
     if os.fstat(journal).st_size:
         os.environ.pop("SKERRY_LOOKING", None)
         sys.path.insert(0, library)
         from skerry.driver.look_programs import sweep
-        sweep(journal)
+        sweep(journal, killed_at)
 """
 # These hand work or files to another machine, where nothing knows of the look.
 _CLIENTS = {
@@ -221,12 +222,16 @@ class Sweeper:
                 os.close(self._dismissal)
 
 
-def sweep(journal: int) -> None:
+def sweep(journal: int, killed_at: float) -> None:
     files = Files(False)
     with open(journal, "rb") as changes, contextlib.suppress(EOFError, pickle.UnpicklingError):
         changes.seek(0)
         while True:
             files.replay(pickle.load(changes))
+    for path in filter(os.path.isfile, files.made):  # The next job may have begun already.
+        with contextlib.suppress(OSError):
+            if os.path.getmtime(path) > killed_at:
+                files.made[path] = None
     files.end(keeps_all=False)
 
 
