@@ -168,6 +168,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
+- [Reading the looks' open files and sweeper, and the buffers of spill](reading-handles-and-buffers.md)
 
 ### Data was lost
 

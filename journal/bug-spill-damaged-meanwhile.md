@@ -32,7 +32,8 @@ or else the file is checked afterwards against a sum that was. It is kept in fou
 
 The shield replaced five special cases: for scans, gufuncs, exchanges, selections, and changes in place.
 
-At 75d620a, two of 159 bits that [the checks](promise-checks.md) flipped at random moments became wrong values, when tiles were still added up in the file. That campaign has not been run on the buffers.
+At 75d620a, two of 159 bits that [the checks](promise-checks.md) flipped at random moments became wrong values, when tiles were still added up in the file. [A larger campaign](reading-handles-and-buffers.md) on the buffers found one more gap:
+a sort took the sum of a donated operand after its check, and 25 of 778 flips became wrong values. The operand is now checked again after that sum, which reads it once more, and none of 531 did.
 
 A shield needs a descriptor, and spill files keep none once half of the allowed files are open. A new file borrows one until its step ends. A file with no name cannot be opened again,
 so a donated operand moves to a new file at the same addresses, 4 MiB at a time. Each piece gives up its room as it goes, so the move needs no more disk, and an array is whole wherever the move stops.

@@ -39,6 +39,8 @@ def conserving(sort: Call) -> Call:
             before = sum(map(_bits_in, parts)) * (math.prod(shape) // max(1, stop - start))
         else:
             before = _bits_in(x)
+            if is_donated(x):
+                spill.check_again(x)
         with _unchanged(x) if task.positions else contextlib.nullcontext():
             (out,) = results = sort(task, worker, shards)
         _check(group, out, before)
@@ -67,6 +69,8 @@ def accounting(distinct: Call) -> Call:
 def _unchanged(x: np.ndarray) -> Iterator[None]:
     """For an operand that is only read. If it was donated, nothing else checks it afterwards."""
     before = spill.sum_of_bits(x) if pages_of(x) and is_donated(x) else None
+    if before is not None:
+        spill.check_again(x)
     yield
     if before is not None:
         spill.check_sum(x, before)

@@ -394,6 +394,12 @@ class Spill:
         if self.sum_of_bits(out) != written:
             self.error = self.error or self.damaged("its elements are not those that were written")
 
+    def check_again(self, operand: np.ndarray) -> None:
+        """For one whose sum of bits has just been taken, since that would include any damage which
+        has come since its first check. One that was made within this step may not be sealed."""
+        if isinstance(file := pages_of(operand), _File) and file.faults < math.inf:
+            self.error = self.error or self.damage([operand])
+
     def _damage(self, file: _File, runs: np.ndarray) -> StoreError | None:
         for run in runs[self._checksums(file, runs) != file.checksums[runs]]:
             return self.damaged(f"its block {run} fails its checksum")

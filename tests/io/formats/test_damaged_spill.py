@@ -357,3 +357,21 @@ def test_totals_that_are_damaged_as_their_all_reduce_begins_raise(tmp_path):
         x = sk.cumsum(x, axis=0) % 1_000_003
         with pytest.raises(sk.StoreError, match="is damaged"):
             (x * 5 - x.sum(0)).to_numpy()
+
+
+@pytest.mark.parametrize("sort", [sk.sort, sk.argsort, sk.unique])
+def test_damage_to_a_donated_operand_just_before_it_is_added_up_is_noticed(tmp_path, sort):
+    def arm(*_):
+        def damaging(self, views, sound=Spill.damage):
+            error, Spill.damage = sound(self, views), sound
+            os.pwrite(spill.pages_of(views[0]).descriptor, b"\xff", 7)
+            return error
+
+        Spill.damage = damaging
+        return []
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        operands = [sk.cumsum(sk.ones(N)).persist()]
+        mesh._program.tell(Task(arm))
+        with pytest.raises(sk.StoreError, match="damaged"):
+            sort(operands.pop()).to_numpy()
