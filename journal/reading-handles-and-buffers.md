@@ -36,7 +36,7 @@ A sort added up its donated operand after that had been checked, so damage betwe
 Five flips ended the workers, as a sort may. Seed 2 also had 25 errors in operations with no flip. They named the same blocks again and again, and stopped once the script made its input anew after a flip had reached that.
 
 With no damage, 850 of those operations gave NumPy's bits, and 1,077 random chains over twelve dtypes gave the values of a mesh with room. About half had few descriptors.
-In 39 jobs with large chunks, rows or uploads, a worker's peak rose by at most 25 MiB over the code before. Only a user's function of 22 MiB rows passed the limit by more than 64 MiB, by 70 both before and after.
+In 31 jobs with large chunks, rows or uploads, a worker's peak rose by at most 25 MiB over the code before. Only a user's function of 22 MiB rows passed the limit by more than 64 MiB, by 70 both before and after.
 
 ## Leads
 
