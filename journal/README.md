@@ -171,6 +171,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](reading-constants-and-singletons.md)
 - [Testing the fixes to NetCDF and delayed writes](reading-netcdf-fixes.md)
 - [What four testers found at e6a87bc](testers.md)
+- [Reading the looks' open files and sweeper, and the buffers of spill](reading-handles-and-buffers.md)
 
 ### Data was lost
 
