@@ -168,6 +168,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
+- [Trying to break the fixes to the store, to cancelling and to comparisons](reading-store-cancels-comparisons.md)
 
 ### Data was lost
 
@@ -193,6 +194,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
+- [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
@@ -361,6 +363,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A delayed write under a Dask `Client` kept its arrays until the garbage collector ran](bug-client-keeps-a-delayed-write.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
+- [A first folder that was copied to a new drive dropped its further drives without a word](bug-copied-first-folder-dropped-its-drives.md)
 - [A sound disk was given up because 512 workers called it at once](bug-crowd-gives-up-a-disk.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
 - [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)

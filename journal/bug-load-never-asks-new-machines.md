@@ -15,7 +15,7 @@ A load's step holds the disks' addresses, and only a recovery renewed them.
 
 ## Fix
 
-A batch renews them whenever the store has heard of another disk. It hears at each save or load, and at each renewal of pins, which is every 20 s.
+A batch renews them whenever the store has heard of another disk, or of another address for one. The first form of this fix only counted them, and so missed servers that had moved. It hears at each save or load, and at each renewal of pins, which is every 20 s.
 
 ## Cost
 
@@ -23,4 +23,4 @@ None that was measured.
 
 ## Tests
 
-`tests/io/store/test_standalone.py`: `test_an_array_that_was_loaded_before_a_machine_was_added_is_read_from_that_too`.
+`tests/io/store/test_standalone.py`: `test_an_array_that_was_loaded_before_a_machine_was_added_is_read_from_that_too` and `test_an_array_that_was_loaded_before_servers_moved_is_read_where_they_are_now`.

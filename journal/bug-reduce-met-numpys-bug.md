@@ -14,7 +14,7 @@ We move the axis to the end. On some processors NumPy 2.4 reduces these two wron
 
 ## Fix
 
-Along any other axis they are accumulated, and the last element is taken. Along the last we still give what NumPy gives.
+Along any other axis they are accumulated, and the last element is taken. Along the last we still give what NumPy gives. The first form of this fix missed integers that are reduced as floats.
 
 ## Cost
 
@@ -22,4 +22,4 @@ A temporary as large as each block.
 
 ## Tests
 
-`tests/api/test_comparing_with_others.py`: `test_a_reduction_along_the_first_axis_does_not_meet_numpys_bug_along_the_last`, which can fail only on such a processor.
+`tests/api/test_comparing_with_others.py`: `test_a_reduction_along_the_first_axis_does_not_meet_numpys_bug_along_the_last` and `test_integers_that_are_reduced_as_floats_do_not_meet_that_bug_either`, which can fail only on such a processor.

@@ -58,3 +58,10 @@ def test_a_reduction_along_the_first_axis_does_not_meet_numpys_bug_along_the_las
     data = np.random.default_rng(0).integers(1, 9, (3, 13)) / 4
     folded = ufunc(ufunc(data[0], data[1]), data[2])
     np.testing.assert_allclose(ufunc.reduce(sk.asarray(data), axis=0), folded)
+
+
+@pytest.mark.parametrize(("ufunc", "dtype"), [(np.power, float), (np.arctan2, None)])
+def test_integers_that_are_reduced_as_floats_do_not_meet_that_bug_either(ufunc, dtype):
+    data = np.random.default_rng(0).integers(1, 4, (3, 13))
+    folded = ufunc(ufunc(data[0], data[1]), data[2])
+    np.testing.assert_allclose(ufunc.reduce(sk.asarray(data), axis=0, dtype=dtype), folded)

@@ -136,7 +136,7 @@ def _reduce(
     if not axes:
         return x.astype(ufunc.reduce(np.ones(1, x.dtype), dtype=dtype).dtype)
     for d in reversed(axes):
-        is_spared = ufunc in _MISREDUCED and d < x.ndim - 1 and x.dtype.kind == "f" and x.shape[d]
+        is_spared = ufunc in _MISREDUCED and d < x.ndim - 1 and x.shape[d]
         method = functools.partial(_folded, ufunc) if is_spared else ufunc.reduce
         x = _lines(method, "(n)->()", x, d, dtype)
     return expand_dims(x, axes) if keepdims else x

@@ -231,7 +231,7 @@ class Mesh:
         program, launcher, store = self._program, self._launcher, self._store
         launcher.look = program.look_for_caller
         if store:
-            program.count_disks = store.count_known
+            program.known_disks = store.known_disks
         launcher.lease = self._lease if store else math.inf  # or arrays might be lost
         launcher.preload += (saving.__name__,) if store else ()
         if "zarr" in sys.modules or "xarray" in sys.modules:  # so files are likely to be read

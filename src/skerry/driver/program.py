@@ -104,8 +104,8 @@ class Program:
         # and how to get the pending nodes that it has left with no operands.
         self.cancel: Callable[[], None] = lambda: None
         self.settle: Callable[[], None] | None = None
-        self.count_disks: Callable[[], int] = int  # that the store is known to have had
-        self._disks_counted = 0
+        self.known_disks: Callable[[], object] = dict  # where the store has heard that they are
+        self._disks_of_loads: object = {}
         self.fill_gaps: Callable[[list[Node], list[Node]], list[Node]] | None = None
         # For `recovery.time_limit`: the calls that may wait to be sent, and what is told how long
         # each piece of a long program had to wait for the workers.
@@ -502,9 +502,9 @@ class Program:
         self._refuse_strangers()
         self._collect()
         graph = self.graph
-        if (disks := self.count_disks()) != self._disks_counted:  # Repair may move chunks there.
+        if (disks := self.known_disks()) != self._disks_of_loads:  # One is new, or has moved.
             self.renew_loads(self)
-            self._disks_counted = disks
+            self._disks_of_loads = disks
         # What the running operation has made so far may be only a step on its way.
         began = self.settled_before
         optional, later = self._candidates(required, optional, everything, began)

@@ -152,3 +152,29 @@ def test_a_save_keeps_its_place_while_it_waits_for_the_workers(tmp_path, wait):
                 hold.unlink()
             earlier.result()
         assert sk.load("result", device=later).shape == (3,)
+
+
+def test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers(tmp_path):
+    hold, reached = tmp_path / "hold", tmp_path / "reached"
+
+    def slow(block):
+        while block.size and block.flat[0] == 1.5 and hold.exists():
+            reached.touch()
+        return block
+
+    store = f"file://{tmp_path}/store"
+    with sk.Mesh(2, store=store), ThreadPoolExecutor() as threads:
+        sk.save(sk.zeros(3), "result")
+        hold.touch()
+        x = sk.apply_gufunc(slow, "(i)->(i)", sk.full((1000, 1000), 1.5), output_dtypes=float)
+        diagnostic = x.max(axis=1)  # noqa: F841
+        try:
+            waiting = threads.submit(sk.save, x, "result")
+            eventually(reached.exists)
+            time.sleep(3)
+            with contextlib.closing(open_store(store)) as other:
+                other.remove("result")
+        finally:
+            hold.unlink()
+        waiting.result()
+        assert sk.load("result").shape == (1000, 1000)

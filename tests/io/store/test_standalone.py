@@ -540,7 +540,7 @@ def test_a_restored_backup_leaves_the_live_stores_further_drives_alone(servers, 
         assert same_bits(sk.load("x"), GRID + 1)
 
 
-@pytest.mark.parametrize("history", ["moved", "listed by 212931b"])
+@pytest.mark.parametrize("history", ["moved", "copied", "listed by 212931b"])
 def test_a_drive_that_may_be_another_disks_must_be_named_once(servers, history):
     servers.start(0, 1, 2, more=drive_of(servers.root))
     with servers.mesh("ann"):
@@ -549,6 +549,8 @@ def test_a_drive_that_may_be_another_disks_must_be_named_once(servers, history):
     first, drive = servers.root / "disks/machine-0", servers.root / "drive-0"
     if history == "moved":
         first = first.rename(servers.root / "moved")
+    elif history == "copied":
+        subprocess.run(["cp", "-a", first, first := servers.root / "copied"], check=True)
     else:
         (first / "folders").write_text(str(drive))
     serve = [sys.executable, *CLI, "store", "serve", f"--data={first}"]
@@ -639,4 +641,22 @@ def test_an_array_that_was_loaded_before_a_machine_was_added_is_read_from_that_t
         servers.stop(0)
         eventually(lambda: len(chunk_files(servers.root / "disks/machine-2")) > count)
         servers.stop(1)
+        assert same_bits(x, data)
+
+
+def test_an_array_that_was_loaded_before_servers_moved_is_read_where_they_are_now(servers):
+    data = field(0, (2000, 2500))
+    servers.start(0, 1, 2)
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(data), "x")
+        x = sk.load("x")
+        assert float(x[0, 0]) == data[0, 0]
+        with contextlib.ExitStack() as stack:
+            for k in 1, 2:
+                port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+                servers._entries[k] = f"machine-{k}=127.0.0.1:{port}"
+        servers.stop(0, 1, 2)
+        servers.start(0, 1, 2)
+        sk.save(sk.ones(3), "y")  # or else the next renewal of its pins tells it of the move
+        servers.stop(0)
         assert same_bits(x, data)

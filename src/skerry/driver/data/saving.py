@@ -78,7 +78,7 @@ class Place:
     for hours before it reaches the store, and one that begins meanwhile must still win."""
 
     def __init__(self) -> None:
-        self._stamps: list[str] = []
+        self._stamp = ""
         self._is_settled = queue.SimpleQueue[bool]()  # Ctrl-C could leave an event's lock held.
 
     def keep(self, program: Program, name: str) -> None:
@@ -88,14 +88,14 @@ class Place:
             try:
                 self._is_settled.get(timeout=_UNNOTICED)
             except queue.Empty:
-                self._stamps = store.take_place(name)
+                self._stamp = store.take_place(name)
 
         if program.checkpoints and not looks.here() and (store := program.owner._store):
             in_background(take, store)
 
-    def settle(self) -> list[str]:
+    def settle(self) -> str:
         self._is_settled.put(True)
-        return self._stamps
+        return self._stamp
 
 
 def save(program: Program, name: str, values: Mapping[Label, Value], place: Place) -> None:
@@ -122,8 +122,7 @@ def save(program: Program, name: str, values: Mapping[Label, Value], place: Plac
     stamps: list[str] = []
 
     def attempt(pinned: bool) -> list[Source]:
-        stamps[:] = stamps or place.settle()
-        version = _commit(program, name, values, stamps)
+        version = _commit(program, name, values, stamps, place.settle())
         pin = _pin_if_current(program, version) if pinned else None
         fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
         return [Source(fetch, name=name, pin=pin) for fetch in fetches]
@@ -172,7 +171,11 @@ def has_room(program: Program, nbytes: int) -> bool:
 
 
 def _commit(
-    program: Program, name: str, values: Mapping[Label, Value], stamps: list[str] | None = None
+    program: Program,
+    name: str,
+    values: Mapping[Label, Value],
+    stamps: list[str] | None = None,
+    place: str = "",
 ) -> Version:
     def write(labels: list[Label], order: Order) -> Iterator[chunks.Written]:
         job.stage(sum(values[label].spec.nbytes for label in labels))
@@ -184,7 +187,7 @@ def _commit(
     specs = {label: _reduced(value) for label, value in values.items()}
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
         store = store_of(program)
-        return store.save(name, specs, _machines(program), write, _check(program), stamps)
+        return store.save(name, specs, _machines(program), write, _check(program), stamps, place)
 
 
 def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:

@@ -113,6 +113,7 @@ class Catalog:
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
         self.unreadable: dict[str, str] = {}  # the keys that `versions` passed over, and why
         self.stamps: list[str] = []  # those of the attempts so far at the save that this is part of
+        self.place = ""  # the stamp that it took before the first, if it had to wait
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self.collects = True  # a commit removes the version that it replaces before it returns
         self.pin_lapses = PIN_LAPSES
@@ -391,7 +392,11 @@ class Catalog:
         doing, target = f"save {name!r}", self.person.parse(name)
         self.persist(doing, self.ready)
         self.store.check_privacy(self)  # only now, or another could still make its folder
-        is_new, sharing = self._claim(doing, target)["arrays"] is None, self._sharing(doing, target)
+        latest, sharing = self._claim(doing, target), self._sharing(doing, target)
+        is_new = latest["arrays"] is None
+        # A removal while this save waited was meant for the old version, and must not outrank it.
+        if self.place and not self.stamps and not (is_new and latest["version"] > self.place):
+            self.stamps.append(self.place)
         if is_new and sharing and sharing.record.get("readers"):
             # The name was shared and then removed, and what is saved now begins as private.
             self.persist(doing, lambda: self._set_readers(self.ready(), target, []))
@@ -415,10 +420,10 @@ class Catalog:
             arrays = [(label, x.recorded(bool(with_cuts))) for label, x in version.arrays.items()]
             self._commit(doing, target, {"version": stamp, "arrays": arrays, "readers": readers})
 
-    def take_place(self, name: str) -> None:
+    def take_place(self, name: str) -> str:
         """Reserve a first stamp for a save that cannot be written yet."""
         doing, target = f"save {name!r}", self.person.parse(name)
-        self.stamps.append(self._reserve(doing, target, self._sharing(doing, target)))
+        return self._reserve(doing, target, self._sharing(doing, target))
 
     def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:
         """Remove those versions of one name that can never be current again, unless pinned."""

@@ -100,9 +100,9 @@ class Store:
         """Tell a fleet where the disks are now."""
         fleet.relist(attended(self.addresses, fleet.check))
 
-    def count_known(self) -> int:
-        """The disks that have been heard of. The renewal of pins keeps that up to date."""
-        return len(self._known)
+    def known_disks(self) -> Mapping[str, DiskAddress]:
+        """Those heard of so far, as pins are renewed too. It is replaced, and never changed."""
+        return self._known
 
     def has_lost_a_server(self) -> bool:
         """Whether one that this store started has ended, which `locate` would start again."""
@@ -163,11 +163,12 @@ class Store:
         write: "Write",
         check: Check = bool,
         stamps: list[str] | None = None,
+        place: str = "",
     ) -> Version:
         """Save arrays that have no partials. If a disk is lost, `write` may be asked again.
 
         Whoever may start the save again passes one list of `stamps` each time, and so the save
-        keeps its place among others of that name.
+        keeps its place among others of that name. `place` is what `take_place` gave, if anything.
         """
         from skerry.io.store import saving
 
@@ -179,7 +180,7 @@ class Store:
                 contextlib.suppress(*[Interrupted] * bool(left)),
                 self.catalog(check, patient=True, after=catalog) as catalog,
             ):
-                catalog.collects, catalog.stamps = is_small, stamps
+                catalog.collects, catalog.stamps, catalog.place = is_small, stamps, place
                 version = saving.attempt(catalog, name, specs, self._own_disks(machines), write)
                 self.pins.current[name] = catalog.current.get(name)
                 self._keep_up(catalog, name, catalog.current.get(name))
@@ -189,12 +190,11 @@ class Store:
             self._removals = [*filter(threading.Thread.is_alive, self._removals), removal]
         return version
 
-    def take_place(self, name: str) -> list[str]:
-        """The `stamps` for a save that begins now, or none if the store is in any trouble."""
+    def take_place(self, name: str) -> str:
+        """A stamp for a save that begins now, or none if the store is in any trouble."""
         with contextlib.suppress(Exception), self.catalog() as catalog:  # The save will meet it.
-            catalog.take_place(name)
-            return catalog.stamps
-        return []
+            return catalog.take_place(name)
+        return ""
 
     def _clear_replaced(self, name: str) -> None:
         """Should it fail or be cut short, repair does it, or a save that needs the room."""

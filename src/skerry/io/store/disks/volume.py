@@ -473,8 +473,10 @@ class Folders(Folder):
         """They are remembered, since chunks in a folder that was left out would count as lost."""
         (owner, listed), given = self._listed(), list(map(str, others))
         is_ours = self._is_at(owner)
-        if not is_ours and not (owner and os.path.exists(os.path.join(owner, _OTHERS))):
-            self._refuse_doubtful(listed, given)  # It was moved, or an older release wrote it.
+        # It may also have been moved, copied alone to a new drive, or listed by an older release.
+        has_original = owner and os.path.exists(os.path.join(owner, _OTHERS))
+        if not is_ours and not (has_original and len(given) >= len(listed)):
+            self._refuse_doubtful(listed, given)
         kept = list(dict.fromkeys([*listed * is_ours, *given]))
         if kept != listed or (kept and not is_ours):
             self.replace(_OTHERS, os.fsencode("\n".join([*kept, f"{_OWNER}{self._root}"])))
