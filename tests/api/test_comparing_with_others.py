@@ -66,3 +66,10 @@ def test_numbers_that_are_held_as_objects_are_compared_as_numbers():
     assert not xr.DataArray(sk.asarray(data)).equals(xr.DataArray((data + 1).astype(object)))
     with pytest.raises(TypeError):  # No dtype holds both exactly.
         _ = sk.asarray(data[:2]) == np.array([2**53 + 1, 0.5], object)
+
+
+@pytest.mark.parametrize(("ufunc", "dtype"), [(np.power, float), (np.arctan2, None)])
+def test_integers_that_are_reduced_as_floats_do_not_meet_that_bug_either(ufunc, dtype):
+    data = np.random.default_rng(0).integers(1, 4, (3, 13))
+    folded = ufunc(ufunc(data[0], data[1]), data[2])
+    np.testing.assert_allclose(ufunc.reduce(sk.asarray(data), axis=0, dtype=dtype), folded)

@@ -135,8 +135,11 @@ def _reduce(
     ufunc.reduce(np.ones((1,) * x.ndim, x.dtype), axes)  # raises if the order would matter
     if not axes:
         return x.astype(ufunc.reduce(np.ones(1, x.dtype), dtype=dtype).dtype)
+    is_at_risk = (
+        ufunc in _MISREDUCED and ufunc.reduce(np.ones(1, x.dtype), 0, dtype).dtype.kind == "f"
+    )
     for d in reversed(axes):
-        is_spared = ufunc in _MISREDUCED and d < x.ndim - 1 and x.dtype.kind == "f" and x.shape[d]
+        is_spared = is_at_risk and d < x.ndim - 1 and x.shape[d]
         method = functools.partial(_folded, ufunc) if is_spared else ufunc.reduce
         x = _lines(method, "(n)->()", x, d, dtype)
     return expand_dims(x, axes) if keepdims else x
