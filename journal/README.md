@@ -244,7 +244,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`map_blocks` drops what its function does to coordinates](bug-map-blocks-coordinates.md)
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
+- [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
+- [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)
 - [A product of matrices that spills could have blocks of zeros](bug-product-on-disk-lost-blocks.md)
 - [A product with a zero in it is NaN](bug-product-overflows-in-a-branch.md)
 - [`np.power.reduce` along the first axis was wrong](bug-reduce-met-numpys-bug.md)
@@ -267,6 +269,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function runs with other code or settings than the script has](bug-stale-settings.md)
 - [A function forgets what the script's caches, contexts and registries hold](bug-state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md)
+- [Workers ignored the script's `tempfile.tempdir`](bug-tempdir-is-not-sent.md)
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
 - [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)
@@ -355,13 +358,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Other broken promises
 
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
-- [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
+- [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)

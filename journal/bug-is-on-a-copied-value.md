@@ -30,9 +30,12 @@ A constant that has members of its own, such as a list of objects, stays a copy 
 
 An option that is set to a bare `object()` cannot be sent. If one is met under two names, the function is [tried on made-up data](bug-options-set-at-import.md), and refused if that shows it.
 
+An option that is set to its package's own list, dict, set or small array is the worker's own of those too, if that has the same contents (`_Value.homes` in `ops/shipping/settings.py`).
+If the constant has been changed, or is an item of the options, and code tests for it by `is`, the function is tried on made-up data. See also [the other way round](bug-option-changed-its-default.md).
+
 If the user's own code uses `is`, a number that the function holds twice stays one object.
 
-What is left is such a copy, if it is tested under another name, or by a package whose code is not followed. So is a constant that lies two levels deep. Refusing every copy would stop a function that merely
+What is left is such a copy, if it is tested under another name or as in `AUTO is self.mode`, or by a package whose code is not followed. So is a constant that lies two levels deep. Refusing every copy would stop a function that merely
 holds a package's large table, and taking the worker's own would lose the script's change if that is not among the settings that are sent. Following each value through a package's code would take an analysis
 of any program's data flow. Looking deeper, or following a name through one assignment, is left to try, and would narrow this without closing it.
 

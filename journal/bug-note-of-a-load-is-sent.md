@@ -1,6 +1,6 @@
 # A package's object takes its connection for open on a worker
 
-Kind: promise. State: open.
+Kind: promise. State: partly fixed.
 
 Found by the reader who wrote [this review](reading-constants-and-singletons.md).
 
@@ -13,11 +13,21 @@ On a worker it raised `AttributeError`, as it had a path and no connection. That
 
 [State is carried](state-not-lines.md), and a public attribute that is assigned from an argument looks like a setting. So the path is sent, and the connection cannot be.
 
-## What was tried
+## Fix
 
-A singleton now keeps back whatever its code writes together with something that cannot be sent (`Survey._without_notes`). That was not tried for every object. A setter that also
-empties a cache writes in the same way, so a setting that arrives today would stay behind. Telling the two apart by whether a test of the attribute guards the call is left to try.
+An attribute or a global is a note if code tests it, and then calls a function that writes it together with something that cannot be sent (`Notes.of_opening` in `ops/shipping/guards.py`).
+A worker that has `None` or `False` there keeps that, and so opens its own. A setter that only empties a cache does not count, so its setting still arrives.
+
+This is done only if the script's value is one that the code has at hand: a constant, a default, or a global or an attribute that it names. Otherwise a worker would open the default database
+where the script had chosen another, and an error would become a wrong answer.
+
+So what is left is a path that the script chose or that the package works out. It is still sent, and the function raises. To open it, a worker would have to repeat a call of which there is no record.
+
+## Cost
+
+A function that reaches such a note is [tried on made-up data](bug-options-set-at-import.md), which takes about 0.2 s. That also refuses it if a worker has the default open, the script has another, and the sample shows it.
 
 ## Tests
 
-As a known bug, `tests/api/cases_shipping.py`: `packages_object_opens_its_own_connection_on_a_worker`.
+`tests/api/test_constants.py` ("opens a package's default"). `tests/api/cases_shipping.py`: `packages_object_opens_its_own_connection_on_a_worker`,
+and as a known bug, `packages_object_opens_the_database_that_the_script_chose`.

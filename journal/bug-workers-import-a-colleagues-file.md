@@ -20,7 +20,9 @@ that from there, or if the user's own code asks for it and the script has no mod
 A store goes to workers with no function, so its pickle names the packages in it that the script has imported from there.
 The process that opens NetCDF files does not get that folder at all. A local agent is given absolute paths, as the others were.
 
-A folder that is on the path by its own name, as a script's folder is, has been chosen by the user, and is trusted as Python trusts it.
+The same goes for `..` and `../..` on the path, which follow the script just as the current folder does. At first they were taken as chosen.
+
+A folder that is on the path by its own name, as a script's folder or `../lib` is, has been chosen by the user, and is trusted as Python trusts it.
 
 ## Cost
 
@@ -31,4 +33,4 @@ An agent's settings have one more field.
 ## Tests
 
 `tests/cluster/cases_security.py`: `workers_import_nothing_from_the_current_folder_that_the_script_would_not`, `workers_import_a_colleagues_module_that_the_user_asks_for`,
-`workers_find_a_colleagues_class_of_stores_and_data_of_a_package`.
+`workers_find_a_colleagues_class_of_stores_and_data_of_a_package`, `workers_import_nothing_from_the_folder_above_that_the_script_would_not`.

@@ -17,7 +17,7 @@ These were wrong before too, and gave no error. Now the function is tried on mad
 - A package's option was set to an array of over 1 MiB, where a worker had a number or a sentinel, or `None` in a dict.
 - One was set to the package's own `object()`.
 
-[One is open](bug-note-of-a-load-is-sent.md).
+[One is partly fixed](bug-note-of-a-load-is-sent.md).
 
 ## The changed case of the umask
 
@@ -38,7 +38,18 @@ The old save must now be refused, in `umask_027_lets_in_only_the_group_that_ones
 
 - A function that holds a package's `DEFAULTS`, which the script has changed, is refused if the package tests for it by `is`, even where a copy gave the same answer. That is the fix's stated price.
 - A module that only workers import is now refused if it makes a `SharedMemory`, which starts a program. Its rehearsal used to end before that. One that removes its own link to an existing file is refused, and failed before too.
-- A colleague's `zarr.py` is still run if the notebook has put `..` on its path. That is taken as chosen, like a path in full.
-- These were so before: an option that is set to the package's own list is a copy, so `is` is false. A masked array that a function holds no longer has `nomask`.
+- A colleague's `zarr.py` is still run if the notebook has put `..` on its path. That has [since been fixed](bug-workers-import-a-colleagues-file.md).
+- These were so before: an option that is set to the package's own list is a copy, so `is` is false. A masked array that a function holds no longer has `nomask`. Both have since been fixed.
   A function raises if it holds `sys.float_info`, Pint's registry or xarray's `dtypes.NA`. `sk.open_netcdf` raises in a notebook whose current folder has been deleted.
 - Not tried: several machines, older kernels, and workers that race to make the same files as they import.
+
+## Trying to break the mends
+
+A second reader, who wrote none of the mends, ran 22 functions on a real mesh, with the mends and at e6a87bc, and compared them with the script's answers. None that was right at e6a87bc had become wrong.
+
+- These held: a member sought in a tuple, a list or a dict's keys, with either or both of them held by the function; a member with no name; a row of a table that is tested by `is`;
+  the constant on the left of `is`; and a sentinel that is twice in a dict of options.
+- `AUTO is self.mode` is false with no error if the script has changed the list `AUTO` and the function holds the object. That is among [what is left](bug-is-on-a-copied-value.md).
+- Seven options that were set to the package's own collection made `is` false. Six are now right, and one, an item of a dict, is refused.
+- One option [changed the package's default](bug-option-changed-its-default.md), which is fixed.
+- The mends to singletons and to colleagues' classes of stores were read, but not tried beyond their own tests.

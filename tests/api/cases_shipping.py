@@ -629,10 +629,7 @@ def option_that_is_set_to_a_bare_object_is_not_ignored():
     assert answer_of_workers(modes.gain) in (2, None)
 
 
-@known_bug
-@case("promise")
-def packages_object_opens_its_own_connection_on_a_worker():
-    """Cause: the path that says it is open is sent as a setting, and the connection cannot be."""
+def package_with_a_database():
     Path("site-packages").mkdir()
     Path("site-packages/tables_of_tides.py").write_text(
         "import sqlite3\nclass Tables:\n def __init__(s): s.path = s.file = None\n"
@@ -642,7 +639,22 @@ def packages_object_opens_its_own_connection_on_a_worker():
         "  return s.file.execute('select 3').fetchone()[0]\nTABLES = Tables()"
     )
     sys.path.insert(0, os.path.abspath("site-packages"))
-    tides = importlib.import_module("tables_of_tides")
+    return importlib.import_module("tables_of_tides")
+
+
+@known_bug
+@case("promise")
+def packages_object_opens_the_database_that_the_script_chose():
+    """Cause: the path is sent, and nothing tells a worker which call would open it."""
+    tides = package_with_a_database()
+    tides.TABLES.open(os.path.abspath("tides.db"))
+    assert answer_of_workers(lambda: tides.TABLES.value()) == 3
+
+
+@case("promise")
+def packages_object_opens_its_own_connection_on_a_worker():
+    """The path that says it is open looks like a setting, and the connection cannot be sent."""
+    tides = package_with_a_database()
     assert tides.TABLES.value() == 3
     assert answer_of_workers(lambda: tides.TABLES.value()) == 3
 

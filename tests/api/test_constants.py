@@ -50,9 +50,9 @@ def answer():
 
 @pytest.fixture
 def install(tmp_path, monkeypatch):
-    def package_with(constant):
+    def package_with(constant, more=""):
         (folder := tmp_path / "site-packages").mkdir()
-        (folder / f"{name}.py").write_text(PACKAGE.format(constant, constant))
+        (folder / f"{name}.py").write_text(PACKAGE.format(constant, constant) + more)
         monkeypatch.syspath_prepend(folder)
         return importlib.import_module(name)
 
@@ -151,3 +151,72 @@ def test_numpys_infinity_and_the_scripts_own_numbers_stay_one_object(answer):
     fill, equal = float("-9999"), float("-9999")
     assert answer(lambda limit=np.inf: 1 + (limit is np.inf)) == 2
     assert answer(lambda x=fill: 1 + (x is fill) + 2 * (x is equal)) == 2
+
+
+COLLECTIONS = ["[1, 2]", "{'a': 1}", "{1, 2}", "[[1], [2]]", "np.arange(3)"]
+
+
+@pytest.mark.parametrize("constant", COLLECTIONS)
+def test_an_option_that_is_set_to_the_packages_collection_is_that(answer, install, constant):
+    modes = install(constant)
+    modes.set_mode(modes.AUTO)
+    assert answer(lambda: modes.current()) == 2
+    modes.set_mode(modes.AUTO.copy())
+    assert answer(lambda: modes.current()) == 1
+
+
+@pytest.mark.parametrize("other", [[5, 6, 7], [1]])
+def test_an_option_that_has_left_its_default_changes_no_constant(answer, install, other):
+    modes = install("[1]", "mode = AUTO")
+    assert answer(lambda: modes.current()) == 2
+    modes.set_mode(other)
+    assert answer(lambda: modes.current() + 10 * len(modes.AUTO) + 100 * modes.count()) == (
+        11 + 100 * len(other)
+    )
+
+
+def test_an_objects_option_that_has_left_its_default_changes_no_constant(answer, install):
+    modes = install("{'a': 1}", "class Model: pass\nmodel = Model()\nmodel.options = AUTO")
+    modes.model.options = {"a": 5}
+    assert answer(lambda: 10 * modes.AUTO["a"] + modes.model.options["a"]) == 15
+
+
+def test_a_collection_that_is_an_item_of_the_options_is_not_ignored(answer, install):
+    modes = install("[1]", "OPTIONS = {'mode': None}")
+    modes.OPTIONS["mode"] = modes.AUTO
+    with pytest.raises(RuntimeError, match="another result on a worker"):
+        answer(lambda: modes.gain(modes.OPTIONS["mode"]))
+
+
+TABLES = """
+import sqlite3
+class Tables:
+    path = file = None
+    def open(self, path):
+        self.path, self.file = path, sqlite3.connect(path, check_same_thread=False)
+    def version(self):
+        if self.path is None:
+            self.open(AUTO)
+        return self.file.execute("pragma user_version").fetchone()[0]
+tables, path, file = Tables(), None, None
+def connect(where):
+    global path, file
+    path, file = where, sqlite3.connect(where, check_same_thread=False)
+def version():
+    if not path:
+        connect(AUTO)
+    return file.execute("pragma user_version").fetchone()[0]
+"""
+
+
+def test_a_worker_opens_a_packages_default_but_not_in_place_of_another(answer, install, tmp_path):
+    modes = install("':memory:'", TABLES)
+    for _ in range(2):  # The second time, the worker has its default open.
+        modes.tables.open(str(tmp_path / "other.db"))
+        modes.tables.file.execute("pragma user_version = 7")
+        with pytest.raises((RuntimeError, AttributeError)):
+            answer(lambda: modes.tables.version())
+        modes.tables.path = None
+        assert modes.tables.version() == modes.version() == 0
+        assert answer(lambda: 1 + modes.tables.version()) == 1
+        assert answer(lambda: 1 + modes.version()) == 1

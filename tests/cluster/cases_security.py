@@ -1032,6 +1032,29 @@ def workers_import_nothing_from_the_current_folder_that_the_script_would_not():
             assert said == "16.0", said
 
 
+@case("security", seconds=90)
+def workers_import_nothing_from_the_folder_above_that_the_script_would_not():
+    """Ann's notebook has put `..` on its path for a module of Bob's, which must still be found."""
+    with Lab() as lab:
+        common = plant(lab, "zarr")
+        model = "import ctypes; C = ctypes.CDLL(None)\ndef gain(): return C.abs(-2)"
+        assert not lab.shell(BOB, f"echo '{model}' > {common}/model.py; mkdir -m 755 {common}/work")
+        code = f"""
+            import zarr
+            path = os.path.abspath("a.zarr")
+            os.chdir("{common}/work")
+            sys.path[:0] = "..", ""
+            import model
+            with sk.Mesh(2):
+                sk.to_zarr(sk.ones(4), path)
+                x = sk.map_blocks(lambda a: a * model.gain(), sk.open_zarr(path), dtype=float)
+                print(float(x.sum()))
+            """
+        said = lab.python(ANN, code)
+        assert not Path("ann/marker").exists(), "Bob's file ran as Ann"
+        assert said == "8.0", said
+
+
 @case("promise", seconds=90)
 def workers_import_a_colleagues_module_that_the_user_asks_for():
     """Ann's notebook is in the group's folder. It imports one of Bob's modules, whose function must

@@ -296,7 +296,7 @@ def main() -> None:
         if settings.source not in ("", numerics.SOURCE):
             starter.put(Failed(_UPGRADED), helpers.PATIENCE)
             os._exit(1)
-        use_path(settings.path, settings.open_folder)
+        use_path(settings.path, settings.open_folders)
         for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
             import_module(module)
         allow_many_files()  # a full transposition links every pair

@@ -13,7 +13,7 @@ from skerry.cluster.launcher import Launcher
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.errors import MeshError
 from skerry.net.signals import held_back
-from skerry.ops.shipping.current_folder import open_folder
+from skerry.ops.shipping.current_folder import open_folders
 from skerry.ops.shipping.surroundings import import_path
 from skerry.units import MiB
 
@@ -80,7 +80,7 @@ class LocalLauncher(Launcher):
                 is_alone=len(self._shares) == 1,
                 hash_seed=numerics.HASH_SEED,
                 source=numerics.SOURCE,
-                open_folder=open_folder(),
+                open_folders=open_folders(),
             )
             for machine, ranks in enumerate(self._shares)
         ]

@@ -33,7 +33,7 @@ class AgentSettings(NamedTuple):
     is_alone: bool = False  # the only agent, and the driver's own child, so no link needs TLS
     hash_seed: int = 0  # the same for every agent, so that a set of strings has one order
     source: str = ""  # the driver's `numerics.SOURCE`, which the agent's must equal
-    open_folder: OpenFolder | None = None  # on `path`
+    open_folders: tuple[OpenFolder, ...] = ()  # on `path`
 
     @property
     def label(self) -> str:

@@ -35,7 +35,7 @@ from skerry.linux import allow_many_files, is_readable
 from skerry.net import watchdog, wire
 from skerry.net.channel import Channel
 from skerry.net.threads import in_parallel
-from skerry.ops.shipping.current_folder import open_folder
+from skerry.ops.shipping.current_folder import open_folders
 from skerry.ops.shipping.surroundings import import_path
 
 _log = logging.getLogger("skerry")
@@ -389,7 +389,7 @@ class RemoteLauncher(Launcher):
     def _start_agents(self, seated: list[Offer], secret: bytes) -> list[AgentInfo]:
         shares = list(_shares(self._request.workers, seated))
         self._working, path = [offer for offer, _ in shares], import_path()
-        folder = open_folder()
+        folders = open_folders()
         settings = [
             AgentSettings(
                 *(machine, tuple(ranks), offer.place[0], secret, self._deadline, path, offer.name),
@@ -400,7 +400,7 @@ class RemoteLauncher(Launcher):
                 cores=offer.cores // len(ranks),
                 hash_seed=numerics.HASH_SEED,
                 source=numerics.SOURCE,
-                open_folder=folder,
+                open_folders=folders,
             )
             for machine, (offer, ranks) in enumerate(shares)
         ]

@@ -5,6 +5,7 @@ never imports much of what a worker needs. So a worker takes another account's m
 only if the script has, or if the user's own code asks for it and the script would find it there.
 """
 
+import contextlib
 import os
 import pickle
 import sys
@@ -26,7 +27,7 @@ _guarded: set[str] = set()
 
 
 class OpenFolder(NamedTuple):
-    """The current folder, if others may write there, and it is on the path for no other reason."""
+    """The current folder or one above, if others may write there, and the path does not name it."""
 
     path: str
     account: int  # the script's
@@ -34,15 +35,25 @@ class OpenFolder(NamedTuple):
     from_elsewhere: tuple[str, ...]
 
 
-def open_folder() -> OpenFolder | None:
-    """On the driver."""
+def open_folders() -> tuple[OpenFolder, ...]:
+    """On the driver. An entry such as `..` follows the script too, and so chooses no folder."""
+    with contextlib.suppress(OSError):
+        moving = {os.path.abspath(x) for x in sys.path if _is_nameless(x)}
+        named = {os.path.normpath(x) for x in sys.path if os.path.isabs(x)}
+        return tuple(filter(None, map(_open_folder, sorted(moving - named))))
+    return ()  # The current folder has been deleted.
+
+
+def _is_nameless(entry: str) -> bool:
+    return not os.path.isabs(entry) and {*os.path.normpath(entry).split(os.sep)} <= {".", ".."}
+
+
+def _open_folder(folder: str) -> OpenFolder | None:
     try:
-        folder, status = os.getcwd(), os.stat(".")
+        status = os.stat(folder)
     except OSError:
         return None
-    entries = [x for x in sys.path if os.path.abspath(x) == folder]
-    is_open = status.st_mode & 0o022 or status.st_uid not in (0, os.geteuid())
-    if not (entries and is_open) or any(map(os.path.isabs, entries)):
+    if not status.st_mode & 0o022 and status.st_uid in (0, os.geteuid()):
         return None
     packages = sorted(x for x in list(sys.modules) if "." not in x)
     there = [x for x in packages if folder in _folders_of(x)]
@@ -52,16 +63,16 @@ def open_folder() -> OpenFolder | None:
 def _folders_of(package: str) -> set[str]:
     attributes = attributes_of(package)
     places = attributes.get("__path__") or [attributes.get("__file__")]
-    return {os.path.dirname(x) for x in places if isinstance(x, str)}
+    return {os.path.dirname(os.path.normpath(x)) for x in places if isinstance(x, str)}
 
 
-def guard(folder: OpenFolder | None, path: tuple[str, ...]) -> None:
+def guard(folders: tuple[OpenFolder, ...], path: tuple[str, ...]) -> None:
     """Before `path` is used. Another thread may be importing, so an earlier folder stays guarded
     until it is on the path by name."""
-    for trusted in _guarded.intersection(path) - {folder and folder.path}:
+    for trusted in _guarded.intersection(path) - {x.path for x in folders}:
         _guarded.remove(trusted)
         sys.path_importer_cache.pop(trusted, None)
-    if folder:
+    for folder in folders:
         _guarded.add(folder.path)
         sys.path_importer_cache[folder.path] = _Finder(folder)
 
@@ -70,9 +81,9 @@ def pickled(x: Any) -> bytes:
     """For what goes to workers with no function, such as a store. The script may have imported its
     class from the current folder since they were last told of that."""
     blob: bytes = cloudpickle.dumps(x)
-    folder = open_folder()
-    if folder and (named := tuple(x for x in folder.from_there if x.encode() in blob)):
-        return pickle.dumps(_Vouched(folder.path, named, blob))
+    for folder in open_folders():
+        if named := tuple(x for x in folder.from_there if x.encode() in blob):
+            blob = pickle.dumps(_Vouched(folder.path, named, blob))
     return blob
 
 
@@ -95,7 +106,7 @@ def _loaded(folder: str, packages: tuple[str, ...], blob: bytes) -> Any:
 
 def trusted_path() -> list[str]:
     """For a process that needs none of the user's modules."""
-    untrusted = {*_guarded, *(open_folder() or ())[:1]}
+    untrusted = {*_guarded, *(x.path for x in open_folders())}
     return [x for x in map(os.path.abspath, sys.path) if x not in untrusted]
 
 

@@ -48,8 +48,10 @@ class Notes:
 
     def __init__(self, functions: Iterable[FunctionType]) -> None:
         self._writes: dict[tuple[str, str], _Writes] = {}
+        self._functions: dict[str, list[FunctionType]] = {}  # by module
         for function in (x for x in functions if not is_constructor(x)):
             writes, module = _writes_of(function.__code__), function.__globals__["__name__"]
+            self._functions.setdefault(module, []).append(function)
             names = writes.names if writes.is_guarded else frozenset()
             if all(x[0] == "_" and not _is_set_in(module, x) for x in names):
                 self._writes |= {(module, name): writes for name in names}
@@ -62,6 +64,30 @@ class Notes:
             items = value.copy().values() if type(value) is dict else value.copy()
             return writes.is_keyed or all(map(_is_inert, items))
         return writes.is_keyed or type(value) in SCALARS
+
+    def of_opening(self, module: str, parts: dict[str, Any], lost: set[str]) -> dict[str, bool]:
+        """The `parts` that say that one which cannot be sent has been made, as `path` does in
+        `if self.path is None: self.open(DEFAULT)`. Each is true if that code has its value at
+        hand, since a worker must not open its default in place of what the script chose."""
+        functions, notes = self._functions.get(module, []) if lost else [], dict[str, bool]()
+        for opener, writes in ((x, _writes_of(x.__code__)) for x in functions):
+            if lost.isdisjoint(writes.names - writes.emptied):
+                continue
+            written = (writes.names & parts.keys()) - lost
+            for caller in functions:
+                is_caller = caller is opener or opener.__name__ in caller.__code__.co_names
+                if is_caller and (tested := written & _writes_of(caller.__code__).tested):
+                    known = [x for y in (caller, opener) for x in _at_hand(y, parts, written)]
+                    is_default = all(any(parts[k] is x for x in known) for k in written)
+                    notes |= {k: is_default or notes.get(k, False) for k in tested}
+        return notes
+
+
+def _at_hand(function: FunctionType, parts: dict[str, Any], written: Collection[str]) -> list[Any]:
+    """Its constants and defaults, and the globals and `parts` that it names and leaves alone."""
+    code, values = function.__code__, function.__globals__ | parts
+    named = (values[x] for x in code.co_names if x in values and x not in written)
+    return [*code.co_consts, *(function.__defaults__ or ()), *named]
 
 
 def written_with(names: set[str], functions: Iterable[FunctionType]) -> set[str]:

@@ -23,6 +23,7 @@ import struct
 import sys
 import threading
 import warnings
+import weakref
 from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple, NewType, TypeVar
@@ -377,6 +378,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._class(obj)
         if issubclass(kind, np.ndarray):
             return self._array(obj)
+        if issubclass(kind, np.dtype) and obj.isbuiltin == 1 and np.dtype(obj.char) is obj:
+            return np.dtype, (obj.char,)  # NumPy's pickle asks for a copy.
+        if kind is weakref.WeakSet:  # What keeps its members alive may not be sent.
+            return kind, (members := list(obj),), {"_sent_members": members}
         if kind in (functools.partial, SimpleNamespace):
             self._note_arrays([vars(obj), getattr(obj, "args", 0), getattr(obj, "keywords", 0)])
         elif is_drawn_from(obj):
@@ -406,12 +411,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return views.reduced(x, span)
         if type(x) is np.ndarray and (reduced := views.in_its_order(x)):
             return reduced
+        if type(x) is np.ma.MaskedArray:
+            return views.masked(x)
         if self._sends(type(x).__module__):
             own = getattr(x, "__dict__", {})
             self._hooks += ((_Call(_Attributes, x), k, y) for k, y in own.items())
         elif getattr(x, "_hardmask", False) is True:
             self._hooks.append((x, "_hardmask", True))
-        return self._object(x)
+        return views.in_its_byte_order(x) or self._object(x)
 
     def _note_arrays(self, values: Iterable[Any]) -> None:
         self.arrays |= {id(x): x for x in views.arrays_among(values)}

@@ -18,6 +18,7 @@ import pickle
 import re
 import sys
 import threading
+import weakref
 from collections import ChainMap
 from collections.abc import Callable, Collection, Iterable, Iterator
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, SimpleNamespace
@@ -37,7 +38,14 @@ from skerry.ops.shipping.holders import (
     parts_of,
 )
 from skerry.ops.shipping.options import REGISTRIES, is_secret
-from skerry.ops.shipping.owners import SHARED, attributes_of, is_installed, is_users, package_of
+from skerry.ops.shipping.owners import (
+    SHARED,
+    attributes_of,
+    is_installed,
+    is_users,
+    package_of,
+    tested_by_identity,
+)
 from skerry.ops.shipping.reach import Reach, is_followed, stores_of
 from skerry.units import KiB, MiB
 
@@ -53,6 +61,8 @@ _HANDLE = re.compile(
 )
 _ASKING_THE_PID = {"getpid", "pid"}
 _HOLDERS = dict, threading.local, contextvars.ContextVar, SimpleNamespace, ChainMap
+_WEAK = weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary
+_COLLECTIONS = dict, list, set, np.ndarray
 _OF_VALUES = {"datetime", "decimal", "fractions", "pathlib", "re", "zoneinfo"}
 _CODE = FunctionType, type, BuiltinFunctionType, ModuleType, np.ufunc
 _UNCHANGED = sys.stdlib_module_names - {"math"}  # Most of their data describes the process.
@@ -65,6 +75,9 @@ class _Value(NamedTuple):
     is_users: bool = False
     is_exact: bool = True  # If not, a worker only adds to its own collection.
     process: int = 0  # see `guards.process_in`
+    is_note: bool = False  # A worker that has none makes its own. See `guards.Notes.of_opening`.
+    homes: tuple["_Name", ...] = ()  # those of the `constants` that are this very collection
+    constants: tuple["_Name", ...] = ()  # see `_constant_collections`
 
 
 class _Name(NamedTuple):
@@ -128,6 +141,8 @@ class Survey:
         self._kept = {(home, name) for home, x in stores for name in x.counted}
         self._kept |= {x for x in fixed if not _has_default(*x)}
         self._notes = guards.Notes(reach.functions)
+        self._homes = _constant_collections(reach)
+        self._constants = tuple(name for names in self._homes.values() for name in names)
         bases = reach.classes if "__subclasses__" in reach.names else ()
         below = dict.fromkeys(x for base in bases for x in _descendants_of(base))
         self.subclasses = [x for x in below if _is_users(x) and self._of_users(x)]
@@ -205,20 +220,28 @@ class Survey:
                 states[name] = state
         if not all(_arrives(parts[name], states.get(name)) for name in names):
             self.doubtful.add(self._package)
-        return states
+        return states | dict(self._notes_among(states, parts, module))
+
+    def _notes_among(
+        self, states: dict[str, Any], parts: dict[Any, Any], module: str
+    ) -> Iterator[tuple[str, Any]]:
+        """A worker may have opened something else than the script has, so it is tried too."""
+        lost = {name for name, x in parts.items() if not _is_whole(x, states.get(name))}
+        notes = self._notes.of_opening(module, parts, lost)
+        for name in (x for x in notes if type(states.get(x)) is _Value):
+            self.doubtful.add(self._package)
+            yield name, states[name]._replace(is_note=notes[name])
 
     def _state(self, key: Any, x: Any, depth: int, is_exact: bool, may_be_new: bool) -> Any:
         """None for what a worker keeps its own of."""
         kind = type(x)
-        if kind is object:  # One that is met twice may be an option's value, and is not sent.
-            self.doubtful |= {self._package} if id(x) in self._sentinels else set()
-            self._sentinels.add(id(x))
+        self._doubt_if_unsent(x)
         now = _copied(x)  # Another thread may be changing it.
         if kind is str and is_installed(x):
             return _Packaged(x)
         if is_plain(now) or (kind in (set, frozenset) and is_plain(tuple(now))):
             if not self._stays(key, now):
-                return _Value(now, False, is_exact, guards.process_in(now))
+                return self._plain(key, x, _Value(now, False, is_exact, guards.process_in(now)))
             if kind is not dict:
                 return None
         if _is_users(x):
@@ -235,6 +258,23 @@ class Survey:
             has_state = state and (state.parts or state.kept)
             return state if not name or (has_state and name.path == key) else name
         return state or (_opaque(x) if may_be_new else None)
+
+    def _doubt_if_unsent(self, x: Any) -> None:
+        """A bare object that is met twice may be an option's value, and a weak collection may be
+        more than a cache."""
+        if id(x) in self._sentinels or (type(x) in _WEAK and len(x)):
+            self.doubtful.add(self._package)
+        self._sentinels |= {id(x)} if type(x) is object else set()
+
+    def _plain(self, key: Any, x: Any, state: _Value) -> _Value:
+        """A worker has a mere copy of a constant that lies within it, or that has been changed."""
+        items = [*x.copy().values()] if type(x) is dict else x if type(x) in (list, tuple) else ()
+        names = {name.path for y in (x, *items) for name in self._homes.get(id(y), ())} - {key}
+        if names and any(names & tested_by_identity(y.__code__) for y in self._reach.functions):
+            self.doubtful.add(self._package)
+        if type(x) not in _COLLECTIONS or not state.is_exact:
+            return state
+        return state._replace(homes=self._homes.get(id(x), ()), constants=self._constants)
 
     def _stays(self, key: Any, x: Any) -> bool:
         """Whether some plain data is this process's own, or a credential that no code names."""
@@ -307,6 +347,18 @@ class Survey:
             states |= {key: state} if state else {}
             self.doubtful |= set() if _arrives(value, state) else {self._package}
         return states
+
+
+def _constant_collections(reach: Reach) -> dict[int, tuple[_Name, ...]]:
+    """By their `id`s, the globals that their modules' code never assigns to. An option may be one
+    of these on the driver and not on a worker, or the other way round."""
+    homes: dict[int, tuple[_Name, ...]] = {}
+    for module in sorted(filter(is_followed, reach.places)):
+        attributes, own = attributes_of(module), _own_of_module(module)
+        for name in sorted({*reach.places[module]} - own.kept - own.settable):
+            if type(x := attributes.get(name)) in _COLLECTIONS:
+                homes[id(x)] = *homes.get(id(x), ()), _Name(module, name)
+    return homes
 
 
 def _arrives(x: Any, state: Any) -> bool:
@@ -577,9 +629,7 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
             if (found := _find(state)) is not MISSING and found is not ours:
                 yield Change(holder, key, found)
     elif type(state) is _Value:
-        is_own = guards.are_made_apart(ours, state.value, path.rpartition(".")[0], state.process)
-        if state.is_users or not (is_own or _is_same(ours, state.value)):
-            yield from _replacing(holder, key, ours, state)
+        yield from _of_value(holder, key, ours, state, path)
     elif type(state) is _Packaged:
         if (other := guards.other_packaged_file(ours, state.path)) is not None:
             yield Change(holder, key, other)
@@ -592,6 +642,25 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
             )
     else:
         yield from _of_holder(holder, key, ours, state, path)
+
+
+def _of_value(holder: Any, key: Any, ours: Any, state: _Value, path: str) -> Iterator[Change]:
+    if state.is_note and (ours is None or ours is False or ours is MISSING):
+        return
+    is_same = functools.partial(_is_same, drivers=state.value)
+    if originals := [x for x in map(_find, state.homes) if is_same(x)]:
+        yield from [] if any(x is ours for x in originals) else [Change(holder, key, originals[0])]
+    elif _is_another_constant(ours, state):  # Changing it where it is would change that too.
+        yield Change(holder, key, state.value)
+    else:
+        is_own = guards.are_made_apart(ours, state.value, path.rpartition(".")[0], state.process)
+        if state.is_users or not (is_own or is_same(ours)):
+            yield from _replacing(holder, key, ours, state)
+
+
+def _is_another_constant(ours: Any, state: _Value) -> bool:
+    names = (x for x in state.constants if attributes_of(x.module).get(x.path) is ours)
+    return type(ours) in _COLLECTIONS and any(x not in state.homes for x in names)
 
 
 def _of_holder(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iterator[Change]:

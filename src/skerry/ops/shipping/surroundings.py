@@ -8,6 +8,7 @@ import itertools
 import os
 import re
 import sys
+import tempfile
 import time
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
@@ -45,23 +46,33 @@ class Surroundings(NamedTuple):
     options: dict[str, Options]  # of well-known packages
     decimals: decimal.Context
     umask: int
-    open_folder: OpenFolder | None
+    tempdir: Any  # `tempfile`'s, if the script has chosen it
+    open_folders: tuple[OpenFolder, ...]
 
     @classmethod
     def of_driver(cls, words: Collection[str], names: Collection[str] = ()) -> "Surroundings":
         """`words` are those in the strings of the function's code, and `names` those that it and
         the code that it reaches use."""
         folder = os.readlink("/proc/self/cwd")  # unlike `getcwd`, it works in a deleted folder
-        path, open_folder = import_path(), current_folder.open_folder()
+        path, open_folders = import_path(), current_folder.open_folders()
         variables, known = _variables(words), options.of_driver(names)
         argv, decimals = tuple(sys.argv), decimal.getcontext()
         return cls(
-            folder, path, argv, variables, _unlisted(), known, decimals, _umask(), open_folder
+            folder,
+            path,
+            argv,
+            variables,
+            _unlisted(),
+            known,
+            decimals,
+            _umask(),
+            _tempdir(),
+            open_folders,
         )
 
     def enter(self, undo: contextlib.ExitStack) -> None:
         """The folder and the path stay until the worker calls another function."""
-        use_path(self.path, self.open_folder)
+        use_path(self.path, self.open_folders)
         os.chdir(self.folder if os.access(self.folder, os.X_OK) else _NOWHERE)
         undo.callback(setattr, sys, "argv", sys.argv)
         sys.argv = list(self.argv)
@@ -73,6 +84,9 @@ class Surroundings(NamedTuple):
         undo.callback(_set_unlisted, {name: os.environ.get(name) for name in self.unlisted})
         _set_unlisted(self.unlisted)
         undo.callback(os.umask, os.umask(self.umask))
+        if self.tempdir and _is_writable_folder(self.tempdir):  # Another machine may lack it.
+            undo.callback(setattr, tempfile, "tempdir", tempfile.tempdir)
+            tempfile.tempdir = self.tempdir
         undo.enter_context(decimal.localcontext(self.decimals))
         for package in self.options:  # No worker imports a package just to set its options.
             if package in sys.modules:
@@ -86,6 +100,17 @@ def _umask() -> int:
     """`os.umask` tells it only by changing it, which another thread could meet."""
     with open("/proc/self/status", "rb") as lines:
         return next((int(x.split()[1], 8) for x in lines if x.startswith(b"Umask:")), 0o022)
+
+
+def _tempdir() -> Any:
+    """`tempfile` also notes there the machine's own folder, of which a worker keeps its own."""
+    usual = [*filter(None, map(_BOOT_VARIABLES.get, ("TMPDIR", "TEMP", "TMP"))), "/tmp", "/var/tmp"]
+    own = next((os.path.normpath(x) for x in usual if _is_writable_folder(x)), None)
+    return None if tempfile.tempdir == own else tempfile.tempdir
+
+
+def _is_writable_folder(path: Any) -> bool:
+    return os.path.isdir(path) and os.access(path, os.W_OK | os.X_OK)
 
 
 def note_variables() -> None:
@@ -140,8 +165,8 @@ def import_path() -> tuple[str, ...]:
     return tuple(os.path.normpath(os.path.join(folder, entry)) for entry in sys.path)
 
 
-def use_path(drivers: tuple[str, ...], open_folder: OpenFolder | None) -> None:
-    current_folder.guard(open_folder, drivers)
+def use_path(drivers: tuple[str, ...], open_folders: tuple[OpenFolder, ...]) -> None:
+    current_folder.guard(open_folders, drivers)
     sys.path[:] = _merged_path(tuple(drivers))
 
 

@@ -16,6 +16,7 @@ _MOST_SEARCHED, _DEEPEST = 100, 3  # items of a collection, and collections with
 _MOST_WORK = 10_000  # for NumPy, to tell whether two arrays have an element in common
 _ALIGNMENT = 64
 _WRITEABLE = 0x400  # among an array's flags
+_PICKLING = "__reduce__", "__reduce_ex__", "__setstate__"
 
 
 class Span(NamedTuple):
@@ -94,3 +95,32 @@ def _view(memory: Any, offset: int, strides: Any, values: np.ndarray, is_writabl
     view[...] = values
     view.flags.writeable = is_writable
     return view
+
+
+def in_its_byte_order(x: np.ndarray) -> Any:
+    """NumPy loads an array in the machine's byte order, unless it was pickled as a plain buffer.
+    None if it is, or needs no help, or has its own way to be pickled."""
+    kind = type(x)
+    is_buffer = kind is np.ndarray and x.flags.forc and x.dtype.kind not in "mM"
+    has_own_way = any(getattr(kind, name) is not getattr(np.ndarray, name) for name in _PICKLING)
+    if x.dtype.isnative or x.dtype.names or is_buffer or has_own_way:
+        return None
+    values = np.asarray(x).astype(x.dtype.newbyteorder("="))
+    return _filled, (kind, x.dtype, "F" if x.flags.fnc else "C", values)
+
+
+def _filled(kind: Any, dtype: np.dtype, order: Any, values: np.ndarray) -> Any:
+    x = np.ndarray.__new__(kind, values.shape, dtype, order=order)
+    np.asarray(x)[...] = values
+    return x
+
+
+def masked(x: Any) -> Any:
+    """NumPy's pickle puts a full mask in place of `nomask`, and changes the byte order."""
+    return _masked, (x.data, x._mask, x._fill_value, x.hardmask)
+
+
+def _masked(data: np.ndarray, mask: Any, fill_value: Any, is_hard: bool) -> Any:
+    x: Any = np.ma.MaskedArray(data, mask, copy=True, hard_mask=is_hard)
+    x._fill_value = fill_value  # The default may not fit the dtype, which the constructor refuses.
+    return x
