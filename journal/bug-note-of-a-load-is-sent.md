@@ -26,8 +26,9 @@ So what is left is a path that the script chose or that the package works out. I
 ## Cost
 
 A function that reaches such a note is [tried on made-up data](bug-options-set-at-import.md), which takes about 0.2 s. That also refuses it if a worker has the default open, the script has another, and the sample shows it.
+Where no trial can be made, as while another thread is computing, that worker goes on with its default and gives no error, as it did before. That belongs to the bug of options.
 
 ## Tests
 
-`tests/api/test_constants.py` ("opens a package's default"). `tests/api/cases_shipping.py`: `packages_object_opens_its_own_connection_on_a_worker`,
+`tests/api/test_constants.py` ("opens a package's default"). `tests/api/cases_shipping.py`: `packages_object_opens_its_own_connection_on_a_worker`, `database_that_a_worker_has_open_is_not_taken_for_the_scripts`,
 and as a known bug, `packages_object_opens_the_database_that_the_script_chose`.

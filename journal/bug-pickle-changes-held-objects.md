@@ -33,4 +33,4 @@ A masked array, and such a big-endian one, is copied once more as it is loaded. 
 
 ## Tests
 
-`tests/api/test_held_objects.py`.
+`tests/api/test_held_objects.py`. `tests/api/cases_shipping.py`: `members_of_a_packages_weak_collection_are_not_ignored`.

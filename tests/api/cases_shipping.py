@@ -629,6 +629,49 @@ def option_that_is_set_to_a_bare_object_is_not_ignored():
     assert answer_of_workers(modes.gain) in (2, None)
 
 
+@case("wrong")
+def option_that_is_an_item_and_the_packages_own_list_is_not_ignored():
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "AUTO, OPTIONS = [1], {'mode': None}\ndef gain(): return 1 + (OPTIONS['mode'] is AUTO)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    assert answer_of_workers(modes.gain) == 1
+    modes.OPTIONS["mode"] = modes.AUTO
+    assert answer_of_workers(modes.gain) in (2, None)
+
+
+@case("wrong")
+def members_of_a_packages_weak_collection_are_not_ignored():
+    Path("site-packages").mkdir()
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    for kind in "WeakSet", "WeakKeyDictionary", "WeakValueDictionary":
+        Path(f"site-packages/with_{kind}.py").write_text(
+            f"import weakref\nALL = weakref.{kind}()\ndef count(): return len(ALL)"
+        )
+        importlib.invalidate_caches()
+        package = importlib.import_module(f"with_{kind}")
+        package.ALL.update({main: main})
+        assert answer_of_workers(package.count) in (1, None), kind
+
+
+@case("wrong")
+def database_that_a_worker_has_open_is_not_taken_for_the_scripts():
+    tides = package_with_a_database()
+
+    def tables(a):
+        return a * tides.TABLES.value() * len([*tides.TABLES.file.iterdump()])
+
+    with sk.Mesh(1):
+        x = sk.ones(4)
+        assert float(sk.apply_gufunc(tables, "()->()", x, output_dtypes=float).max()) == 6
+        tides.TABLES.open(os.path.abspath("tides.db"))
+        tides.TABLES.file.execute("create table heights (h)")
+        with contextlib.suppress(RuntimeError):
+            assert float(sk.apply_gufunc(tables, "()->()", x, output_dtypes=float).max()) == 9
+
+
 def package_with_a_database():
     Path("site-packages").mkdir()
     Path("site-packages/tables_of_tides.py").write_text(

@@ -181,13 +181,6 @@ def test_an_objects_option_that_has_left_its_default_changes_no_constant(answer,
     assert answer(lambda: 10 * modes.AUTO["a"] + modes.model.options["a"]) == 15
 
 
-def test_a_collection_that_is_an_item_of_the_options_is_not_ignored(answer, install):
-    modes = install("[1]", "OPTIONS = {'mode': None}")
-    modes.OPTIONS["mode"] = modes.AUTO
-    with pytest.raises(RuntimeError, match="another result on a worker"):
-        answer(lambda: modes.gain(modes.OPTIONS["mode"]))
-
-
 TABLES = """
 import sqlite3
 class Tables:
@@ -211,12 +204,11 @@ def version():
 
 def test_a_worker_opens_a_packages_default_but_not_in_place_of_another(answer, install, tmp_path):
     modes = install("':memory:'", TABLES)
-    for _ in range(2):  # The second time, the worker has its default open.
-        modes.tables.open(str(tmp_path / "other.db"))
-        modes.tables.file.execute("pragma user_version = 7")
-        with pytest.raises((RuntimeError, AttributeError)):
-            answer(lambda: modes.tables.version())
-        modes.tables.path = None
-        assert modes.tables.version() == modes.version() == 0
-        assert answer(lambda: 1 + modes.tables.version()) == 1
-        assert answer(lambda: 1 + modes.version()) == 1
+    modes.tables.open(str(tmp_path / "other.db"))
+    modes.tables.file.execute("pragma user_version = 7")
+    with pytest.raises((RuntimeError, AttributeError)):
+        answer(lambda: modes.tables.version())
+    modes.tables.path = None
+    assert modes.tables.version() == modes.version() == 0
+    assert answer(lambda: 1 + modes.tables.version()) == 1
+    assert answer(lambda: 1 + modes.version()) == 1

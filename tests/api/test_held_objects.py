@@ -10,7 +10,7 @@ import pytest
 
 from tests.api import test_constants
 
-answer, install = test_constants.answer, test_constants.install
+answer = test_constants.answer
 SWAPPED = np.arange(24, dtype=">f8").reshape(4, 6)
 ARRAYS = {
     "strided": SWAPPED[:, ::2],
@@ -63,16 +63,6 @@ def test_a_weak_set_keeps_its_members_and_weak_dicts_are_refused(answer):
     for table in weakref.WeakKeyDictionary({station: 1}), weakref.WeakValueDictionary(a=station):
         with pytest.raises(TypeError, match="cannot be sent to the workers"):
             answer(lambda table=table: len(table))
-
-
-@pytest.mark.parametrize("kind", ["WeakSet", "WeakKeyDictionary", "WeakValueDictionary"])
-def test_what_the_script_has_put_in_a_packages_weak_collection_is_not_ignored(
-    answer, install, kind
-):
-    modes, station = install(f"__import__('weakref').{kind}()"), Station()
-    modes.AUTO.update({station: station})
-    with pytest.raises(RuntimeError, match="another result on a worker"):
-        answer(lambda: len(modes.AUTO))
 
 
 def test_temporary_files_go_where_the_script_has_chosen_if_a_worker_has_that(
