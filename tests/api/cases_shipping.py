@@ -658,18 +658,25 @@ def members_of_a_packages_weak_collection_are_not_ignored():
 
 @case("wrong")
 def database_that_a_worker_has_open_is_not_taken_for_the_scripts():
-    tides = package_with_a_database()
+    Path("site-packages").mkdir()
+    Path("site-packages/tides.py").write_text(
+        "import sqlite3\npath = file = None\ndef connect(where):\n global path, file\n"
+        " path, file = where, sqlite3.connect(where, check_same_thread=False)\n"
+        "def count():\n if path is None: connect(':memory:')\n return len([*file.iterdump()])"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    tides = importlib.import_module("tides")
 
     def tables(a):
-        return a * tides.TABLES.value() * len([*tides.TABLES.file.iterdump()])
+        return a * tides.count()
 
     with sk.Mesh(1):
         x = sk.ones(4)
-        assert float(sk.apply_gufunc(tables, "()->()", x, output_dtypes=float).max()) == 6
-        tides.TABLES.open(os.path.abspath("tides.db"))
-        tides.TABLES.file.execute("create table heights (h)")
+        assert float(sk.apply_gufunc(tables, "()->()", x, output_dtypes=float).max()) == 2
+        tides.connect(os.path.abspath("tides.db"))
+        tides.file.execute("create table heights (h)")
         with contextlib.suppress(RuntimeError):
-            assert float(sk.apply_gufunc(tables, "()->()", x, output_dtypes=float).max()) == 9
+            assert float(sk.apply_gufunc(tables, "()->()", x, output_dtypes=float).max()) == 3
 
 
 def package_with_a_database():
