@@ -25,7 +25,7 @@ The pickler has its own way for each (`ops/shipping/pickling.py` and `views.py`)
 A `WeakKeyDictionary`, a `WeakValueDictionary` and a weak reference of the script's cannot be pickled, and were already refused.
 
 An installed package's weak collections are not sent, as most are caches. If one has members, the function is now tried on made-up data, and refused if that shows a difference.
-What a sample can miss belongs to [the bug of options](bug-options-set-at-import.md). A subclass that has its own way to be pickled, such as one of `MaskedArray`, is left to that.
+What a sample can miss belongs to [the bug of options](bug-options-set-at-import.md). A subclass that has its own way to be pickled is left to that, and so is an installed package's subclass of `MaskedArray`.
 
 ## Cost
 

@@ -11,6 +11,12 @@ import pytest
 from tests.api import test_constants
 
 answer = test_constants.answer
+
+
+class Heights(np.ma.MaskedArray):
+    pass
+
+
 SWAPPED = np.arange(24, dtype=">f8").reshape(4, 6)
 ARRAYS = {
     "strided": SWAPPED[:, ::2],
@@ -19,6 +25,7 @@ ARRAYS = {
     "times": np.arange(4).astype(">M8[s]"),
     "strings": np.array(["a", "bc", "d"], ">U2")[::2],
     "masked": np.ma.masked_less(SWAPPED, 3),
+    "masked subclass": Heights(SWAPPED),
     "subclass": SWAPPED.T.view(np.memmap),
 }
 

@@ -416,6 +416,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if self._sends(type(x).__module__):
             own = getattr(x, "__dict__", {})
             self._hooks += ((_Call(_Attributes, x), k, y) for k, y in own.items())
+            if views.is_pickled_as(type(x), np.ma.MaskedArray):
+                return views.masked(x)
         elif getattr(x, "_hardmask", False) is True:
             self._hooks.append((x, "_hardmask", True))
         return views.in_its_byte_order(x) or self._object(x)

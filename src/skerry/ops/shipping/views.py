@@ -16,7 +16,7 @@ _MOST_SEARCHED, _DEEPEST = 100, 3  # items of a collection, and collections with
 _MOST_WORK = 10_000  # for NumPy, to tell whether two arrays have an element in common
 _ALIGNMENT = 64
 _WRITEABLE = 0x400  # among an array's flags
-_PICKLING = "__reduce__", "__reduce_ex__", "__setstate__"
+_PICKLING = "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
 
 
 class Span(NamedTuple):
@@ -102,11 +102,14 @@ def in_its_byte_order(x: np.ndarray) -> Any:
     None if it is, or needs no help, or has its own way to be pickled."""
     kind = type(x)
     is_buffer = kind is np.ndarray and x.flags.forc and x.dtype.kind not in "mM"
-    has_own_way = any(getattr(kind, name) is not getattr(np.ndarray, name) for name in _PICKLING)
-    if x.dtype.isnative or x.dtype.names or is_buffer or has_own_way:
+    if x.dtype.isnative or x.dtype.names or is_buffer or not is_pickled_as(kind, np.ndarray):
         return None
     values = np.asarray(x).astype(x.dtype.newbyteorder("="))
     return _filled, (kind, x.dtype, "F" if x.flags.fnc else "C", values)
+
+
+def is_pickled_as(kind: type, base: type) -> bool:
+    return all(getattr(kind, name) is getattr(base, name) for name in _PICKLING)
 
 
 def _filled(kind: Any, dtype: np.dtype, order: Any, values: np.ndarray) -> Any:
@@ -117,10 +120,10 @@ def _filled(kind: Any, dtype: np.dtype, order: Any, values: np.ndarray) -> Any:
 
 def masked(x: Any) -> Any:
     """NumPy's pickle puts a full mask in place of `nomask`, and changes the byte order."""
-    return _masked, (x.data, x._mask, x._fill_value, x.hardmask)
+    return _masked, (type(x), np.ma.getdata(x), x._mask, x._fill_value, x._hardmask)
 
 
-def _masked(data: np.ndarray, mask: Any, fill_value: Any, is_hard: bool) -> Any:
-    x: Any = np.ma.MaskedArray(data, mask, copy=True, hard_mask=is_hard)
+def _masked(kind: Any, data: np.ndarray, mask: Any, fill_value: Any, is_hard: bool) -> Any:
+    x: Any = np.ma.MaskedArray.__new__(kind, data, mask, copy=True, hard_mask=is_hard)
     x._fill_value = fill_value  # The default may not fit the dtype, which the constructor refuses.
     return x
