@@ -30,9 +30,12 @@ A constant that has members of its own, such as a list of objects, stays a copy 
 
 An option that is set to a bare `object()` cannot be sent. If one is met under two names, the function is [tried on made-up data](bug-options-set-at-import.md), and refused if that shows it.
 
+An option that is set to its package's own list, dict, set or small array is the worker's own of those too, if that has the same contents (`_Value.homes` in `ops/shipping/settings.py`).
+If the constant has been changed, or is an item of the options, and code tests for it by `is`, the function is tried on made-up data. See also [the other way round](bug-option-changed-its-default.md).
+
 If the user's own code uses `is`, a number that the function holds twice stays one object.
 
-What is left is such a copy, if it is tested under another name, or by a package whose code is not followed. So is a constant that lies two levels deep. Refusing every copy would stop a function that merely
+What is left is such a copy, if it is tested under another name or as in `AUTO is self.mode`, or by a package whose code is not followed. So is a constant that lies two levels deep. Refusing every copy would stop a function that merely
 holds a package's large table, and taking the worker's own would lose the script's change if that is not among the settings that are sent. Following each value through a package's code would take an analysis
 of any program's data flow. Looking deeper, or following a name through one assignment, is left to try, and would narrow this without closing it.
 
@@ -43,5 +46,5 @@ A function that holds such a constant, be it only `np.pi`, is pickled twice. On 
 
 ## Tests
 
-`tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`, `option_that_is_set_to_a_bare_object_is_not_ignored`,
+`tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`, `option_that_is_set_to_a_bare_object_is_not_ignored`, `option_that_is_an_item_and_the_packages_own_list_is_not_ignored`,
 and as a known bug, `changed_list_that_a_package_tests_under_another_name_is_its_own`.

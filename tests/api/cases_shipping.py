@@ -629,10 +629,57 @@ def option_that_is_set_to_a_bare_object_is_not_ignored():
     assert answer_of_workers(modes.gain) in (2, None)
 
 
-@known_bug
-@case("promise")
-def packages_object_opens_its_own_connection_on_a_worker():
-    """Cause: the path that says it is open is sent as a setting, and the connection cannot be."""
+@case("wrong")
+def option_that_is_an_item_and_the_packages_own_list_is_not_ignored():
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "AUTO, OPTIONS = [1], {'mode': None}\ndef gain(): return 1 + (OPTIONS['mode'] is AUTO)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    assert answer_of_workers(modes.gain) == 1
+    modes.OPTIONS["mode"] = modes.AUTO
+    assert answer_of_workers(modes.gain) in (2, None)
+
+
+@case("wrong")
+def members_of_a_packages_weak_collection_are_not_ignored():
+    Path("site-packages").mkdir()
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    for kind in "WeakSet", "WeakKeyDictionary", "WeakValueDictionary":
+        Path(f"site-packages/with_{kind}.py").write_text(
+            f"import weakref\nALL = weakref.{kind}()\ndef count(): return len(ALL)"
+        )
+        importlib.invalidate_caches()
+        package = importlib.import_module(f"with_{kind}")
+        package.ALL.update({main: main})
+        assert answer_of_workers(package.count) in (1, None), kind
+
+
+@case("wrong")
+def database_that_a_worker_has_open_is_not_taken_for_the_scripts():
+    Path("site-packages").mkdir()
+    Path("site-packages/tides.py").write_text(
+        "import sqlite3\npath = file = None\ndef connect(where):\n global path, file\n"
+        " path, file = where, sqlite3.connect(where, check_same_thread=False)\n"
+        "def count():\n if path is None: connect(':memory:')\n return len([*file.iterdump()])"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    tides = importlib.import_module("tides")
+
+    def tables(a):
+        return a * tides.count()
+
+    with sk.Mesh(1):
+        x = sk.ones(4)
+        assert float(sk.apply_gufunc(tables, "()->()", x, output_dtypes=float).max()) == 2
+        tides.connect(os.path.abspath("tides.db"))
+        tides.file.execute("create table heights (h)")
+        with contextlib.suppress(RuntimeError):
+            assert float(sk.apply_gufunc(tables, "()->()", x, output_dtypes=float).max()) == 3
+
+
+def package_with_a_database():
     Path("site-packages").mkdir()
     Path("site-packages/tables_of_tides.py").write_text(
         "import sqlite3\nclass Tables:\n def __init__(s): s.path = s.file = None\n"
@@ -642,7 +689,22 @@ def packages_object_opens_its_own_connection_on_a_worker():
         "  return s.file.execute('select 3').fetchone()[0]\nTABLES = Tables()"
     )
     sys.path.insert(0, os.path.abspath("site-packages"))
-    tides = importlib.import_module("tables_of_tides")
+    return importlib.import_module("tables_of_tides")
+
+
+@known_bug
+@case("promise")
+def packages_object_opens_the_database_that_the_script_chose():
+    """Cause: the path is sent, and nothing tells a worker which call would open it."""
+    tides = package_with_a_database()
+    tides.TABLES.open(os.path.abspath("tides.db"))
+    assert answer_of_workers(lambda: tides.TABLES.value()) == 3
+
+
+@case("promise")
+def packages_object_opens_its_own_connection_on_a_worker():
+    """The path that says it is open looks like a setting, and the connection cannot be sent."""
+    tides = package_with_a_database()
     assert tides.TABLES.value() == 3
     assert answer_of_workers(lambda: tides.TABLES.value()) == 3
 
