@@ -17,7 +17,8 @@ and for those of fsspec's remote file systems that are not asynchronous, such as
 ## Fix
 
 `driver/look_icechunk.py` refuses each change to a repository, a session or its store. The exceptions are a repository in memory, a local one that the look has made,
-and in `skerry explain` any local one, since there the kernel spares old files. `to_icechunk` of our arrays ends the plan as a read does.
+and in `skerry explain` any local one, since there the kernel spares old files. A new branch, a new or deleted tag and a saved
+configuration are refused there too, as each takes effect by a new file. A relative name is the look's own only from the folder in which it was made. `to_icechunk` of our arrays ends the plan as a read does.
 `driver/look_remote.py` refuses the other clients.
 
 The methods of Arrow's own file system objects, such as `S3FileSystem.delete_dir`, are compiled and cannot be wrapped. They remain under
@@ -26,6 +27,7 @@ The methods of Arrow's own file system objects, such as `S3FileSystem.delete_dir
 ## Cost
 
 A dry run's block can no longer commit NumPy's data to an old repository. Nor can a look make a repository in an object store.
+The plan of a job that makes a branch or a tag in an old repository ends there.
 
 ## Tests
 

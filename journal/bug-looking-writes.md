@@ -151,6 +151,8 @@ Still open, each with what was tried and whether a fix is left to try:
   data all failed in it. Tracing the calling thread with `ptrace`, which can be lifted, was tried in a prototype. It stopped the case's `unlink`. But Arrow's `write_dataset` still replaced
   an old file, from threads that were already running and that real jobs share, and a `stat` took 35 times as long. It was left out.
   *A fix is left to try, in part:* that tracer, for libraries that write in the calling thread. None is known for a library's own threads, but to wrap each library.
+- **The methods of Arrow's own file systems**, such as `S3FileSystem.delete_dir`, really change an object store in any look, even `skerry explain`. Their classes are compiled and cannot be changed,
+  and the kernel sees only bytes that go to a server. *A fix is left to try, in part:* stand-ins for those classes, which would miss an object that was made before the look.
 - **A server that was already running.** All that the look does is send it bytes, and a job cannot be told from a question, such as a read of the job's input.
   Refusing all would stop every read of a remote archive. Taking each Python that starts beneath a process with an open look to be within it would refuse real jobs
   that run beside a notebook, and miss every server that is not our child. So only the usual clients are refused.
@@ -223,3 +225,4 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.
+In `tests/io/formats/cases_files.py`: `arrows_own_file_system_deletes_nothing_from_s3_in_a_look`.

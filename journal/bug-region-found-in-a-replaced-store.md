@@ -27,7 +27,8 @@ another job may still append. A template compares them once it has noted its ide
 ## Cost
 
 A write with `region="auto"` reads that part of each coordinate once more, while it has the claim. A delayed write now also raises if its
-coordinates' calendar or packing has changed.
+coordinates' calendar or packing has changed. If a coordinate's units or calendar differ from their copy in the consolidated metadata,
+`region="auto"` is refused until that has been consolidated again, and the error says so.
 
 ## Tests
 

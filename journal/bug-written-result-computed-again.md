@@ -16,6 +16,7 @@ So the mesh took itself for idle, and computed the result again just before it w
 ## Fix
 
 A mesh is not idle during one of xarray's writers (`Program.not_idle`), and its wait begins anew as that returns.
+The same goes for a delayed write and for `to_icechunk`, which pause while Dask writes its variables.
 
 ## Cost
 
@@ -23,4 +24,4 @@ While one thread writes, what another has left unsent waits until it is asked fo
 
 ## Tests
 
-`tests/io/formats/test_passes.py`: `test_a_mesh_starts_nothing_unasked_while_a_write_is_published`.
+`tests/io/formats/test_passes.py`: `test_a_mesh_starts_nothing_unasked_while_a_write_is_published` and the test after it.

@@ -167,6 +167,41 @@ def test_an_explained_script_commits_nothing_to_icechunk(storage, tmp_path):
     assert said in ended.stdout + ended.stderr
 
 
+@pytest.mark.parametrize(
+    "change",
+    ["delete_tag('old')", "create_tag('new', tip)", "create_branch('new', tip)", "save_config()"],
+)
+def test_nor_does_it_change_a_local_repository_by_a_new_file(tmp_path, change):
+    """The kernel lets a new file be made, and one that is named for a tag deletes that for ever."""
+    repository = repository_at(storage := f"local_filesystem_storage({str(tmp_path / 'out')!r})")
+    repository.create_tag("old", tip := repository.lookup_branch("main"))
+    (job := tmp_path / "job.py").write_text(
+        f"import icechunk; tip = {tip!r}; icechunk.Repository.open(icechunk.{storage}).{change}"
+    )
+    before = set(tmp_path.rglob("*"))
+    words = sys.executable, "-m", "skerry", "explain", job, "--mesh", "2"
+    ended = subprocess.run(words, capture_output=True, text=True)
+    assert set(tmp_path.rglob("*")) == before
+    assert "would really change an Icechunk" in ended.stdout + ended.stderr
+
+
+def test_an_old_repository_is_not_taken_for_a_new_one_of_its_name(mesh, tmp_path, monkeypatch):
+    def enter(member):
+        (tmp_path / member).mkdir(exist_ok=True)
+        monkeypatch.chdir(tmp_path / member)
+
+    enter("finished")
+    tip = (old := repository_at("local_filesystem_storage('out')")).lookup_branch("main")
+
+    def job():
+        for member in "new", "finished":
+            enter(member)
+            exec(ICECHUNK_JOB.format(storage="local_filesystem_storage('out')"), {})
+
+    assert sk.explain(job, show=False).refused
+    assert old.lookup_branch("main") == tip
+
+
 def test_nor_does_a_look_change_a_repository_or_its_session(mesh, storage):
     repository = repository_at(storage)
     tip, first = (x.id for x in repository.ancestry(branch="main"))

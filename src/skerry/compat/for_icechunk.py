@@ -19,11 +19,13 @@ def _add(original: Function, self: Any, source: Any, target: Any, region: Any = 
 
 @wraps("icechunk.xarray:to_icechunk")
 def _to_icechunk(original: Function, obj: Any, session: Any, **options: Any) -> None:
+    variables = obj.variables.values() if hasattr(type(obj), "variables") else [obj]
+    arrays = [x for own in variables if (x := array_in([own])) is not None]
     if looks.here():  # before the write of the metadata is refused
-        variables = obj.variables.values() if hasattr(type(obj), "variables") else [obj]
-        plan_reading([x for own in variables if (x := array_in([own])) is not None])
+        plan_reading(arrays)
     call = original if session.has_uncommitted_changes else partial(_once, original)
-    call(obj, session, **options)
+    with writing.writing_from({x._program for x in arrays}):
+        call(obj, session, **options)
 
 
 _once = setting(writing.writing_once)

@@ -3,6 +3,7 @@
 Icechunk writes from Rust, so neither Python's audit events nor the other clients' guards see it.
 """
 
+import os
 import re
 import sys
 import weakref
@@ -24,7 +25,9 @@ _PRINTED_FOLDER = re.compile(
 # A session tells where it is stored only in its serialised form, which is MessagePack.
 _PACKED_MEMORY = b"in_memory_object_store_provider"
 _PACKED_FOLDER = b"local_file_system_object_store_provider\xa4path"
-_new_folders: weakref.WeakKeyDictionary[Files, set[str]] = weakref.WeakKeyDictionary()
+# These take effect by making a new file, which the kernel allows in any look.
+_BY_A_NEW_FILE = "create_branch", "create_tag", "delete_tag", "save_config"
+_new_folders: weakref.WeakKeyDictionary[Files, dict[str, str]] = weakref.WeakKeyDictionary()
 
 
 def _make(here: _Here, original: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -35,27 +38,29 @@ def _make(here: _Here, original: Any, /, *args: Any, **kwargs: Any) -> Any:
     if (files := here()) and not (_PRINTED_MEMORY.match(str(storage)) or kind.exists(storage)):
         if not (folder := _PRINTED_FOLDER.match(str(storage))):
             raise refusal("the storage of a new Icechunk repository")
-        _new_folders.setdefault(files, set()).add(folder[1] or folder[2])
+        name = folder[1] or folder[2]  # which may mean another from a new working folder
+        _new_folders.setdefault(files, {})[name] = os.path.abspath(name)
     return original.__func__(kind, *args, **kwargs)
 
 
 def _change(here: _Here, original: Any, /, *args: Any, **kwargs: Any) -> Any:
     """Even what is not committed has uploaded chunks, and waits in the session for a real job."""
     files = None if look_remote.is_allowed() else here()
-    if files and not _may_change(files, args[0] if args else kwargs["repo"]):
+    if files and not _may_change(files, args[0] if args else kwargs["repo"], original.__name__):
         raise refusal("an Icechunk repository")
     return original(*args, **kwargs)
 
 
-def _may_change(files: Files, target: Any) -> bool:
+def _may_change(files: Files, target: Any, change: str) -> bool:
     """It is a repository, a session or a session's store."""
     if hasattr(target, "_repository"):
         packed = target._repository.as_bytes()
     else:
         packed = getattr(target, "session", target)._session.as_bytes()
-    if look_files.is_confined():  # so the kernel spares all old files
-        return _PACKED_MEMORY in packed or _PACKED_FOLDER in packed
-    own = (_PACKED_FOLDER + msgspec.msgpack.encode(x) for x in _new_folders.get(files, ()))
+    if look_files.is_confined() and not change.startswith(_BY_A_NEW_FILE):
+        return _PACKED_MEMORY in packed or _PACKED_FOLDER in packed  # Old files are spared.
+    names = (x for x, path in _new_folders.get(files, {}).items() if os.path.abspath(x) == path)
+    own = (_PACKED_FOLDER + msgspec.msgpack.encode(name) for name in names)
     return any(place in packed for place in (_PACKED_MEMORY, *own))
 
 

@@ -604,6 +604,21 @@ def another_client_of_s3_deletes_nothing_in_a_look():
         assert bucket.list().collect(), "the last output has gone"
 
 
+@known_bug
+@case("lost", seconds=60)
+def arrows_own_file_system_deletes_nothing_from_s3_in_a_look():
+    """Cause: its methods are compiled, and cannot be wrapped."""
+    with s3_server() as (_, url), sk.Mesh(1):
+        from obstore.store import S3Store
+        from pyarrow.fs import S3FileSystem
+
+        (bucket := S3Store("ocean", client_options={"allow_http": True})).put("old/sst", b"old")
+        system = S3FileSystem(endpoint_override=url)
+        with contextlib.suppress(*REFUSALS):
+            sk.explain(lambda: system.delete_dir("ocean/old"), show=False)
+        assert bucket.list().collect(), "the last output has gone"
+
+
 @case("lost", seconds=60)
 def a_persisted_array_outlives_its_file_when_memory_is_short():
     """A persisted array is spilled, and not dropped, since its file may have gone."""

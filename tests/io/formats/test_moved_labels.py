@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_array_equal
 from xarray.backends import ZarrStore
 
@@ -62,6 +63,17 @@ def test_a_region_is_not_written_once_its_labels_have_moved(
     assert not list(target.rglob("*skerry*"))
     part.to_zarr(target, region="auto", **options)
     assert_array_equal(xr.open_zarr(target, chunks=None, **options).sst[2:4], 1)
+
+
+def test_a_refusal_says_how_to_mend_consolidated_metadata_that_is_out_of_date(mesh, tmp_path):
+    forecast(0, 8, labels="dates").to_zarr(target := tmp_path / "out")
+    zarr.open_array(target / "time").attrs["calendar"] = "standard"
+    part = forecast(4, 6, 1.0, "dates", sk.full)
+    with pytest.raises(sk.StoreError, match="zarr.consolidate_metadata"):
+        part.to_zarr(target, region="auto")
+    zarr.consolidate_metadata(target)
+    part.to_zarr(target, region="auto")
+    assert_array_equal(xr.open_zarr(target, chunks=None).sst[4:6], 1)
 
 
 def test_nor_is_one_of_a_tree(mesh, tmp_path, meanwhile):

@@ -207,3 +207,37 @@ def test_a_mesh_starts_nothing_unasked_while_a_write_is_published(
         assert while_publishing == [0]
         waiting = sk.ones(4) + 1  # noqa: F841
         assert comes_true(lambda: flushes, 60)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("writer", ["delayed", "icechunk"])
+def test_nor_while_dask_writes_its_variables_of_the_same_dataset(
+    archive, tmp_path, monkeypatch, writer
+):
+    def slowly(block):
+        flushes.clear()
+        sleep(0.5)
+        meanwhile.append(len(flushes))
+        return block
+
+    flushes, meanwhile = [], []
+    depth = pytest.importorskip("dask.array").ones(4).map_blocks(slowly, meta=np.ones(0))
+    with sk.Mesh(2) as mesh:
+        flush = mesh._program.flush
+        monkeypatch.setattr(mesh._program, "flush", lambda: flushes.append(flush()))
+        sst = xr.open_zarr(archive[0], chunked_array_type="skerry").sst.drop_encoding()
+        dataset = xr.Dataset({"most": sst.rolling(time=3).max(), "depth": ("z", depth)})
+        if writer == "delayed":
+            dataset.to_zarr(tmp_path / "out", compute=False).compute()
+        else:
+            icechunk = pytest.importorskip("icechunk")
+            repository = icechunk.Repository.create(
+                icechunk.local_filesystem_storage(str(tmp_path))
+            )
+            sk.compat.enable()
+            try:
+                icechunks = pytest.importorskip("icechunk.xarray")
+                icechunks.to_icechunk(dataset, repository.writable_session("main"))
+            finally:
+                sk.compat.disable()
+    assert meanwhile == [0]

@@ -46,6 +46,11 @@ def store(
     sources = [x.rechunk({}) for x in sources]  # later writes to `x` must not show
 
     def write_all() -> None:
+        with writing_from({x._program for x in sources}):
+            write_ours()
+            then()
+
+    def write_ours() -> None:
         left: dict[Any, list[tuple[Array, Any, Box]]] = {}  # by mesh
         for x, target, given in zip(sources, targets, regions, strict=True):
             region = (*(given or ()), *[slice(None)] * (x.ndim - len(given or ())))
@@ -53,7 +58,6 @@ def store(
                 left.setdefault(x.mesh, []).append((x, target, region))
         for jobs in left.values():
             write_into(*map(list, zip(*jobs)))
-        then()
 
     if kwargs.get("compute", True):
         return write_all()

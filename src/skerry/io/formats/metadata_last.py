@@ -113,7 +113,10 @@ class MetadataLast(WrapperStore[Any]):
         for array, positions, labels in self._labels:
             group, dim = posixpath.split(array.path)
             if identities.coordinate(group, dim, positions, array.metadata.zarr_format) != labels:
-                raise _overtaken(self.tree, array.path)
+                raise StoreError(
+                    f"{_overtaken(self.tree, array.path)}. If its attributes were edited earlier, "
+                    f"first call zarr.consolidate_metadata on the store"
+                )
 
     def overwritten(self) -> list[str]:
         """The locations of the arrays, other than coordinates, whose old elements will change."""
