@@ -169,6 +169,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](reading-constants-and-singletons.md)
+- [A reading of the fixes to region writes and to looks at other clients](reading-regions-and-remote-looks.md)
 
 ### Data was lost
 
@@ -354,6 +355,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A dry run counts nothing for a delayed NetCDF write](bug-delayed-netcdf-is-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**

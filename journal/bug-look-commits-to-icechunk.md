@@ -19,7 +19,8 @@ and for those of fsspec's remote file systems that are not asynchronous, such as
 `driver/look_icechunk.py` refuses each change to a repository, a session or its store. The exceptions are a repository in memory, a local one that the look has made,
 and in `skerry explain` any local one, since there the kernel spares old files. A new branch, a new or deleted tag and a saved
 configuration are refused there too, as each takes effect by a new file. A relative name is the look's own only from the folder in which it was made. `to_icechunk` of our arrays ends the plan as a read does.
-`driver/look_remote.py` refuses the other clients.
+`driver/look_remote.py` refuses the other clients, and Arrow's `copy_files`. A writer's file system may be Arrow's, fsspec's or a URL,
+and a function that the user's own module has imported by name is guarded too.
 
 The methods of Arrow's own file system objects, such as `S3FileSystem.delete_dir`, are compiled and cannot be wrapped. They remain under
 [the known issue](bug-looking-writes.md) about C libraries. Of the file systems that are not asynchronous, only Arrow's and FTP's were tried, and FTP's without a server.

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import urllib.request
 from datetime import UTC, datetime
+from types import ModuleType
 from unittest.mock import Mock
 
 import numpy as np
@@ -108,6 +109,38 @@ def test_nor_does_arrow(mesh, bucket):
         assert sk.explain(job, show=False).refused
     with sk.Mesh(2, dry_run=True):
         assert ArrowFSWrapper(system).cat("ocean/old/a") == b"old"
+
+
+ARROWS_JOB = """
+import pyarrow
+from fsspec.implementations.arrow import ArrowFSWrapper
+from pyarrow import dataset, fs
+from pyarrow.dataset import write_dataset
+table = pyarrow.table({"a": [1]})
+anew = {"format": "parquet", "existing_data_behavior": "delete_matching"}
+system = fs.S3FileSystem(access_key="a", secret_key="a", endpoint_override=endpoint)
+url = "s3://a:a@ocean/{}?scheme=http&endpoint_override=" + endpoint.removeprefix("http://")
+"""
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "write_dataset(table, 'ocean/old', filesystem=system, **anew)",
+        "dataset.write_dataset(table, 'ocean/old', filesystem=ArrowFSWrapper(system), **anew)",
+        "dataset.write_dataset(table, 'old', filesystem=url.format(''), **anew)",
+        "fs.copy_files(__file__, url.format('old/a'))",
+        "fs.copy_files(__file__, 'ocean/old/a', destination_filesystem=system)",
+    ],
+)
+def test_however_arrows_writer_and_its_file_system_are_named(mesh, bucket, monkeypatch, line):
+    pytest.importorskip("pyarrow.dataset")
+    (store := bucket("old").store).put("a", b"old")
+    monkeypatch.setitem(sys.modules, "arrows_job", job := ModuleType("arrows_job"))
+    job.__file__, job.endpoint = __file__, store.config["endpoint"]
+    exec(ARROWS_JOB, vars(job))
+    assert sk.explain(lambda: exec(line, vars(job)), show=False).refused
+    assert store.get("a").bytes() == b"old"
 
 
 def test_nor_does_a_file_system_that_is_not_asynchronous(mesh, monkeypatch):

@@ -79,12 +79,24 @@ def _check_opening(system: Any, path: Any, mode: str = "rb", *args: Any, **kwarg
 
 def check_arrow(place: object, /, *args: Any, **kwargs: Any) -> None:
     """Arrow has clients of its own, in C++. One is named by a URL, or is among the arguments."""
-    kinds = [place.partition("://")[0]] if isinstance(place, str) and "://" in place else []
+    if hasattr(system := kwargs.get("filesystem"), "protocol"):
+        _check_blocking(system, place)  # Arrow may call it on threads that belong to no look.
+    kinds = [x.partition("://")[0] for x in (place, system) if isinstance(x, str) and "://" in x]
     for given in (*args, *kwargs.values()):
         if type(given).__module__.startswith("pyarrow."):
             kinds.append(getattr(getattr(given, "base_fs", given), "type_name", ""))
     if any(kind in _ARROWS_REMOTE for kind in kinds) and not _is_allowed.get():
         raise refusal(str(place))
+
+
+def _check_arrows_copy(
+    source: Any,
+    destination: Any,
+    source_filesystem: Any = None,
+    destination_filesystem: Any = None,
+    **options: Any,
+) -> None:
+    check_arrow(destination, filesystem=destination_filesystem)
 
 
 def _check_obstore(store: Any, *args: Any, **kwargs: Any) -> None:
@@ -113,6 +125,7 @@ CHECKED: list[tuple[str, str | None, str, Callable[..., None]]] = [
     ("aiobotocore.client", "AioBaseClient", "_make_api_call", _check_boto),
     *((*kind, name, _check_blocking) for kind in BLOCKING_SYSTEMS for name in _BLOCKING_CHANGES),
     *((*kind, "_open", _check_opening) for kind in BLOCKING_SYSTEMS),
+    ("pyarrow.fs", None, "copy_files", _check_arrows_copy),
     ("fsspec.asyn", None, "sync", _check_call),
     ("fsspec.spec", "AbstractBufferedFile", "__init__", _check_file),
 ]

@@ -60,7 +60,7 @@ _LATECOMERS = (
     *("joblib", "loky", "netCDF4", "h5py", "sqlite3"),
     *("zarr", "fsspec", "fsspec.asyn", "obstore", "botocore.client", "aiobotocore.client"),
     *("icechunk", *(module for module, _ in look_remote.BLOCKING_SYSTEMS)),
-    *("pyarrow", *(module for module, *_ in look_files.ARROWS_WRITERS)),
+    *("pyarrow", "pyarrow.fs", *(module for module, *_ in look_files.ARROWS_WRITERS)),
 )
 
 
@@ -343,12 +343,14 @@ def _guard_files_and_programs() -> None:
             setattr(owner, name, look_files.Wrapper(owner, name, guard, _files_here))
             if guard is look_files.Files.open_in_c:
                 unaudited.append(vars(owner)[name])
+    earlier = set(_originals)
     for module, kind, name, check in look_remote.CHECKED:
         _wrap_if_loaded(module, kind, name, functools.partial(_checking, check))
     for module, kind, name, wrapper in look_icechunk.WRAPPED:
         _wrap_if_loaded(module, kind, name, functools.partial(wrapper, _files_here))
     for module, kind, name, target in look_files.ARROWS_WRITERS:
         _wrap_if_loaded(module, kind, name, functools.partial(_write_by_arrow, target))
+    unaudited += (vars(x)[name] for x, name in _originals.keys() - earlier if type(x) is ModuleType)
     _wrap(subprocess.Popen, "__init__", _start_program)
     if (os, "system") not in _originals and os.system is not _system:
         _originals[os, "system"] = vars(_system)["__wrapped__"] = os.system

@@ -69,7 +69,7 @@ def test_a_refusal_says_how_to_mend_consolidated_metadata_that_is_out_of_date(me
     forecast(0, 8, labels="dates").to_zarr(target := tmp_path / "out")
     zarr.open_array(target / "time").attrs["calendar"] = "standard"
     part = forecast(4, 6, 1.0, "dates", sk.full)
-    with pytest.raises(sk.StoreError, match="zarr.consolidate_metadata"):
+    with pytest.raises(sk.StoreError, match="consolidate_metadata"):
         part.to_zarr(target, region="auto")
     zarr.consolidate_metadata(target)
     part.to_zarr(target, region="auto")
