@@ -173,6 +173,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [What four testers found at e6a87bc](testers.md)
 - [Reading the looks' open files and sweeper, and the buffers of spill](reading-handles-and-buffers.md)
 - [Trying to break the fixes to the store, to cancelling and to comparisons](reading-store-cancels-comparisons.md)
+- [A reading of the fixes to region writes and to looks at other clients](reading-regions-and-remote-looks.md)
 
 ### Data was lost
 
@@ -374,6 +375,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A dry run counts nothing for a delayed NetCDF write](bug-delayed-netcdf-is-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**

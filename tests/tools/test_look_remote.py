@@ -5,6 +5,7 @@ import subprocess
 import sys
 import urllib.request
 from datetime import UTC, datetime
+from types import ModuleType
 from unittest.mock import Mock
 
 import numpy as np
@@ -110,6 +111,38 @@ def test_nor_does_arrow(mesh, bucket):
         assert ArrowFSWrapper(system).cat("ocean/old/a") == b"old"
 
 
+ARROWS_JOB = """
+import pyarrow
+from fsspec.implementations.arrow import ArrowFSWrapper
+from pyarrow import dataset, fs
+from pyarrow.dataset import write_dataset
+table = pyarrow.table({"a": [1]})
+anew = {"format": "parquet", "existing_data_behavior": "delete_matching"}
+system = fs.S3FileSystem(access_key="a", secret_key="a", endpoint_override=endpoint)
+url = "s3://a:a@ocean/{}?scheme=http&endpoint_override=" + endpoint.removeprefix("http://")
+"""
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "write_dataset(table, 'ocean/old', filesystem=system, **anew)",
+        "dataset.write_dataset(table, 'ocean/old', filesystem=ArrowFSWrapper(system), **anew)",
+        "dataset.write_dataset(table, 'old', filesystem=url.format(''), **anew)",
+        "fs.copy_files(__file__, url.format('old/a'))",
+        "fs.copy_files(__file__, 'ocean/old/a', destination_filesystem=system)",
+    ],
+)
+def test_however_arrows_writer_and_its_file_system_are_named(mesh, bucket, monkeypatch, line):
+    pytest.importorskip("pyarrow.dataset")
+    (store := bucket("old").store).put("a", b"old")
+    monkeypatch.setitem(sys.modules, "arrows_job", job := ModuleType("arrows_job"))
+    job.__file__, job.endpoint = __file__, store.config["endpoint"]
+    exec(ARROWS_JOB, vars(job))
+    assert sk.explain(lambda: exec(line, vars(job)), show=False).refused
+    assert store.get("a").bytes() == b"old"
+
+
 def test_nor_does_a_file_system_that_is_not_asynchronous(mesh, monkeypatch):
     from fsspec.implementations.ftp import FTPFileSystem
 
@@ -165,6 +198,41 @@ def test_an_explained_script_commits_nothing_to_icechunk(storage, tmp_path):
     assert repository.lookup_branch("main") == tip
     said = "would really change an Icechunk" if storage.startswith("s3") else "committed"
     assert said in ended.stdout + ended.stderr
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["delete_tag('old')", "create_tag('new', tip)", "create_branch('new', tip)", "save_config()"],
+)
+def test_nor_does_it_change_a_local_repository_by_a_new_file(tmp_path, change):
+    """The kernel lets a new file be made, and one that is named for a tag deletes that for ever."""
+    repository = repository_at(storage := f"local_filesystem_storage({str(tmp_path / 'out')!r})")
+    repository.create_tag("old", tip := repository.lookup_branch("main"))
+    (job := tmp_path / "job.py").write_text(
+        f"import icechunk; tip = {tip!r}; icechunk.Repository.open(icechunk.{storage}).{change}"
+    )
+    before = set(tmp_path.rglob("*"))
+    words = sys.executable, "-m", "skerry", "explain", job, "--mesh", "2"
+    ended = subprocess.run(words, capture_output=True, text=True)
+    assert set(tmp_path.rglob("*")) == before
+    assert "would really change an Icechunk" in ended.stdout + ended.stderr
+
+
+def test_an_old_repository_is_not_taken_for_a_new_one_of_its_name(mesh, tmp_path, monkeypatch):
+    def enter(member):
+        (tmp_path / member).mkdir(exist_ok=True)
+        monkeypatch.chdir(tmp_path / member)
+
+    enter("finished")
+    tip = (old := repository_at("local_filesystem_storage('out')")).lookup_branch("main")
+
+    def job():
+        for member in "new", "finished":
+            enter(member)
+            exec(ICECHUNK_JOB.format(storage="local_filesystem_storage('out')"), {})
+
+    assert sk.explain(job, show=False).refused
+    assert old.lookup_branch("main") == tip
 
 
 def test_nor_does_a_look_change_a_repository_or_its_session(mesh, storage):
