@@ -170,6 +170,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](reading-constants-and-singletons.md)
 - [Testing the fixes to NetCDF and delayed writes](reading-netcdf-fixes.md)
+- [A reading of the checks that are made as a dataset is opened](reading-opening-checks.md)
 
 ### Data was lost
 
@@ -221,6 +222,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
+- [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
+- [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
@@ -261,10 +264,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`skerry store repair` set a link back to a replaced version](bug-repair-set-a-link-back.md)
 - [Every worker draws the same random numbers](bug-repeated-draws.md)
 - [A variable that had just been replaced was missing from its dataset](bug-replaced-member-left-its-groups-list.md)
-- [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md)
 - [One persisted array has a different value on each worker](bug-replicas-of-a-function.md)
 - [The first and last rows were swapped on a long mesh axis](bug-rows-swapped-on-a-long-axis.md)
-- [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md)
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
 - [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md)
@@ -367,9 +368,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A new HDF5 file whose scale is a half float is taken to have been replaced](bug-half-float-scale-refused.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
+- [A dataset of scalars in a writable Icechunk session is refused](bug-scalars-of-a-writable-session.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**

@@ -1,6 +1,6 @@
 # A file that was replaced while it was being opened gave new values with the old scale
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a tester of the connectors.
 
@@ -32,8 +32,15 @@ What was described is compared with what is stored once the stamps have been tak
 Only as many elements are compared as were opened, so an append does no harm, even one that is made in a copy of the file.
 A replacement that cannot be told from an append, or that differs only in its values, gives the new values.
 
-As with a later `chunk()`, only the packing is compared for the time that a file of `open_mfdataset(parallel=True)` takes to come from a Dask `Client`'s worker.
-Another engine's description cannot be read again, so its file is watched only from the time that it is stamped.
+## What is left
+
+In both of these, the new values come beside the old coordinates. Neither has had an attempt at a fix.
+
+- As with a later `chunk()`, only the packing is compared for the time that a file of `open_mfdataset(parallel=True)` takes to come from a Dask `Client`'s worker.
+  That includes its `preprocess`. A stamp could travel with the file, but would have to let an append pass.
+  The case is `a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old`.
+- Another engine's description cannot be read again, so its file is watched only from the time that it is stamped.
+  The case is `a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old`.
 
 ## Cost
 
@@ -41,8 +48,12 @@ Opening a Zarr array reads its metadata once more. Opening a dataset also reads 
 With [its scalars](bug-scalars-read-unchecked.md), a local dataset of 20 arrays and 10 scalars opened in 225 ms against 89. As a NetCDF file it took 78 ms against 66,
 or 205 against 62 if it had been written since the script began. Those are medians of 15 on a busy machine.
 
+On S3, a store of 10 arrays and 10 scalars took 83 requests to open against 18, or 107 in Zarr's version 2.
+A NetCDF file that has been written since the script began is opened once more for each index, so such a tree of 60 groups took 3.7 s against 0.3.
+[A later reading](reading-opening-checks.md) mended three kinds of sound file that the check refused, and a greater delay.
+
 A Zarr group whose attributes are edited just as it is being opened, by anything but an append, is refused after 1.4 s, and must be opened again.
 
 ## Tests
 
-`tests/io/formats/test_opening.py`, which makes each change just before a variable is stamped.
+`tests/io/formats/test_opening.py`, which makes each change just before a variable is stamped. The expected failures are in `cases_opening.py`, beside it.

@@ -1,6 +1,6 @@
 # A dataset's scalars were read later, with no check
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a tester of the connectors.
 
@@ -21,7 +21,11 @@ An append to a Zarr store writes every scalar again, so one that changes just th
 A scalar that cannot be read raises when it is used, and costs nothing else.
 
 A patch would not do, since a script's first `chunk()` may pass its scalars before any patch is in place.
-A later `chunk()` of a dataset that has nothing but scalars never calls on Skerry, and leaves them to xarray.
+
+## What is left
+
+A later `chunk()` of a dataset that has nothing but scalars never calls on Skerry, and leaves them to xarray. With their store gone, 1,025 reads as 0, as it does without Skerry.
+The case is `scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone`, in `tests/io/formats/cases_opening.py`.
 
 ## Cost
 

@@ -11,6 +11,7 @@ import time
 import zipfile
 from types import SimpleNamespace
 
+import h5py
 import netCDF4
 import numpy as np
 import pytest
@@ -19,7 +20,7 @@ import zarr
 
 import skerry as sk
 from skerry.api.adapters import xarray_files
-from skerry.io.formats import archives
+from skerry.io.formats import archives, sandbox
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore:Consolidated", "ignore::zarr.errors.UnstableSpecificationWarning"
@@ -308,3 +309,58 @@ def test_no_sound_file_is_refused_whatever_it_holds(mesh, tmp_path, engine):
     with xr.open_dataset(path, engine=engine, **SKERRY) as ds:
         xr.testing.assert_identical(ds.compute(), expected)
         assert ds.dtypes == expected.dtypes
+
+
+@pytest.mark.parametrize("cache", [False, True])
+@pytest.mark.parametrize("indexes", [False, True])
+def test_nor_is_a_store_whose_dates_and_names_xarray_has_cached(mesh, tmp_path, cache, indexes):
+    ds = forecast().assign(began=((), 3, {"units": "days since 2000-01-01", "calendar": "noleap"}))
+    ds.t.attrs["calendar"], ds.x.encoding["dtype"] = "noleap", "S1"
+    ds.to_zarr(tmp_path)
+    options = {"engine": "zarr", "cache": cache, "create_default_indexes": indexes}
+    expected = xr.open_dataset(tmp_path, **options)
+    xr.testing.assert_identical(xr.open_dataset(tmp_path, **options, **SKERRY).compute(), expected)
+
+
+def test_a_new_file_is_not_opened_again_for_each_of_its_variables(mesh, tmp_path, monkeypatch):
+    """Each opening takes a time in proportion to all the variables."""
+    group = xr.Dataset({f"v{k}": ("x", np.ones(3)) for k in range(20)})
+    xr.DataTree.from_dict({"/": group, "/a/b": group}).to_netcdf(path := tmp_path / "ocean.nc")
+    call, calls = sandbox.call, []
+    monkeypatch.setattr(sandbox, "call", lambda *args: calls.append(args) or call(*args))
+    xr.open_datatree(path, **SKERRY).close()
+    assert len(calls) < 10
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "zarr"])
+@pytest.mark.parametrize("mask_and_scale", [False, True])
+@pytest.mark.parametrize(
+    "own", [([1, 2], {"long_name": "east"}), ([1.0, 2.0], {}), ([1, 2], {"missing_value": -9})]
+)
+def test_a_group_may_have_its_own_copy_of_a_coordinate(mesh, tmp_path, engine, mask_and_scale, own):
+    """xarray shows the parent's in its place, which may have another dtype or other attributes."""
+    path, write = tmp_path / "ocean", "to_zarr" if engine == "zarr" else "to_netcdf"
+    for group, x in {None: ([1, 2], {"long_name": "x"}), "run": own}.items():
+        ds = xr.Dataset({"sst": ("x", np.ones(2))}, {"x": ("x", *x)})
+        getattr(ds, write)(path, group=group, mode="a" if group else "w")
+    options = {"engine": engine, "mask_and_scale": mask_and_scale}
+    with xr.open_datatree(path, **options) as plain:
+        expected = plain.load()
+    with xr.open_datatree(path, **options, **SKERRY) as tree:
+        xr.testing.assert_identical(tree.compute(), expected)
+
+
+def test_a_file_of_half_floats_is_not_refused_unless_it_is_replaced(mesh, tmp_path, meanwhile):
+    def write(scale):
+        with h5py.File(tmp_path / "new", "w") as file:
+            file["sst"] = np.ones((4, 5), "f2")
+            file["sst"].attrs["scale_factor"] = scale
+        os.replace(tmp_path / "new", tmp_path / "ocean.h5")
+
+    write(2.0)
+    options = {"engine": "h5netcdf", "phony_dims": "sort", **SKERRY}
+    with xr.open_dataset(tmp_path / "ocean.h5", **options) as ds:
+        assert ds.sst.mean() == 2
+    meanwhile(lambda: write(3.0))
+    with pytest.raises(sk.StoreError, match=REPLACED):
+        xr.open_dataset(tmp_path / "ocean.h5", **options)

@@ -456,7 +456,9 @@ def _check_opened(frame: FrameType) -> None:
     changes: dict[int, _Change] = {}  # by the identities of xarray's stores
     for name, variable in frame.f_locals["backend_ds"].variables.items():
         is_index = isinstance(variable, IndexVariable)
-        data = _lazy_array_of(unindexed.get(name, variable) if is_index else variable)
+        # A tree shows a parent's index in place of a group's own, which may be stored otherwise.
+        own = unindexed.get(name, variable) if is_index else variable
+        data = _lazy_array_of(own)
         if isinstance(kept := innermost(chunked.get(name, variable)._data), OnDriver):
             data = kept.unguarded
         if type(backend := innermost(data)).__name__ not in _FROM_FILES:
@@ -467,8 +469,8 @@ def _check_opened(frame: FrameType) -> None:
             continue
         is_replaced = changes[store] == "replaced"
         if path := path_behind(backend):
-            is_alike = not _is_packed_otherwise(data, path, variable)
-            if not is_alike or (is_replaced and not _has_units_of(variable, backend, path)):
+            is_alike = not _is_packed_otherwise(data, path, own)
+            if not is_alike or (is_replaced and not _has_units_of(own, backend, path)):
                 raise StoreError(REPLACED.format(path))
         elif is_index and type(backend).__name__ == "ZarrArrayWrapper":
             zarrs.check_is_current(backend.get_array())  # `Watched` has seen to the others.
@@ -476,8 +478,12 @@ def _check_opened(frame: FrameType) -> None:
             kept.check_is_current(is_replaced)
         elif is_index:
             now = _elements_now(data, is_replaced)
-            if now is None or not _are_alike(variable.values, IndexVariable(name, now).values):
+            if now is None or not _has_labels(variable, IndexVariable(name, now)):
                 raise StoreError(REPLACED.format(path or frame.f_locals["filename_or_obj"]))
+
+
+def _has_labels(index: Variable, now: Variable) -> bool:
+    return _are_alike(index.values, now.values) or index.equals(now)
 
 
 def _check_group(frame: FrameType, backend: Any) -> None:
@@ -496,22 +502,26 @@ def _check_group(frame: FrameType, backend: Any) -> None:
     else:
         return
     error = StoreError(REPLACED.format(frame.f_locals["filename_or_obj"]))
-    for name, variable in _before_indexing(frame).items():
-        held = innermost(variable._data)
-        if isinstance(held, np.ndarray) and held.dtype.kind in "OTU":
+    for name, variable in (unindexed := _before_indexing(frame)).items():
+        *layers, held = _layers(variable._data)
+        # Once xarray has cached a variable, it has dropped the layers, and holds what they decoded.
+        is_as_stored = any(isinstance(x, indexing.CopyOnWriteArray) for x in layers)
+        if is_as_stored and isinstance(held, np.ndarray) and held.dtype.kind in "OTU":
             # A coordinate may be inherited from a group further up.
             tries = (read(str(group / name), held.shape) for group in Path(place).parents)
             now = next((x for x in tries if x is not None), None)
             if now is not None and not _are_alike(held, now):
                 raise error
     opened = frame.f_locals["backend_ds"]
+    own = {name: unindexed.get(name, x).attrs for name, x in opened.variables.items()}
+    attributes = own | {"": opened.attrs}
     dropped = frame.f_locals["extra_tokens"].get("drop_variables")
     # xarray's own append writes a Zarr group's attributes a moment before it makes anything grow.
     for pause in (0, 0.1, 0.3, 1) if engine == "zarr" else (0,):
         time.sleep(pause)
         agrees = True  # if there is nothing to go by
         for outline in outlines(place.rpartition("/")[0]):
-            agrees = _has_grown(opened, dropped, outline) or _has_attributes_of(opened, outline)
+            agrees = _has_grown(opened, dropped, outline) or _has_attributes(attributes, outline)
             if agrees:
                 break
         if agrees:
@@ -528,9 +538,8 @@ def _has_grown(opened: Dataset, dropped: Any, now: Outline) -> bool:
     return bool(now.keys() - known) or any(a < b for pair in shapes for a, b in zip(*pair))
 
 
-def _has_attributes_of(opened: Dataset, now: Outline) -> bool:
+def _has_attributes(held: Mapping[Any, Mapping[Any, Any]], now: Outline) -> bool:
     """xarray adds some attributes and converts the packing's, so only the others are compared."""
-    held = {"": opened.attrs} | {name: x.attrs for name, x in opened.variables.items()}
     return all(
         _text_of(value) == _text_of(stored[key])
         for name, (_, stored) in now.items()
@@ -626,6 +635,8 @@ def _is_packed_otherwise(data: Any, path: str, variable: Variable | None) -> boo
     ):
         return False
     _, shape, dtype, _, attributes = now
+    if dtype.kind == "U" and backend.dtype.name in ("float16", "float128"):
+        dtype = backend.dtype  # h5netcdf reads those, but NetCDF's library takes them for strings.
     if netcdf.has_shrunk(backend.shape, shape) or dtype.name != backend.dtype.name:
         return True
     first = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)

@@ -1,6 +1,7 @@
 """NetCDF 3 and 4, through the netCDF4 package."""
 
 import contextlib
+import functools
 import itertools
 import math
 import os
@@ -226,8 +227,28 @@ def describe(stored: Any) -> tuple[Any, ...]:
 def described_now(path: str, variable: str) -> Any:
     """What `describe` gives for the file that has this name now, or None if it cannot."""
     with contextlib.suppress(Exception):
-        return sandbox.call(_describe, path, variable)
+        known = _descriptions(os.path.abspath(path), stamp_of_path(path))
+        return known.get(variable) or sandbox.call(_describe, path, variable)
     return None
+
+
+@functools.lru_cache(64)  # Each of Dask's threads may be opening a file.
+def _descriptions(path: str, stamp: int) -> dict[str, Any]:
+    """By their places, for as long as the file has that stamp. Opening a file reads about all of
+    its variables, so to open it for each would take a time in proportion to their square."""
+    with contextlib.suppress(Exception):
+        return sandbox.call(_describe_all, path)
+    return {}
+
+
+def _describe_all(path: str) -> dict[str, Any]:
+    with _open(path) as dataset:
+        groups = [dataset]
+        for group in groups:
+            groups.extend(group.groups.values())
+        variables = (x for group in groups for x in group.variables.values())
+        described = (describe(x) for x in variables if isinstance(x.datatype, np.dtype))
+        return {fields[0]: fields for fields in described}
 
 
 def elements_now(path: str, variable: str, shape: tuple[int, ...]) -> np.ndarray | None:

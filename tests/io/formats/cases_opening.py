@@ -1,0 +1,118 @@
+"""Ways of opening a dataset in which a change to its file is missed, or a sound file is refused.
+
+Each case asserts what is right. One that changes its file accepts a refusal too.
+"""
+
+import contextlib
+import os
+import shutil
+
+import numpy as np
+import xarray as xr
+from xarray.backends import BackendArray, BackendEntrypoint
+from xarray.core import indexing
+
+import skerry as sk
+from tests.support.cases import case, known_bug, main
+
+SKERRY = {"chunked_array_type": "skerry"}
+VERSIONS = (0, 10), (100, 20)  # the first time, and the temperature
+
+
+def write_both_versions():
+    for name, (first, sst) in zip(("ocean.nc", "new.nc"), VERSIONS, strict=True):
+        ds = xr.Dataset({"sst": ("t", np.full(4, float(sst)))}, {"t": first + np.arange(4)})
+        ds.to_netcdf(name)
+
+
+def assert_is_one_version(ds):
+    assert (seen := (int(ds.t[0]), int(ds.sst.mean()))) in VERSIONS, f"it gave {seen}"
+
+
+@known_bug
+@case("wrong", seconds=90)
+def a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old():
+    """Cause: its coordinates are read on Dask's worker, but it is stamped on the driver."""
+    from distributed import Client
+
+    def replace(ds):
+        os.replace(new, path)
+        return ds
+
+    write_both_versions()
+    new, path = os.path.abspath("new.nc"), os.path.abspath("ocean.nc")
+    with Client(n_workers=1, dashboard_address=None), sk.Mesh(1):
+        with contextlib.suppress(sk.StoreError):
+            ds = xr.open_mfdataset([path], parallel=True, preprocess=replace, **SKERRY)
+            assert_is_one_version(ds)
+
+
+class Binary(BackendArray):
+    """A model's own file: the first time, and then four temperatures."""
+
+    shape, dtype = (4,), np.dtype(float)
+
+    def __init__(self, path):
+        self.path = os.path.abspath(path)
+
+    def __getitem__(self, key):
+        return np.fromfile(self.path)[1:][key.tuple]
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old():
+    """Cause: we first hear of the file once the engine has described it, and cannot ask again."""
+
+    class Engine(BackendEntrypoint):
+        def open_dataset(self, path, *, drop_variables=None):
+            t = np.fromfile(path)[0] + np.arange(4)
+            os.replace("new.bin", path)
+            return xr.Dataset({"sst": ("t", indexing.LazilyIndexedArray(Binary(path)))}, {"t": t})
+
+    for name, (first, sst) in zip(("ocean.bin", "new.bin"), VERSIONS, strict=True):
+        np.array([first, *[sst] * 4], float).tofile(name)
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        assert_is_one_version(xr.open_dataset("ocean.bin", engine=Engine, chunks={}, **SKERRY))
+
+
+@known_bug
+@case("wrong", seconds=60)
+def scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone():
+    """Cause: xarray calls on no chunk manager for a dataset that has no dimensions."""
+    xr.Dataset({"rho": 1025}).to_zarr("ocean.zarr")
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        ds = xr.open_zarr("ocean.zarr", chunks=None).chunk(**SKERRY)
+        shutil.rmtree("ocean.zarr")
+        assert (rho := int(ds.rho)) == 1025, f"it gave {rho}"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_new_file_whose_scale_is_a_half_float_can_be_opened():
+    """Cause: it is described again by NetCDF's library, which does not see such an attribute."""
+    import h5py
+
+    with sk.Mesh(1):
+        with h5py.File("ocean.h5", "w") as file:
+            file["sst"] = np.ones(4, "f4")
+            file["sst"].attrs["scale_factor"] = np.float16(2)
+        options = {"engine": "h5netcdf", "phony_dims": "sort", "chunks": {}}
+        assert xr.open_dataset("ocean.h5", **options, **SKERRY).sst.mean() == 2
+
+
+@known_bug
+@case("promise", seconds=60)
+def scalars_can_be_opened_in_a_store_that_cannot_be_pickled():
+    """Cause: whatever is stamped is also pickled, even if it is never to leave the driver."""
+    import icechunk
+
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage("ocean"))
+    store = repository.writable_session("main").store
+    xr.Dataset({"rho": 1025}).to_zarr(store, consolidated=False)
+    with sk.Mesh(1):
+        assert xr.open_zarr(store, consolidated=False, chunks={}, **SKERRY).rho == 1025
+
+
+if __name__ == "__main__":
+    main()
