@@ -635,9 +635,7 @@ def _is_packed_otherwise(data: Any, path: str, variable: Variable | None) -> boo
     ):
         return False
     _, shape, dtype, _, attributes = now
-    if dtype.kind == "U" and backend.dtype.name in ("float16", "float128"):
-        dtype = backend.dtype  # h5netcdf reads those, but NetCDF's library takes them for strings.
-    if netcdf.has_shrunk(backend.shape, shape) or dtype.name != backend.dtype.name:
+    if netcdf.has_shrunk(backend.shape, shape) or not _is_described_as(backend.dtype, dtype):
         return True
     first = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
     used = _keywords_of(first)
@@ -662,6 +660,12 @@ def _is_packed_otherwise(data: Any, path: str, variable: Variable | None) -> boo
     carried = _keywords_of(above) | undecoded if was_closed else {}
     names = carried.keys() & (_SCALES | _FILLS)
     return any(_listed(carried[name]) != _listed(attributes.get(name)) for name in names)
+
+
+def _is_described_as(dtype: np.dtype, described: np.dtype) -> bool:
+    """h5netcdf reads two kinds of float that NetCDF's library takes for strings."""
+    is_unknown = dtype.name in ("float16", "float128") and described.kind == "U"
+    return is_unknown or dtype.name == described.name
 
 
 def _keywords_of(layers: Iterable[Any]) -> dict[str, Any]:
