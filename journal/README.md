@@ -170,6 +170,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](reading-constants-and-singletons.md)
 - [Testing the fixes to NetCDF and delayed writes](reading-netcdf-fixes.md)
+- [Testing the fixes to Slurm's endings and spares](reading-slurm-endings.md)
 
 ### Data was lost
 
@@ -367,6 +368,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
@@ -393,6 +395,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An error that does not come again stops a recovery](bug-error-that-did-not-come-again.md)
 - [To explain a delayed NetCDF write took its template away](bug-explaining-undid-a-template.md)
 - [A mesh says that it has failed, and then carries on without a recovery](bug-failed-mesh-carries-on-after-a-cancel.md)
+- [A node that failed the site's prolog stopped a mesh that should have recovered](bug-failed-prolog-taken-for-a-cancellation.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)

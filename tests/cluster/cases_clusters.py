@@ -763,6 +763,53 @@ def job_that_ended_uncancelled_is_replaced_after_its_epilog():
         assert until(lambda: float(x.sum()) == 8 and mesh.recoveries, 60)
 
 
+@case("promise", seconds=120)
+@isolated
+def job_that_slurm_cancels_for_a_failed_prolog_is_replaced():
+    """A site's prolog checks each node's health. Nobody chose to end the job of one that fails."""
+    import skerry as sk
+
+    Path("prolog").write_text("#!/bin/sh\n[ $SLURMD_NODENAME != n1 ]\n")
+    Path("prolog").chmod(0o755)
+    slurm_with_an_epilog(8, f"Prolog={Path('prolog').absolute()}\n")
+    with sk.Mesh(2, cluster="slurm", on_failure="recover") as mesh:
+        assert float(rows(sk, 8).sum()) == 8 and mesh.workers[0].machine == "n2"
+        assert every_job() == ["1", "2"]
+
+
+@case("promise", seconds=120)
+@isolated
+def node_that_is_drained_outside_the_job_does_not_excuse_a_cancellation():
+    """A large cluster always has some."""
+    import skerry as sk
+
+    slurm(2)
+    sh("scontrol update nodename=n2 state=drain reason=repairs")
+    job = {"prologue": "if [ $SLURM_JOB_ID = 1 ]; then scancel 1; sleep 60; fi"}
+    said = error_of(lambda: sk.Mesh(2, cluster="slurm", on_failure="recover", job=job))
+    assert "Slurm job 1 was cancelled" in said and every_job() == ["1"], said
+
+
+@known_bug
+@case("promise", seconds=120)
+@isolated
+def cancelled_job_is_not_replaced_if_the_controller_is_slow():
+    """docs/slurm.md: `on_failure="recover"` "raises first if the job was rejected or cancelled"."""
+    import skerry as sk
+
+    slurm(2)
+    slow = Path("slow").absolute()
+    Path("squeue").write_text(
+        f'#!/bin/sh\n[ -e {slow} ] && sleep 4\nexec {shutil.which("squeue")} "$@"\n'
+    )
+    Path("squeue").chmod(0o755)
+    os.environ["PATH"] = f"{Path.cwd()}:{os.environ['PATH']}"
+    with sk.Mesh(2, cluster="slurm", on_failure="recover"):
+        x = rows(sk, 8)
+        sh(f"touch {slow}; scancel 1")
+        assert "Slurm job 1 was cancelled" in error_of(lambda: keep_busy(x))
+
+
 @case("promise", seconds=90)
 @isolated
 def what_a_function_prints_reaches_the_log():

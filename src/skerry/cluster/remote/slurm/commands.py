@@ -99,6 +99,12 @@ def restarts_of(job: str, patience: float | None = _ANSWER) -> int:
     return int(count[1]) if count else 0
 
 
+def drained(nodes: str) -> tuple[str, ...]:
+    """Those of these nodes, written as n[1-4], that Slurm has taken out of service."""
+    listed = ask("sinfo", "-hN", "--all", "--states=drain", f"--nodes={nodes}", "-o%N")
+    return tuple(dict.fromkeys(listed.split()))
+
+
 def memory_of(job: str) -> tuple[int, bool] | None:
     """The job's bytes, and whether they are for each CPU or each node. None if it has no limit."""
     description = _description(job, patience=None)

@@ -297,6 +297,8 @@ class SlurmJob:
             else:
                 time.sleep(0.2)
                 status = commands.status_of(self._id) or status
+        if status and (failed := self._failed_prolog(status)):
+            return failed
         if status and status.state == "COMPLETING":
             reason = f"Slurm job {self._id} was cancelled or has failed, and is still completing"
             self._completing = Waiting(reason, placed=True)
@@ -305,6 +307,16 @@ class SlurmJob:
         # Somebody chose to cancel it, so it should not be submitted again unasked.
         lasting, timed_out = status.state == "CANCELLED", status.state == "TIMEOUT"
         return Ended(f"Slurm job {self._id} {_ENDINGS[status.state]}", lasting, timed_out=timed_out)
+
+    def _failed_prolog(self, status: JobStatus) -> Ended | None:
+        """If the site's prolog fails on a node, Slurm drains that node and cancels the job."""
+        is_starting = self._is_ours and isinstance(self._state, Waiting) and status.nodes
+        if not (is_starting and status.state in ("COMPLETING", "CANCELLED")):
+            return None
+        if not (drained := commands.drained(status.nodes)):
+            return None
+        reason = f"Slurm drained machine {drained[0]} as job {self._id} started, and ended the job"
+        return Ended(f"{reason}. `sinfo -R` says why", suspects=drained)
 
     def _final_ending(self, completing: Waiting) -> Ended | None:
         """Wait for the epilog. A job that may have been cancelled is not to be replaced unasked."""
