@@ -175,6 +175,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Trying to break the fixes to the store, to cancelling and to comparisons](reading-store-cancels-comparisons.md)
 - [A reading of the fixes to region writes and to looks at other clients](reading-regions-and-remote-looks.md)
 - [A reading of the checks that are made as a dataset is opened](reading-opening-checks.md)
+- [Testing the fixes to Slurm's endings and spares](reading-slurm-endings.md)
 
 ### Data was lost
 
@@ -378,6 +379,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [A dry run counts nothing for a delayed NetCDF write](bug-delayed-netcdf-is-not-counted.md). **Open.**
 - [A new HDF5 file whose scale is a half float is taken to have been replaced](bug-half-float-scale-refused.md). **Open.**
+- [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [A dataset of scalars in a writable Icechunk session is refused](bug-scalars-of-a-writable-session.md). **Open.**
@@ -406,6 +408,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An error that does not come again stops a recovery](bug-error-that-did-not-come-again.md)
 - [To explain a delayed NetCDF write took its template away](bug-explaining-undid-a-template.md)
 - [A mesh says that it has failed, and then carries on without a recovery](bug-failed-mesh-carries-on-after-a-cancel.md)
+- [A node that failed the site's prolog stopped a mesh that should have recovered](bug-failed-prolog-taken-for-a-cancellation.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
