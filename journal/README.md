@@ -178,6 +178,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
+- [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
 - [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
@@ -195,10 +196,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
 - [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
-- [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
+- [A running save began a renamed store again](bug-save-began-a-renamed-store-again.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
 - [A slow write to a region brought back a value that another had replaced](bug-shared-chunk-changed-back.md)
@@ -430,6 +431,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A partial could have two values, and a maximum the wrong zero](bug-terms-combined-between-workers.md)
 - [Among hundreds of workers, a move sent twice the bytes that it must](bug-two-hops-send-more.md)
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
+- [Nothing could be loaded from a bucket that took no writes](bug-unwritable-bucket-could-not-be-loaded.md)
 - [`skerry store` took a head's pause for a missing store](bug-verify-took-a-pause-for-no-store.md)
 - [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md)
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)

@@ -1,6 +1,6 @@
 # A purge of old files took the roster, and with it the whole store
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 Found by a tester of the operator's tools.
 
@@ -21,6 +21,8 @@ A disk that accepts a record writes its roster again, if that is over an hour ol
 A folder or a bucket is one disk, which has every record. A save, a load or a command that finds its roster missing or damaged founds it again, by the usual change of roster, which keeps the records,
 and logs a warning. The model checker has that fault now. No format or message has changed.
 
+## What is left
+
 A store of several disks that has lost the roster on every one is still refused, and is now told to restore them. That is more than one disk failing at once, and founding
 it again could choose voters that lack a commit.
 
@@ -32,3 +34,4 @@ A commit looks at one file's date, and rewrites that file at most once an hour.
 
 `tests/io/store/test_surroundings.py`: the tests of a purge and of a lost roster.
 `tests/io/store/test_protocol_model.py`: "two saves, and an only disk that loses its roster".
+`tests/io/store/cases_store.py`: `store_of_several_disks_outlives_every_roster`, which is expected to fail.

@@ -842,5 +842,16 @@ def store_that_is_opened_while_unmounted_is_not_called_empty():
     assert is_refused(load, "x", "scratch/ann/saves")
 
 
+@known_bug
+@case("lost")
+def store_of_several_disks_outlives_every_roster():
+    """Every record and every chunk is still there, so the save could be found."""
+    save("x", field(0), "saves", machines=2)
+    for disk in "machine-0", "machine-1":
+        Path("saves", disk, "records/roster").unlink()
+    command("repair", "saves")
+    assert np.array_equal(load("x", "saves", machines=2), field(0))
+
+
 if __name__ == "__main__":
     main()

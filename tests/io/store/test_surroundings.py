@@ -42,6 +42,30 @@ def test_a_store_that_is_moved_aside_is_waited_for_and_not_begun_again(tmp_path,
     assert load(store) == 1
 
 
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("moved", ["lab", "lab/saves"])
+def test_a_save_does_not_begin_a_store_that_is_renamed_under_it(
+    tmp_path, monkeypatch, machines, moved
+):
+    """Its lease and its chunks make the missing folders again."""
+
+    def rename_and_begin(*arguments):
+        monkeypatch.undo()
+        (tmp_path / moved).rename(tmp_path / f"{moved}.away")
+        Draft.begin(*arguments)
+
+    with contextlib.closing(open_store(tmp_path / "lab/saves", machines)) as store:
+        save(store, 1)
+        store.deadline = 0.2
+        monkeypatch.setattr(Draft, "begin", rename_and_begin)
+        for attempt in lambda store: save(store, 2), load:
+            with pytest.raises(sk.StoreError, match="no longer at"):
+                attempt(store)
+        (tmp_path / moved).rename(tmp_path / "made")
+        (tmp_path / f"{moved}.away").rename(tmp_path / moved)
+        assert load(store) == 1
+
+
 def test_chunks_that_went_under_the_mount_point_are_not_committed(tmp_path, monkeypatch):
     """The folder goes once the save has its stamp, and is back when the save next needs it."""
 
@@ -131,12 +155,15 @@ def test_a_save_whose_record_went_with_the_roster_is_not_taken_for_one_never_mad
 
 
 class Throttle(http.server.BaseHTTPRequestHandler):
-    """Says "Slow Down" to the next `server.refusals` reads of chunks, and passes on all else."""
+    """Says "Slow Down" to the next `server.refusals` reads of chunks, and to every write unless
+    `server.is_writable`. It passes on all else."""
 
     def relay(self):
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
         if self.command == "GET" and "/a/c." in self.path and self.server.refusals:
             self.server.refusals -= 1
+            return self.send_error(503, "Slow Down")
+        if self.command == "PUT" and not self.server.is_writable:
             return self.send_error(503, "Slow Down")
         with contextlib.closing(http.client.HTTPConnection(self.server.bucket)) as link:
             link.request(self.command, self.path, body, dict(self.headers))
@@ -150,21 +177,32 @@ class Throttle(http.server.BaseHTTPRequestHandler):
     do_GET = do_PUT = do_POST = do_DELETE = do_HEAD = relay
 
 
-def test_a_bucket_that_says_slow_down_is_waited_for(s3, monkeypatch):
+@pytest.fixture
+def throttle(s3, monkeypatch):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Throttle) as proxy:
         proxy.bucket, proxy.refusals = s3["AWS_ENDPOINT_URL"].removeprefix("http://"), 0
+        proxy.is_writable = True
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         endpoint = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_port}"}
         for name, value in (s3 | endpoint).items():
             monkeypatch.setenv(name, value)
-        try:
-            save(store := open_store(url := "s3://ocean/throttled"), 1)
-            proxy.refusals = 6
-            assert main(["store", "verify", url]) == 0 and not proxy.refusals
-            proxy.refusals = 6
-            assert load(store) == 1 and not proxy.refusals
-        finally:
-            proxy.shutdown()
+        yield proxy
+        proxy.shutdown()
+
+
+def test_a_bucket_that_says_slow_down_is_waited_for(throttle):
+    save(store := open_store(url := "s3://ocean/throttled"), 1)
+    throttle.refusals = 6
+    assert main(["store", "verify", url]) == 0 and not throttle.refusals
+    throttle.refusals = 6
+    assert load(store) == 1 and not throttle.refusals
+
+
+def test_a_bucket_that_takes_no_writes_can_still_be_loaded_from(throttle):
+    with sk.Mesh(2, store="s3://ocean/unwritable"):
+        sk.save(sk.asarray(field(0)), "x")
+        throttle.is_writable = False
+        assert same_bits(sk.load("x"), field(0))
 
 
 @pytest.mark.parametrize("code", [errno.ESTALE, errno.EIO, errno.EACCES])

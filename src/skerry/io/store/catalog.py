@@ -484,6 +484,7 @@ class Catalog:
         """Make or renew pins, each with its version's ticket. False if no disk may be written."""
         roster = self.persist("reach the store", self.view).roster
         takers = self.fleet.ask(roster.members, "pin", tickets)
+        self.fleet.try_reading()
         if self.fleet.silent.issuperset(self.fleet.addresses):  # or the workers would wait again
             raise StoreError(f"the store has stopped answering{self.fleet.troubles()}")
         if not takers and any(error.errno in FULL for error in self.fleet.errors.values()):

@@ -15,27 +15,32 @@ class Site(NamedTuple):
     path: str
     real_path: Path
     mount: int
-    inode: int
+    inodes: dict[Path, int]  # of the folder, and then of each one above it
 
     @classmethod
     def of(cls, path: str) -> "Site":
         real_path = Path(os.path.realpath(path))
-        return cls(path, real_path, mount_of(real_path), real_path.stat().st_ino)
+        inodes = {x: x.stat().st_ino for x in (real_path, *real_path.parents)}
+        return cls(path, real_path, mount_of(real_path), inodes)
 
     def is_in_sight(self) -> bool:
-        """Whether the path still leads to the same place, so that what is not there has gone."""
-        nearest = next(x for x in (self.real_path, *self.real_path.parents) if x.exists())
+        """Whether the path still leads to the same place, so that what is not there has gone.
+
+        A save that was running may have made the missing folders again, with other inodes.
+        """
+        there = [x for x in self.inodes if x.exists()]
+        unchanged = next((x for x in there if x.stat().st_ino == self.inodes[x]), there[-1])
         return (
             os.path.realpath(self.path) == str(self.real_path)
-            and mount_of(nearest) == self.mount
-            and not self._is_renamed_in(nearest)
+            and mount_of(there[0]) == self.mount
+            and not self._is_renamed_in(unchanged)
         )
 
     def _is_renamed_in(self, folder: Path) -> bool:
-        way = self.real_path.relative_to(folder).parts
+        way, inode = self.real_path.relative_to(folder).parts, self.inodes[self.real_path]
         for name in os.listdir(folder) if way and os.access(folder, os.R_OK) else ():
             with contextlib.suppress(OSError):
-                if folder.joinpath(name, *way[1:]).stat().st_ino == self.inode:
+                if name != way[0] and folder.joinpath(name, *way[1:]).stat().st_ino == inode:
                     return True
             advance()
         return False

@@ -65,6 +65,17 @@ class Fleet:
 
     def still_silent(self) -> dict[str, float]:
         """Since when each server has been silent, for the next attempt's `pass_over`."""
+        back = self._back(x for x in self.addresses.values() if x.server)
+        since = self._silences.copy()
+        return {disk: since[disk][0] for disk in (self.silent - back) & since.keys()}
+
+    def try_reading(self) -> None:
+        """A bucket that refuses writes is retried until it counts as silent, but may be read."""
+        buckets = [x for x in self.addresses.values() if x.where.startswith("s3://")]
+        self.silent -= self._back(buckets)
+
+    def _back(self, addresses: Iterable[DiskAddress]) -> set[str]:
+        """Those of these disks that have been silent, and now answer a read within a moment."""
 
         def probe(address: DiskAddress) -> None:
             with contextlib.suppress(OSError), contextlib.closing(address.open()) as link:
@@ -72,11 +83,9 @@ class Fleet:
                 back.add(address.name)
 
         back, end = set[str](), time.monotonic() + _MOMENT
-        silent = [x for x in self.addresses.values() if x.server and x.name in self.silent]
-        for thread in [in_background(probe, address) for address in silent]:
+        for thread in [in_background(probe, x) for x in addresses if x.name in self.silent]:
             thread.join(max(0.0, end - time.monotonic()))
-        since = self._silences.copy()
-        return {disk: since[disk][0] for disk in (self.silent - back) & since.keys()}
+        return back.copy()
 
     def may_wake(self, patience: float) -> set[str]:
         """The servers that have been silent for less than `patience` seconds."""
