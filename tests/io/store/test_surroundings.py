@@ -220,6 +220,21 @@ def test_a_chunk_that_cannot_be_read_is_not_called_lost(tmp_path, monkeypatch, c
     assert "NOT ANSWERING: store" in said.out and os.strerror(code) in said.err
 
 
+def test_verify_explains_a_store_that_falls_silent_as_its_chunks_are_listed(
+    tmp_path, monkeypatch, capsys
+):
+    def silent(folder, key):
+        if key.endswith("/a"):
+            raise TimeoutError("the disk is stuck")
+        return sizes(folder, key)
+
+    save(open_store(tmp_path), 1)
+    sizes = Folder.sizes
+    monkeypatch.setattr(Folder, "sizes", silent)
+    assert main(["store", "verify", str(tmp_path)]) == 1
+    assert "the disk is stuck" in capsys.readouterr().err
+
+
 def test_an_array_is_read_anew_after_an_error_that_passes(tmp_path):
     with sk.Mesh(2, store=tmp_path, shard_above=0):
         sk.save(sk.asarray(field(0)), "x")

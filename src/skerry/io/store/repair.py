@@ -211,7 +211,8 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, li
     fleet, size = catalog.fleet, saved.file_size
     holders: dict[Index, list[str]] = defaultdict(list)
     listings = fleet.ask(catalog.answering(), "sizes", saved.folder)
-    unheard = {*fleet.addresses, *catalog.view().roster.members} - listings.keys()
+    members = catalog.persist("reach the store", catalog.view).roster.members
+    unheard = {*fleet.addresses, *members} - listings.keys()
     copies = [
         (disk, index)
         for disk, sizes in listings.items()
