@@ -169,6 +169,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](reading-constants-and-singletons.md)
+- [A reading of the fixes to the store and its tools](reading-store-surroundings.md)
 
 ### Data was lost
 
