@@ -17,6 +17,7 @@ But a save's lease and chunks make the missing folders again, so it looked in on
 ## Fix
 
 A `Site` notes the inode of every folder on the path. The search is made in the nearest one that is still the same folder.
+What it finds must have a roster, since a deleted folder's inode is reused. Without that, a store that was deleted and begun again was now and then refused.
 
 ## Cost
 
@@ -24,4 +25,4 @@ The refused save leaves a folder under the old name, which must be removed befor
 
 ## Tests
 
-`tests/io/store/test_surroundings.py`: `test_a_save_does_not_begin_a_store_that_is_renamed_under_it`.
+`tests/io/store/test_surroundings.py`: `test_a_save_does_not_begin_a_store_that_is_renamed_under_it`, and the test of a folder that has a deleted store's inode.

@@ -22,5 +22,5 @@ This covers the fixes for an unmounted store, a purged roster, errors that may p
 - If a bucket fails just after it has taken a commit, the save can take 31 s to return, as the look at the roster's age and the clearing up each wait for it. It has succeeded.
 - `skerry explain` makes a plain folder's lost roster again, as a load does, though a look should write nothing.
 - Not shown: the kernel reuses the numbers of mounts, so a blank file system that is mounted in the store's place may pass for a deleted store.
-- Not shown, in four tries: a store that is begun beside a deleted one may be given its inode, so that the deleted one passes for renamed, and is refused.
+- Not shown, in four tries: a store that is begun beside a deleted one may be given its inode, as other folders have been, so that the deleted one passes for renamed, and is refused.
 - Not tried: a job that starts while a backup is being copied back, when there are chunks but no records yet. It would now found the store.

@@ -101,6 +101,18 @@ def test_a_store_that_is_deleted_under_an_open_mesh_may_be_begun_again(tmp_path,
         assert load(store) == 3
 
 
+def test_a_folder_that_has_a_deleted_stores_inode_does_not_pass_for_it(tmp_path):
+    """File systems reuse the numbers. Here that is made sure of, by reusing the folder itself."""
+    save(store := open_store(root := tmp_path / "saves"), 1)
+    (root / ".skerry/records").rename(reused := tmp_path / "reused")
+    for path in reused.iterdir():
+        path.unlink()
+    shutil.rmtree(root / ".skerry/versions")
+    reused.rename(root / ".skerry/versions")
+    store.deadline = 0.2
+    assert load(store) is None
+
+
 def test_servers_that_restart_without_their_drives_are_not_taken_for_a_new_store(servers):  # noqa: F811
     servers.start(0, 1, 2)
     servers.become("ann")

@@ -6,11 +6,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from skerry.io.store.disks.stalls import advance
+from skerry.io.store.protocol.voter import SEAT
 from skerry.linux import mount_of
 
 
 class Site(NamedTuple):
-    """Where a folder was seen. It holds no descriptor, as that would stop an unmounting."""
+    """Where a store's records were seen. It holds no descriptor, which would stop an unmounting."""
 
     path: str
     real_path: Path
@@ -37,10 +38,12 @@ class Site(NamedTuple):
         )
 
     def _is_renamed_in(self, folder: Path) -> bool:
+        """The inode of a deleted folder is soon another's, so it must have a roster too."""
         way, inode = self.real_path.relative_to(folder).parts, self.inodes[self.real_path]
         for name in os.listdir(folder) if way and os.access(folder, os.R_OK) else ():
+            other = folder.joinpath(name, *way[1:])
             with contextlib.suppress(OSError):
-                if name != way[0] and folder.joinpath(name, *way[1:]).stat().st_ino == inode:
+                if name != way[0] and other.stat().st_ino == inode and (other / SEAT).exists():
                     return True
             advance()
         return False
