@@ -24,3 +24,5 @@ This covers the fixes for an unmounted store, a purged roster, errors that may p
 - Not shown: the kernel reuses the numbers of mounts, so a blank file system that is mounted in the store's place may pass for a deleted store.
 - Not shown, in four tries: a store that is begun beside a deleted one may be given its inode, as other folders have been, so that the deleted one passes for renamed, and is refused.
 - Not tried: a job that starts while a backup is being copied back, when there are chunks but no records yet. It would now found the store.
+- The `long` test `test_no_worker_waits_for_a_silent_disk_to_time_out` fails by chance: 4 times in 12 before these fixes, and 6 in 12 after, on a busy machine. Mostly nobody calls the paused disk.
+  Probably its second copies have then fallen on `machine-0`, which every reader prefers. Pausing `machine-0` would test that. The other ten `long` tests of the store passed twice.
