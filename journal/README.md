@@ -217,7 +217,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
-- [SciPy's engine writes a scalar over the second record](bug-scipy-writes-a-scalar-over-a-record.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -265,6 +264,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [One persisted array has a different value on each worker](bug-replicas-of-a-function.md)
 - [The first and last rows were swapped on a long mesh axis](bug-rows-swapped-on-a-long-axis.md)
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md)
+- [SciPy's engine writes a scalar over the second record](bug-scipy-writes-a-scalar-over-a-record.md)
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
 - [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md)

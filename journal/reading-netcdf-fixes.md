@@ -20,10 +20,10 @@ Fixed:
 - [A time limit during the checksums](bug-stopped-as-it-checks-its-template.md) lost the old file under a `Client`, or was swallowed.
 - [A write to a file that has no name](bug-netcdf-to-a-nameless-file.md) went elsewhere.
 - [To explain a delayed write](bug-explaining-undid-a-template.md) took its template away.
+- [SciPy wrote a scalar over a record](bug-scipy-writes-a-scalar-over-a-record.md), with our arrays as with any.
 
 Left, each with an expected failure:
 
-- [SciPy writes a scalar over a record](bug-scipy-writes-a-scalar-over-a-record.md), with our arrays as with any.
 - [A job that fills a template in S3](bug-late-copy-in-an-object-store.md) cannot be run again for an hour if it is killed as it deletes.
 - [Two needless refusals of a delayed write](bug-netcdf-template-written-over.md).
 

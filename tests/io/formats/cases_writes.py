@@ -190,14 +190,30 @@ def a_template_that_is_being_looked_at_can_be_filled_under_a_client():
     assert (xr.load_dataset("ocean.nc").sst == 1).all()
 
 
-@known_bug
 @case("wrong", seconds=60)
 def scipys_engine_writes_no_scalar_over_a_record():
-    """Cause: SciPy puts a scalar after the first record, which is where the second begins."""
-    with sk.Mesh(1), contextlib.suppress(sk.StoreError, ValueError):
-        level = xr.Dataset({"sst": (("time", "x"), sk.ones((4, 5)))}, {"depth": 77.0})
-        level.to_netcdf("ocean.nc", engine="scipy", unlimited_dims=["time"])
-        assert (xr.load_dataset("ocean.nc", engine="scipy").sst == 1).all(), "it has the depth"
+    """SciPy put a scalar after the first record, which is where the second begins."""
+    values, options = noise(4, 5), {"engine": "scipy", "unlimited_dims": ["time"]}
+
+    def level(sst):
+        variables = {"sst": (("time", "x"), sst), "mean": ((), sst.max()), "flag": np.int8(3)}
+        return xr.Dataset(variables, {"depth": 77.0, "time": np.arange(4.0)})
+
+    with sk.Mesh(1):
+        ours = level(sk.asarray(values))
+        ours.to_netcdf("plain.nc", **options)
+        ours.to_netcdf("delayed.nc", compute=False, **options).compute()
+        Path("bytes.nc").write_bytes(ours.to_netcdf(**options))
+        xr.save_mfdataset([ours, ours], ["first.nc", "second.nc"], **options)
+        later = ours.to_netcdf("reopened.nc", compute=False, **options)
+        with xr.set_options(file_cache_maxsize=1):
+            xr.load_dataset("plain.nc")  # This closes the template.
+        later.compute()
+        ours.drop_vars("mean").to_netcdf("added.nc", **options)
+        ours[["mean"]].to_netcdf("added.nc", "a", engine="scipy")
+    for name in ("plain", "delayed", "bytes", "first", "second", "reopened", "added"):
+        for engine in ("scipy", "netcdf4"):
+            xr.testing.assert_identical(xr.load_dataset(f"{name}.nc", engine=engine), level(values))
 
 
 @known_bug

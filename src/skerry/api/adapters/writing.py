@@ -20,7 +20,7 @@ from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, w
 from skerry.driver import looks, sites
 from skerry.driver.program import Program
 from skerry.errors import StoreError
-from skerry.io.formats import errands, file_drafts, netcdf, working_folder
+from skerry.io.formats import errands, file_drafts, netcdf, openers, working_folder
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
 from skerry.units import MiB
 
@@ -45,6 +45,8 @@ def store(
     if not isinstance(regions, list):
         regions = [regions] * len(sources)
     sources = [x.rechunk({}) for x in sources]  # later writes to `x` must not show
+    if targets and type(targets[0]).__name__ == "ScipyArrayWrapper":
+        openers.with_scalars_first(targets[0].datastore.ds)  # A file object has had no `Opener`.
 
     def write_all() -> None:
         left: dict[Any, list[tuple[Array, Any, Box]]] = {}  # by mesh

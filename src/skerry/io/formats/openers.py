@@ -73,7 +73,7 @@ class Opener:
 
     def __call__(self, path: str, mode: str, **options: Any) -> Any:
         if draft := file_drafts.drafts.get(path):  # This process has its folder open.
-            opened = self._opener(draft.own_path, mode=mode, **options)
+            opened = with_scalars_first(self._opener(draft.own_path, mode=mode, **options))
             self._note(os.lstat(draft.own_path))
             return opened
         # Another machine may have other links on the way, and so is not held to ours.
@@ -91,8 +91,9 @@ class Opener:
             status = os.fstat(file)
             if stat.S_ISLNK(status.st_mode) or not self._note(status).is_of(status):
                 raise StoreError(f"{path} was replaced by another program meanwhile; write it anew")
+            fd_path = f"/proc/self/fd/{file}"
             try:
-                return self._opener(f"/proc/self/fd/{file}", mode=mode, **options)
+                return with_scalars_first(self._opener(fd_path, mode=mode, **options))
             except OSError as error:
                 error.filename = error.filename and path
                 raise
@@ -108,6 +109,24 @@ class Opener:
         return not (
             ("scipy" in library and mode != "w") or ("h5netcdf" in library and mode == "r+")
         )
+
+
+def with_scalars_first(file: Any) -> Any:
+    """SciPy lays variables out in the order of their shapes, which puts a scalar after the first
+    record, over the second. This mends that in an open file of SciPy's, and ignores any other."""
+    if any(kind.__name__ == "netcdf_file" for kind in type(file).__mro__):
+        variables = _ScalarsFirst()
+        for name, variable in file.variables.items():
+            variables[name] = variable
+        vars(file)["variables"] = variables  # To assign would add a global attribute.
+    return file
+
+
+class _ScalarsFirst(dict[str, Any]):
+    def __setitem__(self, name: str, variable: Any) -> None:
+        if not variable.dimensions:  # SciPy uses a scalar's `_shape` only to sort it.
+            vars(variable)["_shape"] = (1,)
+        super().__setitem__(name, variable)
 
 
 def _make(parent: int, name: str) -> bool:
