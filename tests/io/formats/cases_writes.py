@@ -204,10 +204,10 @@ def scipys_engine_writes_no_scalar_over_a_record():
         ours.to_netcdf("plain.nc", **options)
         ours.to_netcdf("delayed.nc", compute=False, **options).compute()
         Path("bytes.nc").write_bytes(ours.to_netcdf(**options))
-        xr.save_mfdataset([ours, ours], ["first.nc", "second.nc"], **options)
         later = ours.to_netcdf("reopened.nc", compute=False, **options)
         with xr.set_options(file_cache_maxsize=1):
-            xr.load_dataset("plain.nc")  # This closes the template.
+            mixed = ours.assign(sst=level(values).sst)  # Each file is closed before it is filled.
+            xr.save_mfdataset([mixed, mixed], ["first.nc", "second.nc"], **options)
         later.compute()
         ours.drop_vars("mean").to_netcdf("added.nc", **options)
         ours[["mean"]].to_netcdf("added.nc", "a", engine="scipy")

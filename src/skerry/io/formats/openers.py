@@ -38,7 +38,8 @@ def guarded(opener: Callable[..., Any], path: Any, mode: Any) -> Callable[..., A
         return opener
     if isinstance(opener, Opener):  # A copy of a manager is being unpickled.
         return opener
-    if (draft := file_drafts.drafts.get(path)) and path == draft.shared_path:
+    draft = file_drafts.drafts.get(path)
+    if draft and (path == draft.shared_path or "scipy" in opener.__module__):  # for its scalars
         return Opener(opener, path)
     final = _destinations.get({}).get(path)
     return Opener(opener, final) if final else opener
