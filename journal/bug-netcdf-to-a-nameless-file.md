@@ -16,10 +16,12 @@ We follow a path's links ourselves, and took the text of that one for a name. A 
 
 `io/formats/file_drafts.py`. Such a path is left to xarray, as a file object is. It has no name at which a link could be put.
 
+A second tester reached the same file by a link to that path, and by `/proc/thread-self`. `destination_of` now refuses those, as a link cannot safely be left to xarray.
+
 ## Cost
 
 Such a file has no draft, so a write that fails leaves it half written.
 
 ## Tests
 
-`tests/io/formats/cases_writes.py`: `a_file_that_has_no_name_is_written_through_its_descriptor`.
+`tests/io/formats/cases_writes.py`: `a_file_that_has_no_name_is_written_through_its_descriptor` and `a_link_to_a_file_that_has_no_name_is_refused`.

@@ -38,3 +38,16 @@ Neither script's ordinary writes gave a wrong value or hung. Several appends to 
 - `contents.py` uses h5py's `chunk_iter`, which a build against an old HDF5 lacks. Its `AttributeError` would not be caught. That was not run.
 - Under a `Client` with processes, a write to a file object is slow to fail, as it was before.
 - No older Dask, second machine or network file system was tried.
+
+## A second test, of the mends
+
+Another tester tried 50b9e675 and 8e06eeb7, with netCDF4 in both formats, h5netcdf and SciPy. All but SciPy ran under a `Client` in the same process too.
+
+- Ctrl-C and a time limit were aimed at the reading of a template's header, and at its checksums. Each was raised, the old file came back, no draft was left, and a second try was refused.
+- A delayed write was explained with and without `past_reads`, before and after it was made, and with a variable of Dask's in it. It was also computed in a dry run's block, which refused it. The real write then gave the right file.
+- A file with no name was written by seven spellings of its path, at once and later. HDF5 cannot create such a file, with NumPy's arrays or ours, and says so.
+
+One thing broke, and is fixed: [a link to a file that has no name](bug-netcdf-to-a-nameless-file.md), or a rarer spelling of its descriptor's path, still sent the data elsewhere.
+
+One lead is left. Under a `Client`, a write that followed the dry run's refusal filled its file rightly, but in two runs of three raised that refusal again. The client probably still had the failed task under the same key.
+A failure that follows a success could be hidden in the same way, while the first future lives. That was not run.

@@ -152,6 +152,19 @@ def a_file_that_has_no_name_is_written_through_its_descriptor():
                 assert (xr.load_dataset(path, engine="scipy").sst == 1).all()
 
 
+@case("lost", seconds=60)
+def a_link_to_a_file_that_has_no_name_is_refused():
+    """The data went to a new file, whose name ended in "(deleted)"."""
+    os.mkdir("scratch")
+    with sk.Mesh(1), tempfile.TemporaryFile(dir="scratch") as file:
+        os.symlink(f"/dev/fd/{file.fileno()}", "link.nc")
+        for path in "link.nc", f"/proc/thread-self/fd/{file.fileno()}":
+            for compute in False, True:
+                with pytest.raises(sk.StoreError, match="has no name"):
+                    dataset(sst=sk.ones((4, 5))).to_netcdf(path, engine="scipy", compute=compute)
+    assert not os.listdir("scratch"), "it has written another file"
+
+
 @case("promise", seconds=60)
 def a_delayed_netcdf_write_can_be_explained_and_then_made():
     """P42. An explanation stops at the first value, which is no failure of the write."""

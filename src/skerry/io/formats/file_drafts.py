@@ -331,6 +331,8 @@ def destination_of(path: Any) -> str:
         next_path = os.path.join(os.path.dirname(path), text)
         if folders.is_planted(owner, next_path, os.W_OK):
             raise folders.planted_link(path)
+        if text.endswith(" (deleted)") and os.path.exists(path) and not os.path.lexists(next_path):
+            raise StoreError(f"{path} leads to a file that has no name; write to /dev/fd/N itself")
         path = next_path
     else:
         raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), path)
