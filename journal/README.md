@@ -375,6 +375,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
+- [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
@@ -385,6 +386,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
 - [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)
 - [A diagonal stored all of an operand that did not fit](bug-diagonal-stores-its-operand.md)
+- [A dry run counted one pass over a file where a writer made several](bug-dry-run-missed-a-writers-passes.md)
 - [Each checkpoint left a record in the store for ever](bug-each-checkpoint-left-a-record.md)
 - [A save that recovered replaced one that began after it](bug-earlier-save-wins-after-recovery.md)
 - [An enormous length in a header raises OverflowError](bug-enormous-shape.md)

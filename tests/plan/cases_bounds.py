@@ -583,5 +583,52 @@ def a_function_is_called_about_once_a_chunk_with_no_spill():
     check_calls_on_chunks(lambda x: x.sum(axis=0), spill=False)
 
 
+@case("promise", seconds=60)
+def a_dry_run_counts_each_pass_of_a_writer_over_a_file():
+    """The writer takes one member of a stack after another, and each needs all of the file."""
+    zarr.create_array("maps", data=np.ones((48, 64, 512)), chunks=(2, 64, 512), compressors=None)
+
+    def bytes_read(dry_run):
+        with sk.Mesh(2, dry_run=dry_run, memory_limit=4 * MiB) as mesh:
+            x = sk.open_zarr("maps")
+            sk.to_zarr(sk.stack([x, x * 2, x + 1]), "out", chunks=(1, 2, 64, 512))
+            return mesh.stats().bytes_read
+
+    predicted, real = bytes_read(True), bytes_read(False)
+    assert 0.8 * predicted <= real <= predicted, (predicted, real)
+
+
+def check_product_of_flattened_maps(shape):
+    from tests.support.programs import predictions
+
+    values = np.random.default_rng(0).integers(-9, 10, shape).astype("f4")
+    with sk.Mesh(3) as mesh:
+        maps = sk.asarray(values, placements=(sk.Shard(1),)).persist()
+        with mesh._program.lock, predictions._counting(mesh) as ranks:
+            rows = maps.astype("f8").reshape(len(values), -1)
+            product = rows @ sk.sign(rows.T)
+            del rows
+            got = product.to_numpy()
+    flat = values.astype("f8").reshape(len(values), -1)
+    np.testing.assert_array_equal(got, flat @ np.sign(flat.T))
+    repeats = sum(computed for computed, *_ in ranks) / (2 * flat.nbytes)
+    assert repeats <= 2, f"each operand was computed {repeats:.0f} times"
+
+
+@case("promise", seconds=60)
+def a_product_computes_a_formula_of_flattened_maps_about_once():
+    """The product reads a few columns of every row, but each tile was a few long rows."""
+    check_product_of_flattened_maps((37, 9000, 2))
+    check_product_of_flattened_maps((37, 300, 300))
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_product_computes_a_formula_of_maps_with_long_rows_about_once():
+    """Cause: a tile computes whole rows of what it flattens, and these are longer than the blocks
+    that the product reads."""
+    check_product_of_flattened_maps((37, 6, 20000))
+
+
 if __name__ == "__main__":
     main()

@@ -9,12 +9,15 @@ from typing import Any
 from skerry.driver.passes.liveness import Scheduled
 from skerry.driver.passes.spilling import SLACK
 from skerry.errors import PlanError
+from skerry.layout.tiles import extent
 from skerry.plan.exchange import Exchange
 from skerry.plan.stages import Halo, Stage
 from skerry.plan.steps import Reading, Step
 from skerry.units import format_bytes
-from skerry.worker import pieces
+from skerry.worker import chunked, pieces
 from skerry.worker.stages.boxes import Boxes
+
+_MOST_PASSES = 256  # beyond which only those of the leading dimensions are counted, to save time
 
 
 class Ledger:
@@ -34,7 +37,8 @@ class Ledger:
                 continue
             reader, place = readers[instruction.results[0]] if step.lazy else (step, 0)
             edges = getattr(reader, "exchange", reader) if reader.reading is Reading.EDGES else None
-            self.decoded += _decoded_by(step, edges, place, type(reader) is Halo)
+            block = _block_of_a_pass(step, reader.blocks[place]) if reader.blocks else None
+            self.decoded += _decoded_by(step, edges, place, type(reader) is Halo, block)
 
     def blank(self) -> "Ledger":
         return Ledger(self.limit, self.disk)
@@ -71,13 +75,42 @@ class Ledger:
         )
 
 
+def _block_of_a_pass(stage: Stage, chunk: tuple[int, ...]) -> tuple[int, ...] | None:
+    """How much of a lazy stage a writer of such chunks takes in each pass over its files, or None
+    if it takes all. It goes in C order, but the files may run along a later dimension."""
+    (layout, dtype), loops = stage.results[0], stage.sinks[0].loops
+    lengths = [dim.longest for dim in layout.dims]
+    cut = [(k, d) for d, k in enumerate(loops) if k is not None and stage.extents[k] < lengths[d]]
+    files = [x.step for x in stage.members if x.step.is_file and x.step.grain]
+    depths = [n for x in files if (n := x.grain[x.flow]) < x.results[0].layout.dims[x.flow].longest]
+    if not (cut and depths and chunk and all(chunk)):
+        return None
+    _, d = min(cut)
+    block = list(extent(next(chunked.blocks(tuple(map(range, lengths)), chunk, dtype.itemsize))))
+    if block[:d] == lengths[:d]:
+        return None
+    # The chunks of a file are held while the writer stays within their depth.
+    stays, block[d] = block[d] <= max(depths), lengths[d]
+    is_fine = math.prod(-(-n // side) for n, side in zip(lengths, block)) > _MOST_PASSES
+    return (*block[:d], *(lengths if stays or is_fine else block)[d:])
+
+
 @lru_cache(maxsize=64)
-def _decoded_by(stage: Stage, edges: Exchange | None, place: int, is_halo: bool) -> int:
-    """A lazy stage of which an exchange takes only `edges` computes only the tiles around those."""
+def _decoded_by(
+    stage: Stage, edges: Exchange | None, place: int, is_halo: bool, block: tuple[int, ...] | None
+) -> int:
+    """A lazy stage of which an exchange takes only `edges` computes only the tiles around those.
+    One that is read a `block` at a time decodes its files anew for each."""
     total, specs = 0, stage.specs
     for rank in range(math.prod(specs[-1].layout.mesh)):
         windows = [None] if edges is None else _taken(edges, place, rank, is_halo)
-        boxes = Boxes(stage, rank, stage.extents if edges else [2**60] * len(stage.extents))
+        if block:
+            cuts = zip(stage.results[0].layout.local_shape(rank), block, strict=True)
+            ends = ([(a, min(a + side, n)) for a in range(0, n, side)] for n, side in cuts)
+            windows = list(itertools.product(*ends))
+        boxes = Boxes(
+            stage, rank, stage.extents if edges or block else [2**60] * len(stage.extents)
+        )
         for window, (slot, member) in itertools.product(
             windows, enumerate(stage.members, len(stage.inputs))
         ):

@@ -14,7 +14,7 @@ import numpy as np
 
 from skerry.errors import MeshError
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, sides
-from skerry.plan.kernel import Shape, ShapeDtype, TileFunction
+from skerry.plan.kernel import Pointwise, Shape, ShapeDtype, TileFunction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Compute, Generate, Step
 from skerry.units import MiB
@@ -24,7 +24,7 @@ from skerry.worker.lazy import Lazy, Local, Patchwork
 from skerry.worker.rechecking import checked
 from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages import forms, releasing
-from skerry.worker.stages.boxes import Spans
+from skerry.worker.stages.boxes import Boxes, Spans
 from skerry.worker.stages.calls import KernelCall
 from skerry.worker.stages.forms import Form
 from skerry.worker.stages.guarding import Guard
@@ -380,12 +380,13 @@ class _Streamed(Lazy):
         extents = (n if k is None else form.extents[k] for k, n in zip(stage.sinks[0].loops, asked))
         computed = math.prod(map(max, extents, asked))
         # One tile, of the most that `_start` allows, is never too much to compute.
-        return stage.any_tiles and computed > 8 * math.prod(asked) + 2 * math.prod(stage.extents)
+        can_change = stage.any_tiles or form.extents != stage.extents
+        return can_change and computed > 8 * math.prod(asked) + 2 * math.prod(stage.extents)
 
     def _start(self, first: tuple[int, ...]) -> tuple[Form, Nest, _Run]:
         """Readers mostly ask for blocks of one shape, so tiles are cut to suit the first."""
         stage, extents = self._runner.stage, self._runner.stage.extents
-        if stage.any_tiles:
+        if stage.any_tiles or _is_plain_formula(stage):
             suited = list(extents)
             for k, cuts in zip(stage.sinks[0].loops, sides(first, 2 * math.prod(extents))):
                 if k is not None:
@@ -393,12 +394,29 @@ class _Streamed(Lazy):
             suited = _at_least(suited, math.prod(extents) // _THINNEST, extents)
             if suited and any(member.step.is_file for member in stage.members):
                 suited[0] = min(suited[0], extents[0])  # a tile holds every chunk that it touches
-            extents = tuple(suited)
+            if stage.any_tiles or _has_small_margins(stage, self._runner.worker.rank, suited):
+                extents = tuple(suited)
         form, self._last = self._runner.form(extents), None
         self._run = None  # which frees its scratch first
         nest = form.nest(self._runner.worker)
         blocks = self._runner.blocks(form, self._shards, self._arguments)
         return form, nest, _Run(self._runner, form, nest, blocks, self._arguments)
+
+
+def _is_plain_formula(stage: Stage) -> bool:
+    """Then other tiles would do too, but a reshape makes each compute whole rows of its operand."""
+    return all(
+        type(step) is Compute
+        and (step.view or isinstance(step.kernel, Pointwise))
+        and not (step.foreign or step.may_raise)
+        for step, _ in stage.members
+    )
+
+
+def _has_small_margins(stage: Stage, rank: int, extents: Sequence[int]) -> bool:
+    """Whether such a tile needs no more than twice its own size of any member."""
+    needed = Boxes(stage, rank, tuple(extents)).needed.values()
+    return all(math.prod(x.longest for x in spans) <= 2 * math.prod(extents) for spans in needed)
 
 
 def _at_least(extents: Sequence[int], elements: int, planned: Sequence[int]) -> list[int]:
