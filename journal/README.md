@@ -226,7 +226,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
-- [SciPy's engine writes a scalar over the second record](bug-scipy-writes-a-scalar-over-a-record.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -276,6 +275,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A variable that had just been replaced was missing from its dataset](bug-replaced-member-left-its-groups-list.md)
 - [One persisted array has a different value on each worker](bug-replicas-of-a-function.md)
 - [The first and last rows were swapped on a long mesh axis](bug-rows-swapped-on-a-long-axis.md)
+- [SciPy's engine writes a scalar over the second record](bug-scipy-writes-a-scalar-over-a-record.md)
 - [An array that was read has other values after a second recovery](bug-second-recovery-changed-an-array.md)
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
 - [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md)
@@ -379,9 +379,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A dry run counts nothing for a delayed NetCDF write](bug-delayed-netcdf-is-not-counted.md). **Open.**
 - [A new HDF5 file whose scale is a half float is taken to have been replaced](bug-half-float-scale-refused.md). **Open.**
-- [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [A dataset of scalars in a writable Icechunk session is refused](bug-scalars-of-a-writable-session.md). **Open.**
@@ -391,6 +391,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
+- [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
@@ -403,6 +404,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
 - [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)
 - [A diagonal stored all of an operand that did not fit](bug-diagonal-stores-its-operand.md)
+- [A dry run counted one pass over a file where a writer made several](bug-dry-run-missed-a-writers-passes.md)
 - [Each checkpoint left a record in the store for ever](bug-each-checkpoint-left-a-record.md)
 - [A save that recovered replaced one that began after it](bug-earlier-save-wins-after-recovery.md)
 - [An enormous length in a header raises OverflowError](bug-enormous-shape.md)

@@ -152,6 +152,19 @@ def a_file_that_has_no_name_is_written_through_its_descriptor():
                 assert (xr.load_dataset(path, engine="scipy").sst == 1).all()
 
 
+@case("lost", seconds=60)
+def a_link_to_a_file_that_has_no_name_is_refused():
+    """The data went to a new file, whose name ended in "(deleted)"."""
+    os.mkdir("scratch")
+    with sk.Mesh(1), tempfile.TemporaryFile(dir="scratch") as file:
+        os.symlink(f"/dev/fd/{file.fileno()}", "link.nc")
+        for path in "link.nc", f"/proc/thread-self/fd/{file.fileno()}":
+            for compute in False, True:
+                with pytest.raises(sk.StoreError, match="has no name"):
+                    dataset(sst=sk.ones((4, 5))).to_netcdf(path, engine="scipy", compute=compute)
+    assert not os.listdir("scratch"), "it has written another file"
+
+
 @case("promise", seconds=60)
 def a_delayed_netcdf_write_can_be_explained_and_then_made():
     """P42. An explanation stops at the first value, which is no failure of the write."""
@@ -190,14 +203,30 @@ def a_template_that_is_being_looked_at_can_be_filled_under_a_client():
     assert (xr.load_dataset("ocean.nc").sst == 1).all()
 
 
-@known_bug
 @case("wrong", seconds=60)
 def scipys_engine_writes_no_scalar_over_a_record():
-    """Cause: SciPy puts a scalar after the first record, which is where the second begins."""
-    with sk.Mesh(1), contextlib.suppress(sk.StoreError, ValueError):
-        level = xr.Dataset({"sst": (("time", "x"), sk.ones((4, 5)))}, {"depth": 77.0})
-        level.to_netcdf("ocean.nc", engine="scipy", unlimited_dims=["time"])
-        assert (xr.load_dataset("ocean.nc", engine="scipy").sst == 1).all(), "it has the depth"
+    """SciPy put a scalar after the first record, which is where the second begins."""
+    values, options = noise(4, 5), {"engine": "scipy", "unlimited_dims": ["time"]}
+
+    def level(sst):
+        variables = {"sst": (("time", "x"), sst), "mean": ((), sst.max()), "flag": np.int8(3)}
+        return xr.Dataset(variables, {"depth": 77.0, "time": np.arange(4.0)})
+
+    with sk.Mesh(1):
+        ours = level(sk.asarray(values))
+        ours.to_netcdf("plain.nc", **options)
+        ours.to_netcdf("delayed.nc", compute=False, **options).compute()
+        Path("bytes.nc").write_bytes(ours.to_netcdf(**options))
+        later = ours.to_netcdf("reopened.nc", compute=False, **options)
+        with xr.set_options(file_cache_maxsize=1):
+            mixed = ours.assign(sst=level(values).sst)  # Each file is closed before it is filled.
+            xr.save_mfdataset([mixed, mixed], ["first.nc", "second.nc"], **options)
+        later.compute()
+        ours.drop_vars("mean").to_netcdf("added.nc", **options)
+        ours[["mean"]].to_netcdf("added.nc", "a", engine="scipy")
+    for name in ("plain", "delayed", "bytes", "first", "second", "reopened", "added"):
+        for engine in ("scipy", "netcdf4"):
+            xr.testing.assert_identical(xr.load_dataset(f"{name}.nc", engine=engine), level(values))
 
 
 @known_bug
