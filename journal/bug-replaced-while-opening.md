@@ -42,6 +42,8 @@ In both of these, the new values come beside the old coordinates. Neither has ha
 - Another engine's description cannot be read again, so its file is watched only from the time that it is stamped.
   The case is `a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old`.
 
+Within a dry run or `explain` the coordinates and scalars are not compared, since xarray may have been given a private copy there.
+
 ## Cost
 
 Opening a Zarr array reads its metadata once more. Opening a dataset also reads its indexes, its strings and its group's metadata once more.

@@ -12,6 +12,12 @@ Each find was repeated, and passed with its trigger left out. Each has its own e
 
 Nearly all came from reading the code and then trying the likeliest way. The random runs found few. Most are in 212931b too, so earlier readings had missed them.
 
+## Two tests that were wrong
+
+- `test_a_short_campaign_keeps_every_promise` failed once, with three faults where it counted on two. Its pause had come while the driver was between two sets of workers, and had hit nothing.
+  The lane rightly went on until two had hit, but with the first harm again. A harm that is asked for by name is now dealt again if it misses, and the test requires that exactly those two hit, in order.
+- `test_the_tools_of_the_store_wait_for_a_head_that_pauses` came with the second of two fixes for one bug, which was dropped. It now expects the first one's words for a cluster that has gone.
+
 ## Leads that were tried
 
 - `equals` against an array of objects was wrong, and [is fixed](bug-equality-with-dask-is-false.md).

@@ -65,6 +65,7 @@ class Lane:
         self.world, self.plan, self.rng = world, plan, random.Random(f"{plan} {world.folder.name}")
         self.write = Writer(world.folder / "faults.jsonl")
         self.numbers = itertools.count()
+        self.has_hit = True  # the latest blow has
 
     def run(self) -> None:
         plan, world = self.plan, self.world
@@ -123,7 +124,11 @@ class Lane:
 
     def deal(self) -> Iterator[harms.Harm]:
         while self.plan.only:
-            yield from (getattr(harms, name) for name in self.plan.only)
+            for name in self.plan.only:
+                yield getattr(harms, name)
+                for _ in range(3):  # It misses if its driver is between two sets of workers.
+                    if not self.has_hit:
+                        yield getattr(harms, name)
         world, can_freeze = self.world, any(disk.can_freeze for disk in self.world.disks)
         usual = harms.ANYWHERE + (harms.ON_OWN_DISKS if world.disks else harms.ON_A_BUCKET)
         usual += harms.ON_A_CLUSTER * world.is_cluster + [harms.slow_disk] * can_freeze
@@ -188,7 +193,8 @@ class Lane:
         facts = {"harm": harm.__name__, "machine": machine, "target": driver, "beyond": beyond}
         self.write("fault", fault=number, **facts)
         effect = undo.enter_context(contextlib.contextmanager(harm)(target))
-        self.write("struck", fault=number, **effect.for_the_record())
+        self.write("struck", fault=number, **(record := effect.for_the_record()))
+        self.has_hit = bool(record["hit"])
         began = effect.since or began
         doomed = {p for name in effect.doomed for p in workers[name]}
         return Blow(number, machine, began, effect, doomed)

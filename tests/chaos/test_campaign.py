@@ -27,7 +27,8 @@ def test_a_short_campaign_keeps_every_promise(tmp_path):
     plan = Plan("local", 4.0, secrets.randbelow(10**6), len(harms), harms)
     lanes = checker.read(campaign.run([plan], tmp_path))
     assert not checker.check(lanes), f"the record is in {tmp_path}"
-    assert [len(history.faults) for history in lanes.values()] == [len(harms)]
+    (history,) = lanes.values()
+    assert tuple(fault["harm"] for fault in history.faults if fault["hit"]) == harms
 
 
 def test_a_process_that_has_ended_never_seems_alive_again(tmp_path):

@@ -214,7 +214,7 @@ def test_the_tools_of_the_store_wait_for_a_head_that_pauses(tmp_path, capsys):
         assert cli.main(["store", "verify", heads]) == 0, capsys.readouterr().err
         waking.join()
     assert cli.main(["store", "verify", heads]) == 1
-    assert "there is no store at" in capsys.readouterr().err
+    assert f"no cluster answers at {heads}" in capsys.readouterr().err
 
 
 def test_a_load_stops_looking_for_a_silent_head_once_its_mesh_has_failed(tmp_path):

@@ -28,6 +28,7 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from skerry.api.adapters.wrapping import array_in
+from skerry.driver import looks
 from skerry.errors import StoreError
 from skerry.io.formats import netcdf, packing, plain, sandbox, zarrs
 from skerry.io.formats.archives import Watched
@@ -442,7 +443,8 @@ def checked_once_stamped(data: Any) -> Iterator[None]:
     yield
     if _remote_behind(backend) or (path and stamp != stamp_of_path(path)):
         _check_is_current(data)
-    if frame:
+    # In a look, xarray may have been given a private copy in place of the file at that path.
+    if frame and not looks.here():
         backwards = reversed(list(frame.f_locals["backend_ds"].variables.items()))
         last = next((name for name, x in backwards if x.dims and not x._in_memory), None)
         if frame.f_locals["name"] == last:
