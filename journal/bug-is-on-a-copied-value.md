@@ -47,4 +47,4 @@ A function that holds such a constant, be it only `np.pi`, is pickled twice. On 
 ## Tests
 
 `tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`, `option_that_is_set_to_a_bare_object_is_not_ignored`, `option_that_is_an_item_and_the_packages_own_list_is_not_ignored`,
-and as a known bug, `changed_list_that_a_package_tests_under_another_name_is_its_own`.
+and as known bugs, `changed_list_that_a_package_tests_under_another_name_is_its_own` and `changed_list_on_the_left_of_is_is_the_packages_own`.

@@ -18,7 +18,7 @@ On a worker it raised `AttributeError`, as it had a path and no connection. That
 An attribute or a global is a note if code tests it, and then calls a function that writes it together with something that cannot be sent (`Notes.of_opening` in `ops/shipping/guards.py`).
 A worker that has `None` or `False` there keeps that, and so opens its own. A setter that only empties a cache does not count, so its setting still arrives.
 
-This is done only if the script's value is one that the code has at hand: a constant, a default, or a global or an attribute that it names. Otherwise a worker would open the default database
+This is done only if a worker is [sure to make that call](bug-option-taken-for-a-note.md), and the script's value is one that the call is passed or has by default. Otherwise a worker would open the default database
 where the script had chosen another, and an error would become a wrong answer.
 
 So what is left is a path that the script chose or that the package works out. It is still sent, and the function raises. To open it, a worker would have to repeat a call of which there is no record.

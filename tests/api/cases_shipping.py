@@ -601,6 +601,22 @@ def changed_list_that_a_package_tests_under_another_name_is_its_own():
     assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
 
 
+@known_bug
+@case("wrong")
+def changed_list_on_the_left_of_is_is_the_packages_own():
+    """Cause: the object keeps its copy, and the `is` is taken to test for `mode`, not `AUTO`."""
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "AUTO = [1]\nclass Model:\n def __init__(self): self.mode = AUTO\n"
+        " def gain(self): return 1 + (AUTO is self.mode)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    modes.AUTO.append(2)
+    model = modes.Model()
+    assert answer_of_workers(lambda: model.gain()) in (2, None)
+
+
 @case("wrong")
 def option_that_is_set_to_a_large_array_is_not_ignored():
     """A worker has a number there, and so no array to compare."""

@@ -212,3 +212,33 @@ def test_a_worker_opens_a_packages_default_but_not_in_place_of_another(answer, i
     assert modes.tables.version() == modes.version() == 0
     assert answer(lambda: 1 + modes.tables.version()) == 1
     assert answer(lambda: 1 + modes.version()) == 1
+
+
+FILTER = """
+import threading
+class Filter:
+    def __init__(self): self.order = self.lock = None
+    def setup(self, order=3):
+        {}
+        self.order, self.lock = order, threading.Lock()
+    def gain(self, is_forced=False):
+        {}
+        return 2 * (self.order or 0)
+filter = Filter()
+"""
+SETUPS = {
+    "a constant of the caller": ("pass", "if self.order is None: self.setup(1)", 2),
+    "a constant of the setter": ("assert order <= 4", "if not self.order: self.setup()", 4),
+    "a default that is not used": ("pass", "if self.order is None: self.setup(1)", 3),
+    "a call that is not made": ("if self.order: return", "if is_forced: self.setup()", 3),
+    "a setter that tests": ("if self.order: return", "self.setup(1)", 3),
+    "a second condition": ("pass", "if self.order is None and is_forced: self.setup()", 3),
+}
+
+
+@pytest.mark.parametrize("kind", SETUPS)
+def test_an_option_whose_setter_makes_a_lock_is_not_taken_for_a_note(answer, install, kind):
+    check, guard, order = SETUPS[kind]
+    modes = install("None", FILTER.format(check, guard))
+    modes.filter.setup(order)
+    assert answer(lambda: modes.filter.gain()) == 2 * order

@@ -67,27 +67,78 @@ class Notes:
 
     def of_opening(self, module: str, parts: dict[str, Any], lost: set[str]) -> dict[str, bool]:
         """The `parts` that say that one which cannot be sent has been made, as `path` does in
-        `if self.path is None: self.open(DEFAULT)`. Each is true if that code has its value at
-        hand, since a worker must not open its default in place of what the script chose."""
+        `if self.path is None: self.open(DEFAULT)`. Each is true if a worker that lacks it is sure
+        to make that call, and so to come to the script's values."""
         functions, notes = self._functions.get(module, []) if lost else [], dict[str, bool]()
         for opener, writes in ((x, _writes_of(x.__code__)) for x in functions):
             if lost.isdisjoint(writes.names - writes.emptied):
                 continue
             written = (writes.names & parts.keys()) - lost
-            for caller in functions:
-                is_caller = caller is opener or opener.__name__ in caller.__code__.co_names
-                if is_caller and (tested := written & _writes_of(caller.__code__).tested):
-                    known = [x for y in (caller, opener) for x in _at_hand(y, parts, written)]
-                    is_default = all(any(parts[k] is x for x in known) for k in written)
-                    notes |= {k: is_default or notes.get(k, False) for k in tested}
+            callers = [
+                x for x in functions if x is opener or opener.__name__ in x.__code__.co_names
+            ]
+            for name in written:
+                if not (guards := [x for x in callers if name in _writes_of(x.__code__).tested]):
+                    continue
+                readers = (x for x in functions if name in x.__code__.co_names)
+                unguarded = (x for x in readers if not _begins_with(x, guards, name))
+                is_sure = all(_opens_first(x, name, opener) for x in unguarded)
+                choosers = [x for x in (callers if opener in guards else guards) if x is not opener]
+                is_sure &= all(_would_write(x, opener, parts, written) for x in choosers or guards)
+                notes[name] = is_sure or notes.get(name, False)
         return notes
 
 
-def _at_hand(function: FunctionType, parts: dict[str, Any], written: Collection[str]) -> list[Any]:
-    """Its constants and defaults, and the globals and `parts` that it names and leaves alone."""
-    code, values = function.__code__, function.__globals__ | parts
-    named = (values[x] for x in code.co_names if x in values and x not in written)
-    return [*code.co_consts, *(function.__defaults__ or ()), *named]
+def _begins_with(reader: FunctionType, guards: list[FunctionType], name: str) -> bool:
+    """Whether it calls one of the `guards` before it tests anything, or reads `name`."""
+    steps = dis.get_instructions(reader)
+    first = itertools.takewhile(lambda x: "_IF_" not in x.opname and x.argval != name, steps)
+    names = {x.__name__ for x in guards}
+    return any(x.opname in _LOADS and x.argval in names for x in first)
+
+
+def _opens_first(reader: FunctionType, name: str, opener: FunctionType) -> bool:
+    """Whether code that reads `name` goes on to open, and tests only what the opener writes. A
+    global and an attribute of that name are two things, and `os.path` is neither."""
+    is_global = name in mentions_of(opener.__code__).assigned
+    steps = [x for x in dis.get_instructions(reader) if x.opname != "LOAD_CONST"]
+    uses = [
+        k
+        for k, x in enumerate(steps)
+        if x.argval == name
+        and x.opname.endswith("_GLOBAL" if is_global else "_ATTR")
+        and (is_global or type(reader.__globals__.get(steps[k - 1].argval)) is not ModuleType)
+    ]
+    written, others = _writes_of(opener.__code__).names, 0
+    for step in steps[uses[0] :] if uses else ():
+        if step.argval == opener.__name__ or (step.argval == name and step.opname[:5] == "STORE"):
+            return others <= 0
+        others += ("_IF_" in step.opname) - (step.opname in _LOADS and step.argval in written)
+    return not uses
+
+
+def _would_write(
+    caller: FunctionType, opener: FunctionType, parts: dict[str, Any], written: Collection[str]
+) -> bool:
+    """Whether each of the `written` parts is a constant that the opener assigns to it, or else what
+    it is passed, or else a default, or else something that it has at hand."""
+    values = {k: x for k, x in (caller.__globals__ | parts).items() if k not in written}
+    steps = () if caller is opener else dis.get_instructions(caller)
+    call = itertools.dropwhile(lambda x: x.argval != opener.__name__, steps)
+    arguments = [*itertools.takewhile(lambda x: x.opname[:4] != "CALL", call)][1:]
+    defaults = [x for x in opener.__defaults__ or () if x is not None]
+    own = [*dis.get_instructions(opener)]
+    known = _loaded_by(arguments, values) or defaults or _loaded_by(own, values)
+    for name in written:
+        constants = [x.argval for x in _sources_in(own, name) if x.opname == "LOAD_CONST"]
+        if not any(parts[name] is x for x in (*constants, *known)):
+            return False
+    return True
+
+
+def _loaded_by(steps: list[dis.Instruction], values: dict[str, Any]) -> list[Any]:
+    named = (values[x.argval] for x in steps if x.opname in _LOADS and x.argval in values)
+    return [*(x.argval for x in steps if x.opname == "LOAD_CONST"), *named]
 
 
 def written_with(names: set[str], functions: Iterable[FunctionType]) -> set[str]:
@@ -142,13 +193,14 @@ def is_set_from_outside(module: str, name: str, value: Any) -> bool:
 
 @functools.cache
 def _sources_of(module: str, name: str) -> list[dis.Instruction]:
+    codes = (x.__code__ for x in functions_in(module) if name in x.__code__.co_names)
+    return [x for code in codes for x in _sources_in([*dis.get_instructions(code)], name)]
+
+
+def _sources_in(steps: list[dis.Instruction], name: str) -> list[dis.Instruction]:
     """What comes just before each assignment to a global or an attribute of that name."""
-    sources: list[dis.Instruction] = []
-    for code in (x.__code__ for x in functions_in(module) if name in x.__code__.co_names):
-        steps = list(dis.get_instructions(code))
-        places = (k for k, x in enumerate(steps) if x.opname[:5] == "STORE" and x.argval == name)
-        sources += (steps[k - 1 - (steps[k].opname == "STORE_ATTR")] for k in places)
-    return sources
+    places = (k for k, x in enumerate(steps) if x.opname[:5] == "STORE" and x.argval == name)
+    return [steps[k - 1 - (steps[k].opname == "STORE_ATTR")] for k in places]
 
 
 def changes_globals(function: FunctionType) -> bool:

@@ -1,0 +1,28 @@
+# A package's option fell back to its default if its setter made a lock
+
+Kind: wrong. State: fixed.
+
+Found by the reader who wrote [this review](reading-notes-of-opening.md).
+
+## How it showed
+
+A package's filter has `setup(order)`, which also makes a lock, and its other method begins with `if self.order is None: self.setup(1)`. The script had called `setup(2)`.
+Workers used order 1. The function was refused if its sample showed that, and otherwise gave a wrong answer. It was right at e6a87bc.
+
+## Cause
+
+[An earlier fix](bug-note-of-a-load-is-sent.md) keeps back an attribute that says that something is open, if its value is the package's default. It took any constant of that code for the default,
+and the method also multiplied by 2. Nor did it ask whether a worker would ever make the call.
+
+## Fix
+
+The value must be what the guarded call passes, or the default that it leaves, or a constant that is assigned there (`_would_write` in `ops/shipping/guards.py`).
+And all code that reads the attribute must come to that call first, on no other condition (`_opens_first`). Otherwise it is sent, as it was at e6a87bc.
+
+## Cost
+
+A package that reads its path with no such test, and needs the connection too, raises on a worker again.
+
+## Tests
+
+`tests/api/test_constants.py` ("not taken for a note").
