@@ -173,6 +173,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [What four testers found at e6a87bc](testers.md)
 - [Reading the looks' open files and sweeper, and the buffers of spill](reading-handles-and-buffers.md)
 - [Trying to break the fixes to the store, to cancelling and to comparisons](reading-store-cancels-comparisons.md)
+- [A reading of the fixes to held objects, options and notes of opening](reading-notes-of-opening.md)
 
 ### Data was lost
 
@@ -255,6 +256,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
+- [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)
