@@ -177,6 +177,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the checks that are made as a dataset is opened](reading-opening-checks.md)
 - [Testing the fixes to Slurm's endings and spares](reading-slurm-endings.md)
 - [A reading of the fixes to the store and its tools](reading-store-surroundings.md)
+- [A reading of the fixes to held objects, options and notes of opening](reading-notes-of-opening.md)
 
 ### Data was lost
 
@@ -261,6 +262,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
+- [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)
