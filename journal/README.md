@@ -173,6 +173,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [What four testers found at e6a87bc](testers.md)
 - [Reading the looks' open files and sweeper, and the buffers of spill](reading-handles-and-buffers.md)
 - [Trying to break the fixes to the store, to cancelling and to comparisons](reading-store-cancels-comparisons.md)
+- [Reading the mends to looks, waiting saves and comparisons](reading-mends-of-mends.md)
 
 ### Data was lost
 
@@ -182,6 +183,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
+- [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
 - [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
@@ -202,7 +204,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
 - [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
-- [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)

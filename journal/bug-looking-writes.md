@@ -233,6 +233,7 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
+`rows_outlast_an_explained_job_that_closes_their_connection`,
 `a_query_that_is_being_read_goes_on_after_an_explanation`, `a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run`,
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

@@ -2,6 +2,7 @@
 
 import dask.array
 import numpy as np
+import pandas as pd
 import pytest
 import scipy.sparse
 import xarray as xr
@@ -73,3 +74,15 @@ def test_integers_that_are_reduced_as_floats_do_not_meet_that_bug_either(ufunc, 
     data = np.random.default_rng(0).integers(1, 4, (3, 13))
     folded = ufunc(ufunc(data[0], data[1]), data[2])
     np.testing.assert_allclose(ufunc.reduce(sk.asarray(data), axis=0, dtype=dtype), folded)
+
+
+@pytest.mark.parametrize(("ours", "theirs"), [(2.0**53, 2**53 + 1), (2**53 + 1, 2.0**53)])
+def test_a_large_integer_is_not_rounded_to_equal_an_object(ours, theirs):
+    with pytest.raises(TypeError):
+        _ = sk.asarray([ours]) == np.array([theirs], object)
+
+
+@pytest.mark.parametrize("other", [pd.Timestamp(0), pd.Period("2000"), pd.NaT, pd.Interval(0, 1)])
+def test_equality_with_a_scalar_of_pandas_goes_by_elements(other):
+    assert np.array_equal(sk.asarray(DATA) == other, np.equal(DATA, np.nan))
+    assert np.array_equal(other != sk.asarray(DATA), np.not_equal(DATA, np.nan))

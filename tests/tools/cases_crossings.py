@@ -14,7 +14,8 @@ import sqlite3
 import subprocess
 import sys
 import threading
-from concurrent.futures import ProcessPoolExecutor
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -462,6 +463,57 @@ def a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look():
         Path(name).write_text("old")
     python("-c", script)
     assert all(map(os.path.exists, "ab")), "the last output has gone"
+
+
+@known_bug
+@case("lost", seconds=60)
+def rows_outlast_an_explained_job_that_closes_their_connection():
+    """Cause: its row is refused, so it closes without its commit. Fix: none is known."""
+
+    def job():
+        with contextlib.closing(runs), runs:
+            runs.execute("INSERT INTO years VALUES (?)", [float(sk.ones(4).sum())])
+
+    runs = sqlite3.connect("runs.db")
+    runs.executescript("CREATE TABLE years (year); BEGIN; INSERT INTO years VALUES (1998)")
+    with sk.Mesh(1), contextlib.suppress(sqlite3.OperationalError):
+        sk.explain(job, show=False, past_reads=True)
+    assert list(sqlite3.connect("runs.db").execute("SELECT * FROM years")), "the row has gone"
+
+
+@known_bug
+@case("lost", seconds=90)
+def the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between():
+    """Cause: the earlier takes a new stamp. Fix: one just above the removal's."""
+    folder = Path.cwd()
+
+    def save(value):
+        def slow(block):
+            while block.size and block.flat[0] == value and not (folder / f"{value}.go").exists():
+                (folder / f"{value}.reached").touch()
+            return block
+
+        with sk.Mesh(2, store=store()) as mesh:
+            x = sk.full((1000, 1000), value, device=mesh)
+            x = sk.apply_gufunc(slow, "(i)->(i)", x, output_dtypes=float)
+            diagnostic = x.max(axis=1)  # noqa: F841
+            sk.save(x, "result")
+
+    with sk.Mesh(1, store=store()) as mesh, ThreadPoolExecutor() as threads:
+        sk.save(sk.zeros((2, 2)), "result")
+        saves = {}
+        for value in 1.5, 2.5:
+            saves[value] = threads.submit(save, value)
+            while not (os.path.exists(f"{value}.reached") or saves[value].done()):
+                time.sleep(0.05)
+            time.sleep(3)
+            if value == 1.5:
+                command = [Path(sys.executable).with_name("skerry"), "store", "rm", store()]
+                subprocess.run([*command, "result"], input=b"y\n", check=False)
+        for value, saving in saves.items():
+            Path(f"{value}.go").touch()
+            saving.result()
+        assert float(sk.load("result", device=mesh)[0, 0]) == 2.5, "the earlier save has won"
 
 
 @known_bug

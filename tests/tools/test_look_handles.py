@@ -3,6 +3,7 @@
 import bz2
 import contextlib
 import csv
+import gc
 import gzip
 import logging
 import lzma
@@ -210,6 +211,44 @@ def test_rows_that_are_yet_to_be_committed_are_not_rolled_back(mesh, database):
     assert list(database.execute("SELECT * FROM totals")) == [(4,)]
     database.rollback()
     assert not list(database.execute("SELECT * FROM totals"))
+
+
+def test_nor_after_a_commit_that_has_failed(mesh, database):
+    database.execute("PRAGMA busy_timeout = 0")
+    database.execute("INSERT INTO totals VALUES (4)")
+    with contextlib.closing(sqlite3.connect("old.db")) as reader:
+        reader.executescript("BEGIN; SELECT * FROM totals")
+        with pytest.raises(sqlite3.OperationalError, match="locked"):
+            explained(database.commit)
+    assert list(database.execute("SELECT * FROM totals")) == [(4,)]
+
+
+def test_nor_are_a_real_threads_whose_connection_has_a_dropped_ones_id(mesh, database):
+    def add():
+        kept.extend(sqlite3.connect("old.db", check_same_thread=False) for _ in range(50))
+        for connection in kept:
+            connection.execute("BEGIN")
+
+    def job():
+        for connection in [sqlite3.connect("old.db") for _ in range(50)]:
+            connection.close()
+        gc.collect()
+        go.set()
+        real.result()
+
+    kept, go = [], threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        real = pool.submit(lambda: go.wait(60) and add())
+        explained(job)
+    assert all(connection.in_transaction for connection in kept)
+
+
+def test_an_open_parquet_file_keeps_its_rows(mesh):
+    table = pyarrow.table({"total": [4.0]})
+    with open("t.parquet", "wb") as file, pyarrow.parquet.ParquetWriter(file, table.schema) as out:
+        out.write_table(table)
+        explained(lambda: out.write_table(pyarrow.table({"total": [total()]})))
+    assert pyarrow.parquet.read_table("t.parquet") == table
 
 
 def test_a_refused_row_leaves_no_transaction_to_swallow_a_real_table(mesh, database):

@@ -102,13 +102,16 @@ def _cast_first(power_in_place: _Operator) -> _Operator:
     return apply
 
 
-def _as_numbers(x: Any) -> Any:
+def _as_numbers(x: Any, dtype: np.dtype) -> Any:
     """An array of objects, if one dtype holds them all. xarray's `equals` takes a refusal for a
-    difference."""
-    if type(x) is np.ndarray and x.dtype == object and x.ndim and x.size:
+    difference. Objects are compared exactly, so a large integer must not meet a float."""
+    if type(x) is np.ndarray and x.dtype == object and x.ndim and x.size and dtype.kind in "biufc":
         items = x.ravel().tolist()
         if all(isinstance(item, (int, float, np.bool_)) for item in items):
             numbers = np.array(items)
+            is_mixed = (numbers.dtype.kind == "f") != (dtype.kind in "fc")
+            if is_mixed and any(2**53 <= abs(item) <= 2**64 for item in items):
+                return x
             if all(a == b or a != a for a, b in zip(items, numbers.tolist(), strict=True)):
                 return numbers.reshape(x.shape)
     return x
@@ -128,14 +131,17 @@ def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
         return answer
 
     def apply(self: Array, other: Any) -> Any:
-        kind = type(other := _as_numbers(other))
+        kind = type(other := _as_numbers(other, self.dtype))
         if isinstance(other, (str, bytes)):
             return compare(self, np.nan)  # nothing equals NaN either
         is_date = isinstance(other, (datetime.date, datetime.timedelta))
         if _is_operand(other) and not is_sparse(kind) and (self.dtype.kind in "mM" or not is_date):
             return compare(self, other)
         if hasattr(kind, "__array_ufunc__") or hasattr(kind, "__array_priority__"):
-            return left_to(other, self) if getattr(other, "shape", ()) else NotImplemented
+            if hasattr(other, "shape"):
+                return left_to(other, self) if other.shape else NotImplemented
+            if (answer := getattr(other, method)(self)) is not NotImplemented:
+                return answer  # pandas's scalars have one only for NumPy's arrays.
         if (data := np.asarray(other)).ndim or data.dtype != object:
             return compare(self, data)
         if isinstance(other, type) or other.__eq__(0) is NotImplemented:

@@ -169,13 +169,15 @@ def forbid_changes(connection: Any) -> bool:
 def keep_transaction(connection: Any, uncommitted: dict[int, bool]) -> None:
     """A job that is refused rolls back, which would take the real rows that are waiting with it.
     `uncommitted` says, by the connection's `id`, whether they still are."""
-    sqlite, identity = sys.modules["sqlite3"], id(connection)
+    sqlite, identity, seen = sys.modules["sqlite3"], id(connection), set[str | None]()
 
     def authorise(action: int, statement: str | None, *_: object) -> Any:
         if action == sqlite.SQLITE_TRANSACTION and uncommitted[identity]:
             if statement == "ROLLBACK":
                 return sqlite.SQLITE_IGNORE
-            uncommitted[identity] = statement != "COMMIT"
+            # A commit may fail, so only the next transaction shows that this one has ended.
+            uncommitted[identity] = not (statement == "BEGIN" and "COMMIT" in seen)
+            seen.add(statement)
         return sqlite.SQLITE_OK
 
     uncommitted[identity] = True
@@ -186,6 +188,8 @@ def allow_changes(identities: set[int], uncommitted: dict[int, bool]) -> None:
     """They are known by `id`, since a reference would keep open each that the job has dropped."""
     for connection in (x for x in _connections() if id(x) in identities):
         with contextlib.suppress(sys.modules["sqlite3"].Error):  # It has been closed.
+            if not _pragma(connection, "query_only")[0]:  # It only has a dropped one's `id`.
+                continue
             _pragma(connection, "query_only = 0")
             if id(connection) in uncommitted:
                 connection.set_authorizer(None)
