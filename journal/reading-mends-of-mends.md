@@ -6,7 +6,7 @@ Found by a tester of those mends. Each find was run as a script, here and at e6a
 
 - `sk.explain` rolled back a real thread's SQLite rows, if its connection had the `id` of one that the job had dropped. Now only a connection that is still read-only is touched.
 - It rolled back waiting rows after the job's commit had failed on a lock.
-- A refused write left an open `ParquetWriter`'s file with no footer. A `.parquet` file is now treated as a PDF is: it is really added to, and `past_reads` is refused while it is open.
+- A refused write left an open `ParquetWriter`'s file with no footer. A `.parquet` or `.pq` file is now treated as a PDF is: it is really added to, and `past_reads` is refused while it is open.
 - Numbers that are held as objects were rounded above 2**53, and integers equalled durations. Both are refused again.
 - `x == pd.Timestamp(...)` gave one bare False, as did `Period`, `NaT`, `NA` and `Interval`. They now go by elements, or raise.
 
@@ -17,8 +17,8 @@ Found by a tester of those mends. Each find was run as a script, here and at e6a
 
 ## What held
 
-Waiting rows beside `to_sql`, a write-ahead log and nested explanations; open zip, `tar` and gzip files.
+Waiting rows beside `to_sql`, a write-ahead log and nested explanations; open zip, `tar` and gzip files. A killed look's sweeper spared files that another process wrote, opened or renamed just before or after the kill. Sorts of spilled operands agreed with NumPy.
 
 ## Leads
 
-The sweeper, servers that move, further drives, the spilled operand and obstore's threads were only read. The sweeper compares a file's time with its own clock, which may differ on NFS. A Parquet file with another suffix still loses its footer.
+Servers that move, further drives and obstore's threads were only read. The sweeper compares a file's time with its own clock, which may differ on NFS. A Parquet file with another suffix still loses its footer.

@@ -57,7 +57,7 @@ _DESCRIPTORS = "/proc/", "/dev/fd/", "/dev/std"
 _SETTINGS = "/__pycache__/", "/.config/", "/.ipython/"
 _ZARR_METADATA = "zarr.json", ".zgroup", ".zarray"
 _OF_ARRAYS = ".npy", ".nc", ".nc4", ".cdf", ".h5", ".hdf5"
-_OF_PAGES = ".pdf", ".parquet"  # A page that is refused halfway spoils all the others.
+_OF_PAGES = ".pdf", ".parquet", ".pq"  # A page that is refused halfway spoils all the others.
 _CALLERS: dict[str, _Caller] = {"logging": "log", "tempfile": "exempt"}
 # These call the job's own functions, which may be the standard library's.
 _RUN_JOBS = "skerry.driver.looks", "skerry.tools.", "skerry.api.adapters."
