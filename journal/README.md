@@ -178,6 +178,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Testing the fixes to Slurm's endings and spares](reading-slurm-endings.md)
 - [A reading of the fixes to the store and its tools](reading-store-surroundings.md)
 - [A reading of the fixes to held objects, options and notes of opening](reading-notes-of-opening.md)
+- [Reading the mends to looks, waiting saves and comparisons](reading-mends-of-mends.md)
 
 ### Data was lost
 
@@ -188,6 +189,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md). **Partly fixed.**
+- [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
 - [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
@@ -207,7 +209,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
-- [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [A running save began a renamed store again](bug-save-began-a-renamed-store-again.md)
