@@ -32,7 +32,7 @@ weighed: it would spare the wait, but a verdict on a file would keep its other o
 
 The search empties a frame's copy of its variables. At a breakpoint of a debugger whose tracer is an object, that unbound them all. A frame with any tracer is now left alone.
 
-Waiting early gave `unsigned **= signed` a `ValueError` for a negative exponent, where NumPy refuses the types first. The long form of the operators' test found it.
+Waiting early gave `unsigned **= signed` a `ValueError` for a negative exponent, where NumPy refuses the types first. The long form of the operators' test found it, and later the same for a scalar exponent of booleans (`test_a_power_that_cannot_be_stored_is_refused_before_its_exponent_is`).
 The random programs found that a dry run opened inside a handler counted other bytes than a real mesh opened outside it. Both now wait alike.
 
 ## Cost

@@ -11,8 +11,10 @@
 | 87 of the other 107 that have a long form, leaving out the rule checker, the sweep of writes and the store's model | ac9e370 | None failed. Ten were still running after 20 minutes, three sweeps of signals among them |
 | 300 random programs | 8863be6 | Five failed, all in a dry run's counts |
 | 1,075 random programs | 33832c6 | None failed |
+| 910 of the tests in `tests/ops/rules`, in 82 minutes on four processes | cb794ee | `test_operator[ipow]` failed, for a scalar exponent |
+| 1,904 random programs, from seed 71000000 | cb794ee | Two failed, both in a dry run's counts |
 
-Not run in their long forms: 1,028 of the rule checker's 1,387 cases, 182 of the 263 in the sweep of writes (but see [the writers' reading](reading-writers-again.md)), and the tests that measure.
+Not run in their long forms: much of the rule checker, 182 of the 263 in the sweep of writes (but see [the writers' reading](reading-writers-again.md)), and the tests that measure.
 
 | Failure | Cause |
 |---|---|

@@ -159,3 +159,13 @@ def test_unusual_options_mean_what_they_do_in_numpy(mesh, call):
 def test_unusual_options_that_we_do_not_follow_are_refused(mesh, call):
     with pytest.raises(TypeError, match=r"on a mesh|must be integer"):
         call().to_numpy()
+
+
+@pytest.mark.parametrize("exponent", [np.int8(-3), -1])
+def test_a_power_that_cannot_be_stored_is_refused_before_its_exponent_is(mesh, exponent):
+    x = sk.ones(3, dtype=bool)
+    with pytest.raises(TypeError):
+        try:
+            x **= exponent
+        except ValueError:  # A handler makes the call look at its exponent at once.
+            pytest.fail("NumPy reports the cast first")

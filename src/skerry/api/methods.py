@@ -93,10 +93,11 @@ def _cast_first(power_in_place: _Operator) -> _Operator:
     """As in NumPy, a type that cannot be stored is reported before any negative exponent is."""
 
     def apply(self: Array, other: Any) -> Any:
-        is_signed = isinstance(other, (Array, np.ndarray)) and other.dtype.kind == "i"
-        if is_signed and self.dtype.kind in "ub" and not self._is_scalar:
+        is_signed = isinstance(other, (Array, np.ndarray, np.generic)) and other.dtype.kind == "i"
+        is_negative = type(other) is int and other < 0
+        if (is_signed or is_negative) and self.dtype.kind in "ub" and not self._is_scalar:
             none = np.empty(0, self.dtype)
-            np.power(none, np.empty(0, other.dtype), out=none)
+            np.power(none, np.empty(0, other.dtype) if is_signed else other, out=none)
         return power_in_place(self, other)
 
     return apply
