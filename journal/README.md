@@ -175,9 +175,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Trying to break the fixes to the store, to cancelling and to comparisons](reading-store-cancels-comparisons.md)
 - [A reading of the fixes to region writes and to looks at other clients](reading-regions-and-remote-looks.md)
 - [A reading of the checks that are made as a dataset is opened](reading-opening-checks.md)
+- [A reading of the mends to opening files and to looks](reading-mends-to-opening-and-looks.md)
 
 ### Data was lost
 
+- [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md). **Open.**
+- [`skerry explain` deletes the tags of expired Icechunk snapshots](bug-explain-expires-icechunk-tags.md). **Open.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
@@ -223,6 +226,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [A file that is copied over as it is opened keeps its old units, names and dates](bug-copied-over-while-opening.md). **Open.**
+- [A link that is set back is read with the other file's scale](bug-description-kept-under-another-stamp.md). **Open.**
+- [A file that ends with strings keeps its old names if it is replaced as it is opened](bug-last-variable-of-strings.md). **Open.**
 - [SciPy's engine writes a scalar over the second record](bug-scipy-writes-a-scalar-over-a-record.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**

@@ -619,6 +619,74 @@ def arrows_own_file_system_deletes_nothing_from_s3_in_a_look():
         assert bucket.list().collect(), "the last output has gone"
 
 
+@known_bug
+@case("lost", seconds=60)
+def arrow_deletes_nothing_from_s3_through_a_python_file_system_in_a_look():
+    """Cause: we do not look inside a `PyFileSystem`, and Arrow calls it on threads of its own."""
+    with s3_server() as (_, url), sk.Mesh(1):
+        import pyarrow
+        from fsspec.implementations.arrow import ArrowFSWrapper
+        from obstore.store import S3Store
+        from pyarrow import dataset, fs
+
+        (bucket := S3Store("ocean", client_options={"allow_http": True})).put("old/sst", b"old")
+        handler = fs.FSSpecHandler(ArrowFSWrapper(fs.S3FileSystem(endpoint_override=url)))
+        table, system = pyarrow.table({"sst": [1]}), fs.PyFileSystem(handler)
+        anew = {"format": "parquet", "existing_data_behavior": "delete_matching"}
+        sk.explain(
+            lambda: dataset.write_dataset(table, "ocean/old", filesystem=system, **anew), show=False
+        )
+        left = [entry["path"] for entry in bucket.list().collect()]
+        assert left == ["old/sst"], f"the bucket now holds {left}"
+
+
+@known_bug
+@case("lost", seconds=60)
+def arrow_spares_a_local_file_in_a_look_however_it_is_named():
+    """Cause: only some writers are wrapped, and only `LocalFileSystem` is taken to be local."""
+    import pyarrow
+    from pyarrow import csv, fs, parquet
+
+    table, here = pyarrow.table({"sst": [1]}), os.getcwd()
+    subtree = fs.SubTreeFileSystem(here, fs.LocalFileSystem())
+    jobs = {
+        "subtree": lambda: parquet.write_table(table, "subtree", filesystem=subtree),
+        "url": lambda: parquet.write_table(table, "url", filesystem=f"file://{here}"),
+        "copy": lambda: fs.copy_files(__file__, f"{here}/copy"),
+        "csv": lambda: csv.CSVWriter("csv", table.schema).close(),
+        "stream": lambda: pyarrow.ipc.new_stream("stream", table.schema).close(),
+    }
+    with sk.Mesh(1):
+        for name, job in jobs.items():
+            Path(name).write_bytes(b"old")
+            sk.explain(job, show=False)
+    lost = [name for name in jobs if Path(name).read_bytes() != b"old"]
+    assert not lost, f"these were written over: {lost}"
+
+
+EXPIRING_JOB = """
+import datetime, icechunk
+repository = icechunk.Repository.open(icechunk.local_filesystem_storage("ocean"))
+repository.expire_snapshots(datetime.datetime.now(datetime.UTC), delete_expired_tags=True)
+"""
+
+
+@known_bug
+@case("lost", seconds=60)
+def an_explained_script_that_expires_snapshots_deletes_no_tag():
+    """Cause: Icechunk deletes a tag by making a new file, which the kernel allows."""
+    import icechunk
+
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage("ocean"))
+    for name in "paper", "latest":
+        session = repository.writable_session("main")
+        zarr.create_array(session.store, data=np.ones(4), overwrite=True)
+        repository.create_tag(name, session.commit(name))
+    Path("job.py").write_text(EXPIRING_JOB)
+    subprocess.run([sys.executable, "-m", "skerry", "explain", "--mesh=2", "job.py"], check=False)
+    assert (tags := repository.list_tags()) == {"paper", "latest"}, f"it has left {sorted(tags)}"
+
+
 @case("lost", seconds=60)
 def a_persisted_array_outlives_its_file_when_memory_is_short():
     """A persisted array is spilled, and not dropped, since its file may have gone."""

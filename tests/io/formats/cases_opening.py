@@ -6,6 +6,7 @@ Each case asserts what is right. One that changes its file accepts a refusal too
 import contextlib
 import os
 import shutil
+import sys
 
 import numpy as np
 import xarray as xr
@@ -112,6 +113,87 @@ def scalars_can_be_opened_in_a_store_that_cannot_be_pickled():
     xr.Dataset({"rho": 1025}).to_zarr(store, consolidated=False)
     with sk.Mesh(1):
         assert xr.open_zarr(store, consolidated=False, chunks={}, **SKERRY).rho == 1025
+
+
+def opened_despite(change):
+    """The change comes once xarray has described ocean.nc, and before it chunks any of it."""
+
+    def watch(frame, event, _):
+        if frame.f_code.co_name == "_chunk_ds":
+            sys.setprofile(None)
+            change("new.nc", "ocean.nc")
+
+    sys.setprofile(watch)
+    return xr.open_dataset("ocean.nc", chunks={}, **SKERRY)
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_replaced_file_that_ends_with_strings_is_not_mixed_with_the_old():
+    """Cause: its group is checked by way of the last variable's backend, and strings have none."""
+    versions = ("Ada", 10), ("Eve", 20)
+    for name, (ship, sst) in zip(("ocean.nc", "new.nc"), versions, strict=True):
+        ships = np.full(2, ship, object)
+        xr.Dataset({"sst": ("x", np.full(2, float(sst))), "ship": ("x", ships)}).to_netcdf(name)
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        ds = opened_despite(os.replace)
+        assert (seen := (str(ds.ship.values[0]), int(ds.sst.mean()))) in versions, f"it gave {seen}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_units():
+    """Cause: attributes and strings are compared only if another inode has taken the name."""
+    versions = ("K", 283), ("degC", 10)
+    for name, (units, sst) in zip(("ocean.nc", "new.nc"), versions, strict=True):
+        xr.Dataset({"sst": ("x", np.full(2, float(sst)), {"units": units})}).to_netcdf(name)
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        sst = opened_despite(shutil.copyfile).sst
+        assert (seen := (sst.units, int(sst.mean()))) in versions, f"it gave {seen}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_dates():
+    """Cause: xarray's handle answers from its cache, and only then is the new file stamped."""
+    for name, (first, sst) in zip(("ocean.nc", "new.nc"), VERSIONS, strict=True):
+        when = "x", first + np.arange(4), {"units": "days since 2000-01-01"}
+        xr.Dataset({"when": when, "sst": ("x", np.full(4, float(sst)))}).to_netcdf(name)
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        ds = opened_despite(shutil.copyfile)
+        first = (ds.when.values[0] - np.datetime64("2000-01-01")) // np.timedelta64(1, "D")
+        assert (seen := (int(first), int(ds.sst.mean()))) in VERSIONS, f"it gave {seen}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_link_that_is_set_back_is_not_read_with_the_other_files_scale():
+    """Cause: a description is kept under a stamp that was taken before the file was read."""
+
+    def link_to(name):
+        os.symlink(name, "next.nc")
+        os.replace("next.nc", "latest.nc")
+
+    def publish_as_the_sandbox_starts(event, arguments):
+        if event == "subprocess.Popen" and "sandbox" in str(arguments[1]) and unpublished:
+            link_to(unpublished.pop())
+
+    for name, sst, scale in ("old.nc", 10.0, 0.5), ("new.nc", 20.0, 0.25):
+        packing = {"dtype": "int16", "scale_factor": scale, "_FillValue": -1}
+        xr.Dataset({"sst": ("t", np.full(4, sst))}).to_netcdf(name, encoding={"sst": packing})
+    link_to("old.nc")
+    unpublished = ["new.nc"]
+    with sk.Mesh(1):
+        sys.addaudithook(publish_as_the_sandbox_starts)
+        with contextlib.suppress(sk.StoreError):
+            xr.open_dataset("latest.nc", chunks={}, **SKERRY).close()
+        link_to("new.nc")
+        (ds := xr.open_dataset("latest.nc")).close()
+        link_to("old.nc")
+        with contextlib.suppress(sk.StoreError):
+            seen = float(ds.chunk(**SKERRY).sst.mean())
+            assert seen in (10, 20), f"it gave {seen}"
+        assert xr.open_dataset("latest.nc", chunks={}, **SKERRY).sst.mean() == 10
 
 
 if __name__ == "__main__":
