@@ -234,7 +234,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A file that is copied over as it is opened keeps its old units, names and dates](bug-copied-over-while-opening.md). **Open.**
 - [A link that is set back is read with the other file's scale](bug-description-kept-under-another-stamp.md). **Open.**
 - [A file that ends with strings keeps its old names if it is replaced as it is opened](bug-last-variable-of-strings.md). **Open.**
-- [SciPy's engine writes a scalar over the second record](bug-scipy-writes-a-scalar-over-a-record.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**

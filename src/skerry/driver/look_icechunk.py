@@ -26,7 +26,7 @@ _PRINTED_FOLDER = re.compile(
 _PACKED_MEMORY = b"in_memory_object_store_provider"
 _PACKED_FOLDER = b"local_file_system_object_store_provider\xa4path"
 # These take effect by making a new file, which the kernel allows in any look.
-_BY_A_NEW_FILE = "create_branch", "create_tag", "delete_tag", "save_config"
+_BY_A_NEW_FILE = "create_branch", "create_tag", "delete_tag", "save_config", "expire_snapshots"
 _new_folders: weakref.WeakKeyDictionary[Files, dict[str, str]] = weakref.WeakKeyDictionary()
 
 

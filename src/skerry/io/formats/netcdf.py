@@ -227,7 +227,10 @@ def describe(stored: Any) -> tuple[Any, ...]:
 def described_now(path: str, variable: str) -> Any:
     """What `describe` gives for the file that has this name now, or None if it cannot."""
     with contextlib.suppress(Exception):
-        known = _descriptions(os.path.abspath(path), stamp_of_path(path))
+        real = os.path.realpath(path)  # A link may be moved, and later set back.
+        known = _descriptions(real, stamp := stamp_of_path(real))
+        if stamp != stamp_of_path(real):
+            _descriptions.cache_clear()
         return known.get(variable) or sandbox.call(_describe, path, variable)
     return None
 
