@@ -184,7 +184,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Data was lost
 
 - [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md). **Open.**
-- [`skerry explain` deletes the tags of expired Icechunk snapshots](bug-explain-expires-icechunk-tags.md). **Open.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
@@ -202,6 +201,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md)
 - [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
+- [`skerry explain` deletes the tags of expired Icechunk snapshots](bug-explain-expires-icechunk-tags.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
 - [`skerry explain` committed to an Icechunk repository](bug-look-commits-to-icechunk.md)
@@ -232,7 +232,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
 - [A file that is copied over as it is opened keeps its old units, names and dates](bug-copied-over-while-opening.md). **Open.**
-- [A link that is set back is read with the other file's scale](bug-description-kept-under-another-stamp.md). **Open.**
 - [A file that ends with strings keeps its old names if it is replaced as it is opened](bug-last-variable-of-strings.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
@@ -252,6 +251,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
 - [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md)
+- [A link that is set back is read with the other file's scale](bug-description-kept-under-another-stamp.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
 - [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md)

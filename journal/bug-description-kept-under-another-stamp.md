@@ -1,6 +1,6 @@
 # A link that is set back is read with the other file's scale
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a tester of the mends to opening files.
 
@@ -18,10 +18,13 @@ With another process moving the link to and fro every 0.13 s, plain `open_datase
 `netcdf.described_now` takes the stamp, and `_descriptions` then has the sandbox read whatever has the name by then, and keeps that under the stamp.
 The gap includes the sandbox's start. A file that is itself renamed or written never has its old stamp again, but one behind a link does.
 
-## What a fix needs
+## Fix
 
-*A fix is left to make:* `described_now` stamps and describes the real path, and clears the cache if the stamp differs afterwards.
-In a copy of the source, that passed the case, `test_opening.py` and two such runs. It came after the library was frozen.
+`described_now` stamps and describes the real path, and clears the cache if the stamp differs afterwards. Two runs with a moving link then gave no wrong answer.
+
+## Cost
+
+One more stamp for each description.
 
 ## Tests
 

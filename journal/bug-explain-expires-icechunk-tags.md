@@ -1,6 +1,6 @@
 # `skerry explain` deletes the tags of expired Icechunk snapshots
 
-Kind: lost. State: open.
+Kind: lost. State: fixed.
 
 Found by a tester of the mends to looks at Icechunk and Arrow.
 
@@ -14,10 +14,13 @@ The next real collection of garbage no longer has those tags to keep their snaps
 Icechunk deletes a tag by making a new file, which the kernel allows. [`delete_tag` is refused](bug-look-commits-to-icechunk.md) for that reason,
 but `expire_snapshots` is not in `look_icechunk._BY_A_NEW_FILE`.
 
-## What a fix needs
+## Fix
 
-*A fix is left to make:* add it there. The plan of such a job would then end at that call.
-In a copy of the source, that passed the case. It came after the library was frozen.
+It is now in that list.
+
+## Cost
+
+The plan of such a job ends at that call.
 
 ## Tests
 

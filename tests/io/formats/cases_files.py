@@ -671,7 +671,6 @@ repository.expire_snapshots(datetime.datetime.now(datetime.UTC), delete_expired_
 """
 
 
-@known_bug
 @case("lost", seconds=60)
 def an_explained_script_that_expires_snapshots_deletes_no_tag():
     """Cause: Icechunk deletes a tag by making a new file, which the kernel allows."""

@@ -165,7 +165,6 @@ def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_dates():
         assert (seen := (int(first), int(ds.sst.mean()))) in VERSIONS, f"it gave {seen}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_link_that_is_set_back_is_not_read_with_the_other_files_scale():
     """Cause: a description is kept under a stamp that was taken before the file was read."""
