@@ -177,6 +177,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the checks that are made as a dataset is opened](reading-opening-checks.md)
 - [Testing the fixes to Slurm's endings and spares](reading-slurm-endings.md)
 - [A reading of the fixes to the store and its tools](reading-store-surroundings.md)
+- [A reading of the fixes to a formula's tiles, SciPy's scalars and renamed stores](reading-tiles-scalars-and-sites.md)
 
 ### Data was lost
 
@@ -385,6 +386,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [A dataset of scalars in a writable Icechunk session is refused](bug-scalars-of-a-writable-session.md). **Open.**
+- [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**

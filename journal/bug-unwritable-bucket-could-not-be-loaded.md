@@ -20,6 +20,7 @@ If a bucket is silent after a pin, it is given 2 s to answer a read. If it does,
 ## Cost
 
 Each load from such a bucket waits 15 s for its pin. One from a bucket that falls silent just then fails 2 s later than it did.
+A load during a passing refusal [has no pin for a while](bug-throttled-load-has-no-pin.md), as in 212931b.
 
 ## Tests
 

@@ -19,6 +19,7 @@ import numpy as np
 import psutil
 
 import skerry as sk
+from skerry.io.store import pins
 from tests.support.cases import Skipped, case, known_bug, main
 from tests.support.clusters import free_ports
 
@@ -532,6 +533,49 @@ def running_save_is_not_cleared_away_by_a_clock_that_is_fast():
                 assert float(sk.load("x").mean()) == 1
         finally:
             server.kill()
+
+
+THROTTLED_BUCKET = """
+import io, logging, os, threading, moto.server, werkzeug.serving
+logging.disable(logging.INFO)
+app, lock = moto.server.create_backend_app("s3"), threading.Lock()
+def serve(request, respond):
+    body = request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+    if request["REQUEST_METHOD"] == "PUT" and os.path.exists("throttled"):
+        respond("503 Slow Down", [])
+        return [b""]
+    with lock:
+        return app(request | {"wsgi.input": io.BytesIO(body)}, respond)
+app.test_client().put("/ocean")
+server = werkzeug.serving.make_server("127.0.0.1", 0, serve, threaded=True)
+print(server.port, flush=True)
+server.serve_forever()
+"""
+
+
+@known_bug
+@case("promise", seconds=120)
+def load_that_met_a_throttled_bucket_outlives_its_name():
+    """Cause: a load goes on without a pin that is refused, and only the next renewal makes it."""
+    if not find_spec("moto"):
+        raise Skipped("moto is not installed")
+    pins._RENEWAL = 600.0  # So the next save comes first, however busy the machine is.
+    values, store = field(0, (2000, 2000)), "s3://ocean/saves"
+    with subprocess.Popen([sys.executable, "-c", THROTTLED_BUCKET], stdout=subprocess.PIPE) as s3:
+        try:
+            os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{int(s3.stdout.readline())}"
+            os.environ.update(AWS_ACCESS_KEY_ID="x", AWS_SECRET_ACCESS_KEY="x", AWS_REGION="x")
+            save("x", values, store)
+            with sk.Mesh(1, store=store, memory_limit=16 * 2**20):
+                Path("throttled").touch()
+                loaded = sk.load("x")
+                Path("throttled").unlink()
+                script = f"import skerry as sk\nwith sk.Mesh(1, store={store!r}):\n"
+                script += "    sk.save(sk.ones(4), 'x')"
+                subprocess.run([sys.executable, "-c", script], check=True)
+                assert np.array_equal(loaded.to_numpy(), values)
+        finally:
+            s3.kill()
 
 
 SLOW_TO_UNLINK = """
