@@ -228,8 +228,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [A timestamp's time zone is dropped in a comparison](bug-time-zone-dropped.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
+- [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
+- [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
@@ -248,7 +251,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
-- [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md)
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
 - [A view's flags can be wrong just after its base has been deleted](bug-flags-of-a-lone-view.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
@@ -263,7 +265,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
-- [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)

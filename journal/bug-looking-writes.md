@@ -156,6 +156,11 @@ A tenth reading [found that those fixes lost real data](reading-handles-and-buff
 Still open, each with what was tried and whether a fix is left to try:
 
 - **A query whose rows are still being read** is aborted by `sk.explain`, if it has another table to open, since setting `query_only` expires it. *A fix is left to try:* an authoriser in its place, which would replace the user's own.
+- **The user's own SQLite authoriser** is gone after `sk.explain`, if its connection was in a transaction. A connection has only one, and Python cannot ask for it. Nothing was tried.
+- **A job that turns `query_only` off** leaves the look's authoriser on such a connection, which is taken for another with the same `id`. The user's later rollbacks are ignored, with no error.
+  It was right at e6a87bc. *A fix is left to try:* know the connection by its authoriser, not by that setting.
+- **A job that says `BEGIN` after its commit has failed** loses the rows that were waiting, as the two are taken to have ended the real transaction. It was right at e6a87bc. Nothing was tried.
+- **A `tar` archive that is open as `"w|gz"`** gets an explanation's zeros. Its own compressor keeps them until the look has ended, so no write is refused. *A fix is left to try:* judge it at its top, as other compressors are.
 - **A block's new file of text that only a program reads** is moved away as a note, so a real run that remembers it fails. The filter does not see reads. Nothing was tried.
 - **Another writer that keeps state**, as those of PDF and zip files do, may be left unable to finish a file that was open before the explanation, if one of its writes is refused.
 - **Other C libraries in `sk.explain` and in a block**, and SQLite in a block or through a connection that threads share. A filter cannot be lifted, and would leave the user's process for ever without `sudo` and dependent on a judge.
@@ -235,7 +240,9 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
-`rows_outlast_an_explained_job_that_closes_their_connection`,
+`rows_outlast_an_explained_job_that_closes_their_connection`, `rows_outlast_an_explained_job_that_begins_again_after_its_commit_has_failed`,
+`a_real_rollback_works_after_an_explained_job_has_turned_query_only_off`, `the_users_own_authoriser_outlasts_an_explanation`,
+`a_streamed_tar_archive_that_was_open_before_an_explanation_gets_no_zeros`,
 `a_query_that_is_being_read_goes_on_after_an_explanation`, `a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run`,
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

@@ -15,8 +15,17 @@ Nearly all came from reading the code and then trying the likeliest way. The ran
 ## Two tests that were wrong
 
 - `test_a_short_campaign_keeps_every_promise` failed once, with three faults where it counted on two. Its pause had come while the driver was between two sets of workers, and had hit nothing.
-  The lane rightly went on until two had hit, but with the first harm again. A harm that is asked for by name is now dealt again if it misses, and the test requires that exactly those two hit, in order.
+  The lane rightly went on until two had hit, but with the first harm again. The test now has a harm dealt again if it misses, and requires that exactly those two hit, in order.
 - `test_the_tools_of_the_store_wait_for_a_head_that_pauses` came with the second of two fixes for one bug, which was dropped. It now expects the first one's words for a cluster that has gone.
+
+A second reader, who wrote neither change, found that both tests were wrong, and that each replacement is as strict.
+
+- The record shows that the driver had closed its mesh 1.0 s before the pause, and named its new workers 0.3 s after it. No promise was at stake.
+  The new assertion also checks which harms hit and in what order, the checker still reads the whole record, and a harm that misses four times fails the test.
+- The store's tool must still wait out the pause, and exit with 1 once the cluster has gone. The words that are now expected name the address too.
+- But the change to the lane reached `--only` as well, so a recorded seed would have dealt other harms after a miss. It also went by the latest blow, so a second fault that missed had the first dealt again though that had hit.
+  Now only the short campaign asks for more `tries`, and only the harm that was dealt counts. `tries` is no field of `Plan`, whose text seeds the lane.
+  Every other run, and one in which nothing misses, has the limits, timing, harms and random numbers that it had before.
 
 ## Leads that were tried
 

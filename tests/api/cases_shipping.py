@@ -603,6 +603,29 @@ def changed_list_that_a_package_tests_under_another_name_is_its_own():
 
 @known_bug
 @case("wrong")
+def option_that_equals_another_default_of_a_setter_that_makes_a_lock_holds():
+    """Cause: `_would_write` takes any of the setter's defaults for that of `order`."""
+    Path("site-packages").mkdir()
+    Path("site-packages/filters.py").write_text(
+        "import threading\nclass Filter:\n def __init__(self): self.order = self.lock = None\n"
+        " def setup(self, order=1, retries=3): self.order = order; self.lock = threading.Lock()\n"
+        " def gain(self):\n  if self.order is None: self.setup()\n  return self.order\n"
+        "filter = Filter()"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    filters = importlib.import_module("filters")
+    filters.filter.setup(order=3)
+
+    def of_deep_water(depth):  # The sample has none.
+        return np.where(depth == 1234.5, filters.filter.gain(), 0.0)
+
+    with sk.Mesh(1), contextlib.suppress(RuntimeError, TypeError):
+        y = sk.apply_gufunc(of_deep_water, "()->()", sk.full(4, 1234.5), output_dtypes=float)
+        assert (order := float(y.max())) == 3, f"a worker used order {order}"
+
+
+@known_bug
+@case("wrong")
 def changed_list_on_the_left_of_is_is_the_packages_own():
     """Cause: the object keeps its copy, and the `is` is taken to test for `mode`, not `AUTO`."""
     Path("site-packages").mkdir()

@@ -13,10 +13,11 @@ import warnings
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -479,6 +480,26 @@ def a_trend_through_values_near_the_largest_float_is_finite():
         )
         expected = series.polyfit("time", 1).polyfit_coefficients
         np.testing.assert_allclose(fit.polyfit_coefficients.values, expected, 1e-6)
+
+
+@known_bug
+@case("wrong", seconds=60)
+def dates_do_not_equal_a_timestamp_that_has_a_time_zone():
+    """Cause: `as_numpys` turns it into UTC and drops its zone."""
+    dates = np.array(["2000-01-01T00", "2000-01-01T02"], "M8[s]")
+    moment = pd.Timestamp("2000-01-01T01", tz="+01:00")
+    with sk.Mesh(1), refused_or():
+        np.testing.assert_array_equal(np.asarray(sk.asarray(dates) == moment), dates == moment)
+
+
+@known_bug
+@case("wrong", seconds=60)
+def large_integers_that_are_held_as_objects_equal_their_own_values():
+    """Cause: they are read as floats and so refused, which xarray takes for a difference."""
+    flags = xr.DataArray(np.array([1, 2**63], np.uint64))
+    assert flags.equals(flags.astype(object))
+    with sk.Mesh(1), refused_or():
+        assert on_mesh(flags).equals(flags.astype(object)), "they are said to differ"
 
 
 if __name__ == "__main__":

@@ -29,13 +29,13 @@ _DETACHED = "setsid", "setpriv", "--pdeathsig", "KILL"
 _INIT = "bash", "-c", '"$@"; exit $?', "init"
 
 
-def run(plans: Sequence[Plan], folder: Path) -> list[Path]:
+def run(plans: Sequence[Plan], folder: Path, tries: int = 1) -> list[Path]:
     """Returns each lane's folder."""
     lanes, environment = {}, os.environ | {"PYTHONPATH": f"{_ROOT}:{_ROOT}/src:{_ROOT}/benchmarks"}
     environment |= {"OPENBLAS_NUM_THREADS": "1"}
     for number, plan in enumerate(plans):
         (own := folder / f"{plan.kind}-{number}").mkdir(parents=True)
-        lane = sys.executable, "-m", "tests.chaos.lane", own, json.dumps(plan)
+        lane = sys.executable, "-m", "tests.chaos.lane", own, json.dumps(plan), str(tries)
         words = *_DETACHED, *ISOLATED, *_INIT, *lane
         with open(own / "output.log", "w") as log:
             lanes[own] = subprocess.Popen(words, stdout=log, stderr=log, env=environment)

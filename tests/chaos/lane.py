@@ -61,11 +61,13 @@ class Blow(NamedTuple):
 
 
 class Lane:
-    def __init__(self, world: World, plan: Plan) -> None:
+    def __init__(self, world: World, plan: Plan, tries: int = 1) -> None:
+        """`tries` is how often a named harm that misses is dealt. It is no part of the plan, whose
+        text is the seed."""
         self.world, self.plan, self.rng = world, plan, random.Random(f"{plan} {world.folder.name}")
         self.write = Writer(world.folder / "faults.jsonl")
         self.numbers = itertools.count()
-        self.has_hit = True  # the latest blow has
+        self.tries, self.has_hit = tries, False  # whether the harm that was last dealt has
 
     def run(self) -> None:
         plan, world = self.plan, self.world
@@ -125,10 +127,10 @@ class Lane:
     def deal(self) -> Iterator[harms.Harm]:
         while self.plan.only:
             for name in self.plan.only:
-                yield getattr(harms, name)
-                for _ in range(3):  # It misses if its driver is between two sets of workers.
-                    if not self.has_hit:
-                        yield getattr(harms, name)
+                for _ in range(self.tries):  # It misses a driver between two sets of workers.
+                    yield getattr(harms, name)
+                    if self.has_hit:
+                        break
         world, can_freeze = self.world, any(disk.can_freeze for disk in self.world.disks)
         usual = harms.ANYWHERE + (harms.ON_OWN_DISKS if world.disks else harms.ON_A_BUCKET)
         usual += harms.ON_A_CLUSTER * world.is_cluster + [harms.slow_disk] * can_freeze
@@ -147,6 +149,7 @@ class Lane:
         world, rng = self.world, self.rng
         with contextlib.ExitStack() as undo:
             blows = [self.blow(harm, undo, beyond)]
+            self.has_hit = bool(blows[0].effect.hit)
             # A new driver cannot be signalled until it is ready for that.
             if harm is not harms.kill_driver and not beyond and rng.random() < self.plan.overlap:
                 time.sleep(rng.choice([0, 1, self.deadline + 3]) * rng.uniform(0.7, 1))
@@ -193,8 +196,7 @@ class Lane:
         facts = {"harm": harm.__name__, "machine": machine, "target": driver, "beyond": beyond}
         self.write("fault", fault=number, **facts)
         effect = undo.enter_context(contextlib.contextmanager(harm)(target))
-        self.write("struck", fault=number, **(record := effect.for_the_record()))
-        self.has_hit = bool(record["hit"])
+        self.write("struck", fault=number, **effect.for_the_record())
         began = effect.since or began
         doomed = {p for name in effect.doomed for p in workers[name]}
         return Blow(number, machine, began, effect, doomed)
@@ -274,4 +276,4 @@ def _is_old(row: list[str]) -> bool:
 if __name__ == "__main__":
     plan = Plan(*json.loads(sys.argv[2]))
     with contextlib.ExitStack() as stack:
-        Lane(KINDS[plan.kind][0](Path(sys.argv[1]), stack), plan).run()
+        Lane(KINDS[plan.kind][0](Path(sys.argv[1]), stack), plan, int(sys.argv[3])).run()

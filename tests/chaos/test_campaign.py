@@ -25,7 +25,7 @@ def test_a_short_campaign_keeps_every_promise(tmp_path):
         pytest.skip("this user may not create namespaces")
     harms = "old_disk", "pause_worker"
     plan = Plan("local", 4.0, secrets.randbelow(10**6), len(harms), harms)
-    lanes = checker.read(campaign.run([plan], tmp_path))
+    lanes = checker.read(campaign.run([plan], tmp_path, tries=4))
     assert not checker.check(lanes), f"the record is in {tmp_path}"
     (history,) = lanes.values()
     assert tuple(fault["harm"] for fault in history.faults if fault["hit"]) == harms

@@ -7,12 +7,14 @@ import collections
 import contextlib
 import ctypes
 import functools
+import io
 import mmap
 import os
 import shutil
 import sqlite3
 import subprocess
 import sys
+import tarfile
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -479,6 +481,81 @@ def rows_outlast_an_explained_job_that_closes_their_connection():
     with sk.Mesh(1), contextlib.suppress(sqlite3.OperationalError):
         sk.explain(job, show=False, past_reads=True)
     assert list(sqlite3.connect("runs.db").execute("SELECT * FROM years")), "the row has gone"
+
+
+def database_with_a_waiting_row():
+    runs = sqlite3.connect("runs.db", timeout=0)
+    runs.executescript("CREATE TABLE years (year); BEGIN; INSERT INTO years VALUES (1998)")
+    return runs
+
+
+@known_bug
+@case("lost", seconds=60)
+def rows_outlast_an_explained_job_that_begins_again_after_its_commit_has_failed():
+    """Cause: a `BEGIN` after a `COMMIT` is taken to end the transaction, though both may fail."""
+
+    def job():
+        with contextlib.suppress(sqlite3.OperationalError):
+            runs.commit()
+        runs.execute("BEGIN")
+
+    runs, reader = database_with_a_waiting_row(), sqlite3.connect("runs.db")
+    reader.executescript("BEGIN; SELECT * FROM years")
+    with sk.Mesh(1), contextlib.suppress(sqlite3.OperationalError):
+        sk.explain(job, show=False)
+    assert list(runs.execute("SELECT * FROM years")), "the row has gone"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_real_rollback_works_after_an_explained_job_has_turned_query_only_off():
+    """Cause: the connection is taken for another, so it keeps the look's authoriser."""
+
+    def job():
+        runs.execute("PRAGMA query_only = 1")
+        runs.execute("SELECT * FROM years").fetchall()
+        runs.execute("PRAGMA query_only = 0")
+
+    runs = database_with_a_waiting_row()
+    with sk.Mesh(1):
+        sk.explain(job, show=False)
+    runs.rollback()
+    assert not list(runs.execute("SELECT * FROM years")), "the rollback was ignored"
+
+
+@known_bug
+@case("lost", seconds=60)
+def the_users_own_authoriser_outlasts_an_explanation():
+    """Cause: a connection has one authoriser, and the look's cannot ask for the one before it."""
+
+    def forbid_deleting(action, *_):
+        return sqlite3.SQLITE_DENY if action == sqlite3.SQLITE_DELETE else sqlite3.SQLITE_OK
+
+    runs = database_with_a_waiting_row()
+    runs.set_authorizer(forbid_deleting)
+    with sk.Mesh(1), contextlib.suppress(sk.PlanError):
+        sk.explain(lambda: sk.ones(4).sum(), show=False)
+    with contextlib.suppress(sqlite3.DatabaseError):
+        runs.execute("DELETE FROM years")
+    assert list(runs.execute("SELECT * FROM years")), "the row could be deleted"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_streamed_tar_archive_that_was_open_before_an_explanation_gets_no_zeros():
+    """Cause: its compressor keeps what it is given, and writes it after the look has ended."""
+
+    def job():
+        values = np.asarray(sk.ones(4)).tobytes()
+        member = tarfile.TarInfo("sst")
+        member.size = len(values)
+        archive.addfile(member, io.BytesIO(values))
+
+    with sk.Mesh(1), tarfile.open("runs.tgz", "w|gz") as archive:
+        with contextlib.suppress(sk.PlanError, OSError):
+            sk.explain(job, show=False, past_reads=True)
+    with tarfile.open("runs.tgz") as archive:
+        assert not (names := archive.getnames()), f"it has {archive.extractfile(names[0]).read()}"
 
 
 @known_bug

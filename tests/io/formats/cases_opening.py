@@ -5,7 +5,10 @@ Each case asserts what is right. One that changes its file accepts a refusal too
 
 import contextlib
 import os
+import queue
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import xarray as xr
@@ -45,6 +48,34 @@ def a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old():
         with contextlib.suppress(sk.StoreError):
             ds = xr.open_mfdataset([path], parallel=True, preprocess=replace, **SKERRY)
             assert_is_one_version(ds)
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_file_replaced_as_a_daemon_that_a_look_has_started_opens_it_is_not_mixed_with_the_old():
+    """Cause: `looks.here()` is still the look in that thread, so nothing is compared."""
+
+    class Coder(xr.coders.CFDatetimeCoder):
+        def decode(self, variable, name=None):
+            if os.path.exists("new.nc"):
+                publisher.submit(os.replace, "new.nc", "ocean.nc").result()
+            return variable
+
+    def serve():
+        go.wait()
+        try:
+            answers.put(xr.open_dataset("ocean.nc", decode_times=Coder(), chunks={}, **SKERRY))
+        except Exception as error:
+            answers.put(error)
+
+    write_both_versions()
+    go, answers = threading.Event(), queue.Queue()
+    with sk.Mesh(1), ThreadPoolExecutor(1) as publisher:
+        with sk.Mesh(4, dry_run=True):
+            threading.Thread(target=serve, daemon=True).start()
+        go.set()
+        if not isinstance(answer := answers.get(), sk.StoreError):
+            assert_is_one_version(answer)
 
 
 class Binary(BackendArray):
