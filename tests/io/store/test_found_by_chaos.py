@@ -288,7 +288,10 @@ def test_no_worker_waits_for_a_silent_disk_to_time_out(tmp_path, monkeypatch):
         sk.save({k: sk.asarray(x, placements=(sk.Shard(0),)) for k, x in arrays.items()}, "x")
     with sk.Mesh(8, store=tmp_path) as mesh:
         mesh._store._scrubber.stop()  # it would call too
-        server, address = mesh._store._servers["machine-1"], mesh._store._found["machine-1"].server
+        # Workers read machine-0 if it has a copy, and else the first. Second copies fall by chance.
+        homes = [saved.homes for saved in mesh._store.find("x").arrays.values()]
+        disk = min(set.intersection(*({x[0] for x in h if "machine-0" not in x} for h in homes)))
+        server, address = mesh._store._servers[disk], mesh._store._found[disk].server
 
         def pin_then_pause(*arguments):
             found = pin(*arguments)
