@@ -50,4 +50,4 @@ Another tester tried 50b9e675 and 8e06eeb7, with netCDF4 in both formats, h5netc
 One thing broke, and is fixed: [a link to a file that has no name](bug-netcdf-to-a-nameless-file.md), or a rarer spelling of its descriptor's path, still sent the data elsewhere.
 
 One lead is left. Under a `Client`, a write that followed the dry run's refusal filled its file rightly, but in two runs of three raised that refusal again. The client probably still had the failed task under the same key.
-A failure that follows a success could be hidden in the same way, while the first future lives. That was not run.
+A failure that follows a success could be hidden in the same way, while the first future lives. Both have since been shown, and are [an open bug](bug-stale-outcome-under-a-client.md).

@@ -24,7 +24,7 @@ A tester who wrote none of them read twelve fixes, and ran them beside e6a87bc, 
 ## Costs that were measured
 
 Two kinds of function no longer stop at once, so that their workers may be replaced after 10 s. One waits in the very frame of an `__enter__`, and used to stop in 0.04 s.
-The other does nothing but try an import that fails, and used to stop in 0.6 s. Both meshes went on rightly.
+The other does nothing but try an import that fails, and used to stop in 0.6 s. Both meshes went on rightly. That is [an open bug](bug-cancel-waits-for-enter-or-import.md).
 
 ## A second reading of 33a53fc5 and c11782bf
 

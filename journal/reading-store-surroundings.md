@@ -19,10 +19,11 @@ This covers the fixes for an unmounted store, a purged roster, errors that may p
 
 ## What is left
 
-- If a bucket fails just after it has taken a commit, the save can take 31 s to return, as the look at the roster's age and the clearing up each wait for it. It has succeeded.
-- `skerry explain` makes a plain folder's lost roster again, as a load does, though a look should write nothing.
+- If a bucket fails just after it has taken a commit, [the save can take 31 s to return](bug-save-waits-twice-after-its-commit.md), as the look at the roster's age and the clearing up each wait for it. It has succeeded.
+- `skerry explain` [makes a plain folder's lost roster again](bug-look-remakes-a-roster.md), as a load does, though a look should write nothing.
 - Not shown: the kernel reuses the numbers of mounts, so a blank file system that is mounted in the store's place may pass for a deleted store.
 - Not shown, in four tries: a store that is begun beside a deleted one may be given its inode, as other folders have been, so that the deleted one passes for renamed, and is refused.
 - Not tried: a job that starts while a backup is being copied back, when there are chunks but no records yet. It would now found the store.
 - The `long` test `test_no_worker_waits_for_a_silent_disk_to_time_out` fails by chance: 4 times in 12 before these fixes, and 6 in 12 after, on a busy machine. Mostly nobody calls the paused disk.
-  Probably its second copies have then fallen on `machine-0`, which every reader prefers. Pausing `machine-0` would test that. The other ten `long` tests of the store passed twice.
+  That was the test's fault. In one save of three the paused disk's second copies fall on `machine-0`, which every reader prefers, and all six such runs of 15 failed. It now pauses a disk that the readers need, and asserts what it did before.
+  One more of the 15 failed because a caller had hung up. That is the sign of [an open bug](bug-load-waits-out-a-silent-disk.md), by which the test can still fail on a busy machine. The other ten `long` tests of the store passed twice.

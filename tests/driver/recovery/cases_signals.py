@@ -352,5 +352,70 @@ def handler_that_a_c_library_has_put_in_front_of_the_scripts_stays():
         assert heard and "most recent call first" in Path("stacks").read_text()
 
 
+def ctrl_c_stops_a_function_that_does(wait):
+    """`wait` is given a file to make when it has begun, and never returns."""
+    folder = Path.cwd()
+
+    def function(block):
+        if block[0, 0] == 0:
+            wait(folder / "reached")
+        return block
+
+    with sk.Mesh(1) as mesh:
+        x = sk.apply_gufunc(function, "(i)->(i)", sk.asarray(DATA), output_dtypes=float)
+        before = mesh.workers[0].pid
+        with cut_short(folder):
+            float(x.sum())
+        assert float(sk.ones(3).sum()) == 3
+        assert mesh.workers[0].pid == before, (
+            "the function did not stop, so its worker was replaced"
+        )
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_stops_a_function_that_waits_to_enter_a_with_block():
+    """P15. Cause: nothing is raised in the frame of an `__enter__`, lest a lock be left held."""
+
+    def wait(reached):
+        class Turn:
+            def __enter__(self):
+                os.close(os.open(reached, os.O_CREAT))  # which, unlike `touch`, adds no frame
+                while True:
+                    time.sleep(0.01)
+
+            def __exit__(self, *_):
+                pass
+
+        with Turn():
+            pass
+
+    ctrl_c_stops_a_function_that_does(wait)
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_stops_a_function_that_keeps_trying_an_import():
+    """P15. Cause: nothing is raised within an import, and no signal lands between two of them."""
+
+    def wait(reached):
+        class SlowFileSystem:
+            """Without it, a signal would now and then land between two tries."""
+
+            def find_spec(self, name, *_):
+                if name == "not_installed":
+                    reached.touch()
+                    time.sleep(3)
+
+        sys.meta_path.append(SlowFileSystem())
+        while True:
+            try:
+                __import__("not_installed")
+            except ImportError:
+                continue
+
+    ctrl_c_stops_a_function_that_does(wait)
+
+
 if __name__ == "__main__":
     main()

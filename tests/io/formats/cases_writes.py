@@ -401,5 +401,54 @@ def a_dead_scripts_slow_deletion_of_metadata_spoils_no_write():
             assert "sst/zarr.json" in trees.tree_of(store).keys(""), "a variable has been lost"
 
 
+@known_bug
+@case("lost", seconds=90)
+def a_delayed_write_that_fails_says_so_though_a_future_of_its_explanation_lives():
+    """P54. Cause: the outcome is sent under a key for which the scheduler already has one."""
+    from distributed import Client
+
+    with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
+        x = sk.apply_gufunc(lambda row: 1 // 0, "(i)->(i)", sk.ones((4, 5)), output_dtypes=float)
+        later, futures = dataset(sst=x).to_zarr("ocean.zarr", compute=False), []
+
+        def job():
+            futures.append(client.compute(later))
+            futures[-1].result()
+
+        sk.explain(job)
+        with pytest.raises(ZeroDivisionError):
+            job()
+
+
+@known_bug
+@case("lost", seconds=90)
+def a_delayed_write_that_fails_says_so_though_a_future_of_its_success_lives():
+    """P54. The cause is the same."""
+    from distributed import Client
+
+    with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False)
+        (first := client.compute(later)).result()
+        os.remove("ocean.nc")
+        with pytest.raises(OSError):
+            later.compute()
+        first.release()
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_delayed_write_that_succeeds_does_not_raise_a_dry_runs_refusal_again():
+    """P76. The cause is the same. Without a future that is kept, it shows only by chance."""
+    from distributed import Client
+
+    with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False)
+        with pytest.raises(sk.PlanError), sk.Mesh(1, dry_run=True):
+            (refused := client.compute(later)).result()
+        later.compute()
+        refused.release()
+    assert (xr.load_dataset("ocean.nc").sst == 1).all()
+
+
 if __name__ == "__main__":
     main()

@@ -12,6 +12,7 @@ import tempfile
 import threading
 import time
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -19,6 +20,7 @@ import numpy as np
 import psutil
 
 import skerry as sk
+from skerry.net import rpc
 from tests.support.cases import Skipped, case, known_bug, main
 from tests.support.clusters import free_ports
 
@@ -851,6 +853,70 @@ def store_of_several_disks_outlives_every_roster():
         Path("saves", disk, "records/roster").unlink()
     command("repair", "saves")
     assert np.array_equal(load("x", "saves", machines=2), field(0))
+
+
+@known_bug
+@case("promise", seconds=90)
+def explaining_a_load_does_not_make_a_lost_roster_again():
+    """P42. Cause: a look reads the catalog as a real load does, and that mends it."""
+    save("x", field(0), store := Path("saves").absolute())
+    (roster := store / ".skerry/records/roster").unlink()
+    Path("job.py").write_text(
+        f"import skerry as sk\nwith sk.Mesh(2, store={str(store)!r}):\n    sk.load('x') + 1\n"
+    )
+    subprocess.run([*SKERRY, "explain", "job.py", "--mesh", "2"], check=True, timeout=60)
+    assert not roster.exists(), "the explanation wrote a roster"
+
+
+@known_bug
+@case("promise", seconds=120, measured=True, long=True)
+def a_bucket_that_falls_silent_just_after_a_commit_is_waited_for_only_once():
+    """P51. Cause: the look at the roster's age hides its timeout, so clearing up waits again."""
+    from skerry.io.store.disks.bucket import Bucket
+    from tests.io.formats.cases_files import s3_server
+
+    age, paused_at = Bucket.age, []
+
+    def pause_and_ask(bucket, key):
+        if key == "records/roster" and not paused_at:
+            server.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, server.pid, os.WSTOPPED)
+            paused_at.append(time.monotonic())
+        return age(bucket, key)
+
+    with s3_server() as (server, _), sk.Mesh(1, store="s3://ocean/lab"):
+        sk.save(sk.zeros(3), "x")
+        Bucket.age = pause_and_ask
+        sk.save(sk.ones(3), "x")
+        waited = time.monotonic() - paused_at[0]
+        server.send_signal(signal.SIGCONT)
+        assert float(sk.load("x").sum()) == 3
+    assert waited < 30, f"the save returned {waited:.0f} s after its bucket fell silent"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
+    """Cause: both are then asked last, in their usual order, and no third request is hedged."""
+    from skerry.io.store.disks.courier import HEDGES, courier_for
+    from skerry.io.store.disks.link import DiskAddress
+
+    def read(seconds):
+        def request(disk):
+            if disk == "silent":
+                time.sleep(rpc.SILENCE)
+                timeouts.append(disk)
+                raise TimeoutError
+            time.sleep(seconds)
+
+        assert "sound" in courier.race(["silent", "sound"], request, 1, "load").results
+
+    courier = courier_for(tuple(DiskAddress(x, x) for x in ("silent", "sound")), None, "get")
+    timeouts = []
+    with ThreadPoolExecutor(HEDGES) as threads:  # as a worker's two threads do
+        list(threads.map(read, [1] * HEDGES))
+    read(0)
+    assert not timeouts, "it waited for the silent disk to time out"
 
 
 if __name__ == "__main__":
