@@ -343,6 +343,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Crashes
 
+- [`sk.compat.enable()` fails if Dask has been imported and xarray has not](bug-enable-after-dask-alone.md). **Open.**
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
 - [A script that had used an object store could abort as it ended](bug-abort-at-exit-after-s3.md)
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)

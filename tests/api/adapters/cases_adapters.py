@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 sys.dont_write_bytecode = True  # or an edit within the same second could go unseen
@@ -428,6 +428,15 @@ def interp_and_templates_need_no_dask():
     """docs/xarray.md lists both as working, and the `xarray` extra does not bring Dask."""
     done = subprocess.run([sys.executable, "-c", WITHOUT_DASK], capture_output=True, text=True)
     assert not done.returncode, done.stderr[-200:]
+
+
+@known_bug
+@case("crash", seconds=90)
+def the_wrappers_can_be_enabled_once_dask_is_imported_and_xarray_is_not():
+    """Cause: `without_dask` imports xarray, whose patches need `without_dask`."""
+    script = "import dask.array, skerry as sk; sk.compat.enable()"
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert not done.returncode, done.stderr.splitlines()[-1]
 
 
 if __name__ == "__main__":
