@@ -1,6 +1,6 @@
 # `sk.compat.enable()` fails if Dask has been imported and xarray has not
 
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 Found by a developer who ran `tests/api/test_docstrings.py` apart from the other tests, which import xarray first.
 
@@ -12,10 +12,14 @@ Found by a developer who ran `tests/api/test_docstrings.py` apart from the other
 
 Dask's wrappers import `adapters/writing.py`, and so `without_dask.py`, which imports xarray. That sets off xarray's patches, and `xarray_adjustments.py` asks the unfinished `without_dask` for `HAS_DASK`.
 
-## What a fix needs
+## Fix
 
-No fix has been tried in the library. xarray must be imported before any module that its patches need.
+`for_dask.py` imports xarray before any module of ours.
+
+## Cost
+
+None.
 
 ## Tests
 
-`the_wrappers_can_be_enabled_once_dask_is_imported_and_xarray_is_not` in `tests/api/adapters/cases_adapters.py`, which is expected to fail.
+`the_wrappers_can_be_enabled_once_dask_is_imported_and_xarray_is_not` in `tests/api/adapters/cases_adapters.py`.

@@ -1,6 +1,6 @@
 # A package's option fell back to its default if its setter made a lock
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-notes-of-opening.md).
 
@@ -19,15 +19,13 @@ and the method also multiplied by 2. Nor did it ask whether a worker would ever 
 The value must be what the guarded call passes, or the default that it leaves, or a constant that is assigned there (`_would_write` in `ops/shipping/guards.py`).
 And all code that reads the attribute must come to that call first, on no other condition (`_opens_first`). Otherwise it is sent, as it was at e6a87bc.
 
-Still open: `_would_write` does not match a default or an argument with the attribute that it is stored in. With `setup(order=1, retries=3)`, a script's `setup(order=3)` gives workers order 1,
-and `setup(2, 1)` is lost if the defaults are 1 and 2. So is either value of `setup(2 if forced else 1)`, if the worker would choose the other. All were right at e6a87bc, and wrong at 212931b.
-A setter that assigns a constant in each of two branches was wrong at both. The function is refused if its sample shows it. No fix has been tried. *A fix is left to try:* follow each argument to its attribute, and send the value if that is in doubt.
+A second reader found that with `setup(order=1, retries=3)`, a script's `setup(order=3)` still gave workers order 1. So the value is kept back only if that code offers no other.
 
 ## Cost
 
-A package that reads its path with no such test, and needs the connection too, raises on a worker again.
+A package that reads its path with no such test, or whose opening call has several values, and needs the connection too, raises on a worker again.
 
 ## Tests
 
 `tests/api/test_constants.py` ("not taken for a note").
-Expected to fail, in `tests/api/cases_shipping.py`: `option_that_equals_another_default_of_a_setter_that_makes_a_lock_holds`.
+In `tests/api/cases_shipping.py`: `option_that_equals_another_default_of_a_setter_that_makes_a_lock_holds`.

@@ -43,8 +43,7 @@ In both of these, the new values come beside the old coordinates. Neither has ha
   The case is `a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old`.
 
 Within a dry run or `explain` the coordinates and scalars are not compared, since xarray may have been given a private copy there.
-Nor are they in a daemon thread that was started there, even when it opens a file for a real job afterwards, unless it has entered a real mesh's block of its own. That was refused before this exception was made.
-*A fix is left to try:* ask `looks.binding()` in place of `looks.here()`, with which the case passes. The case is `a_file_replaced_as_a_daemon_that_a_look_has_started_opens_it_is_not_mixed_with_the_old`.
+They are compared again in a daemon thread that has outlived its look (`a_file_replaced_as_a_daemon_that_a_look_has_started_opens_it_is_not_mixed_with_the_old`).
 
 ## Cost
 

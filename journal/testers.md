@@ -27,6 +27,9 @@ A second reader, who wrote neither change, found that both tests were wrong, and
   Now only the short campaign asks for more `tries`, and only the harm that was dealt counts. `tries` is no field of `Plan`, whose text seeds the lane.
   Every other run, and one in which nothing misses, has the limits, timing, harms and random numbers that it had before.
 
+A third, `test_no_worker_waits_for_a_silent_disk_to_time_out`, paused a disk that in one save of three nobody needed. It now picks one from the save's homes.
+A second reader found its workload and its assertions unchanged. [A bug of the library's](bug-load-waits-out-a-silent-disk.md) can still fail it, rarely.
+
 ## Leads that were tried
 
 - `equals` against an array of objects was wrong, and [is fixed](bug-equality-with-dask-is-false.md).

@@ -43,3 +43,16 @@ The same again, with seed 6611.
 | From start to save | 5.72 (5.50 to 5.73) | 6.04 (5.79 to 6.12) | 1.06 |
 
 An idle worker holds 5.1 MB more than at 212931b. At "small" on 2x2 workers, the checksum is still 212931b's.
+
+## At c171702
+
+The archive benchmark again, three times each in turn, with no run to warm up. The host was less quiet than before.
+
+| | 212931b | c171702 | Ratio |
+|---|---|---|---|
+| Climatology | 1.77 (1.59 to 2.44) | 1.79 (1.68 to 2.07) | within the range |
+| Quantile | 1.92 (1.80 to 2.57) | 1.85 (1.82 to 2.06) | within the range |
+| Rechunk | 2.49 (2.19 to 2.83) | 3.05 (2.57 to 3.12) | 1.2 |
+| Anomaly | 3.94 (3.33 to 4.03) | 5.10 (4.89 to 6.86) | 1.3 |
+| Resample | 1.13 (1.05 to 1.39) | 1.65 (1.61 to 1.91) | 1.5 |
+| Rolling | 2.25 (2.13 to 2.32) | 3.74 (3.71 to 3.82) | 1.7 |

@@ -601,7 +601,6 @@ def changed_list_that_a_package_tests_under_another_name_is_its_own():
     assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
 
 
-@known_bug
 @case("wrong")
 def option_that_equals_another_default_of_a_setter_that_makes_a_lock_holds():
     """Cause: `_would_write` takes any of the setter's defaults for that of `order`."""

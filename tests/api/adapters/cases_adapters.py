@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 sys.dont_write_bytecode = True  # or an edit within the same second could go unseen
@@ -430,7 +430,6 @@ def interp_and_templates_need_no_dask():
     assert not done.returncode, done.stderr[-200:]
 
 
-@known_bug
 @case("crash", seconds=90)
 def the_wrappers_can_be_enabled_once_dask_is_imported_and_xarray_is_not():
     """Cause: `without_dask` imports xarray, whose patches need `without_dask`."""

@@ -51,7 +51,6 @@ def a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old():
             assert_is_one_version(ds)
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_file_replaced_as_a_daemon_that_a_look_has_started_opens_it_is_not_mixed_with_the_old():
     """Cause: `looks.here()` is still the look in that thread, so nothing is compared."""

@@ -444,7 +444,7 @@ def checked_once_stamped(data: Any) -> Iterator[None]:
     if _remote_behind(backend) or (path and stamp != stamp_of_path(path)):
         _check_is_current(data)
     # In a look, xarray may have been given a private copy in place of the file at that path.
-    if frame and not looks.here():
+    if frame and not looks.binding():
         backwards = reversed(list(frame.f_locals["backend_ds"].variables.items()))
         last = next((name for name, x in backwards if x.dims and not x._in_memory), None)
         if frame.f_locals["name"] == last:

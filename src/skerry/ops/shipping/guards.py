@@ -131,7 +131,9 @@ def _would_write(
     known = _loaded_by(arguments, values) or defaults or _loaded_by(own, values)
     for name in written:
         constants = [x.argval for x in _sources_in(own, name) if x.opname == "LOAD_CONST"]
-        if not any(parts[name] is x for x in (*constants, *known)):
+        # If there is a choice of values, nothing says that a worker would come to this one.
+        choices = [x for x in constants if x is not None] or known
+        if not choices or any(parts[name] is not x for x in choices):
             return False
     return True
 
