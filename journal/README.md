@@ -411,6 +411,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
+- [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md). **Partly fixed.**
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
@@ -482,7 +483,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
 - [Nothing could be loaded from a bucket that took no writes](bug-unwritable-bucket-could-not-be-loaded.md)
 - [`skerry store` took a head's pause for a missing store](bug-verify-took-a-pause-for-no-store.md)
-- [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md)
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
 - [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)
 - [A write in other chunks held a second copy](bug-write-in-other-chunks.md)

@@ -963,5 +963,32 @@ def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
     assert not timeouts, "it waited for the silent disk to time out"
 
 
+@known_bug
+@case("promise", seconds=90)
+def save_that_began_a_moment_later_wins_though_the_earlier_one_waits():
+    """The earlier one takes its place only once it has waited for a quarter of a second."""
+    hold, store = Path("hold").absolute(), f"file://{Path('store').absolute()}"
+
+    def slow(block):
+        while block.size and block.flat[0] == 1.5 and hold.exists():
+            sum(range(1000))
+        return block
+
+    with sk.Mesh(1, store=store) as later, sk.Mesh(1, store=store):
+        sk.save(small := sk.full(3, 2.0, device=later), "result")
+        hold.touch()
+        x = sk.apply_gufunc(slow, "(i)->(i)", sk.full((1000, 1000), 1.5), output_dtypes=float)
+        diagnostic = x.max(axis=1)  # noqa: F841
+        (earlier := threading.Thread(target=sk.save, args=(x, "result"))).start()
+        try:
+            time.sleep(0.05)
+            sk.save(small, "result")
+            time.sleep(1)
+        finally:
+            hold.unlink()
+            earlier.join()
+        assert sk.load("result", device=later).shape == (3,)
+
+
 if __name__ == "__main__":
     main()
