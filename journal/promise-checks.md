@@ -462,3 +462,56 @@ The 46 cases that are marked as known bugs were run once, and all still fail: 16
 | The other changes to `check.py`, `files.py` and `cases_found.py` | As the last reading found. No case that was there has lost an assertion |
 | `test_nothing_looks_at_the_stack_of_a_replay` watched only its own mesh (f0452040) | **Looser.** It patched the lookout after the mesh had started, and so passed with the fix's line in `_send_when_idle` taken back, which its first form caught. It now patches the class first and counts only its own mesh's looks. It fails with either that line or the guard taken back |
 | `test_a_block_keeps_its_table_of_sizes…` asks for `stats()` (07eee77c) | **Narrower, on purpose.** The assertion is the same, but the old workload now fails it: the lines are dropped, with a warning. explain.md says so, and `test_a_block_notes_no_planned_work_as_finished` asserts it, so both cannot hold |
+
+## The check at 4418e2c0, and of the last fixes at d6be74a9
+
+It was made by someone who wrote none of the library, with the harness unchanged. Two or three runs at a time shared four cores, and later up to seven shared twelve. There were no burners, and no seed was repeated.
+*Power* and *more requests* are those of the last check. *A failing bucket* is new, and not in the repository either: for 2 to 15 s at a time the imitation of S3 says "Slow Down" to all requests
+or to a quarter, answers late, or carries out a write and answers 500. Those faults excuse no error.
+
+| Seed | Commit | World, or lanes | Minutes | Load | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 7101 | 4418e2c0 | `bucket` | 6 | 71, 81 | 619 | 94 | None |
+| 7102 | 4418e2c0 | The campaign: `s3`, `files` | 6 | 71, 72 | 915 | 41 | `unreached`: 1 |
+| 7103 | 4418e2c0 | `servers`, with power | 4 | 96, 83 | 612 | 41 | None |
+| 7104 | 4418e2c0 | A failing `bucket` | 4 | 83, 83 | 470 | 49 | None |
+| 7105 | 4418e2c0 | `slurm` | 5 | 81, 47 | 362 | 31 | None |
+| 7106 | 4418e2c0 | `folder` | 4 | 72, 46 | 512 | 79 | None |
+| 7107 | 4418e2c0 | The campaign: `slurm`, `spill` | 4 | 83, 122 | 813 | 18 | `unreached`: 1 |
+| 7108 | 4418e2c0 | `rivals` | 3 | 46, 86 | 427 | 17 | None |
+| 7109 | 4418e2c0 | `standins`, with more requests | 3 | 47, 77 | 498 | 25 | None |
+| 7110 | 4418e2c0 | The campaign: `cluster`, `mpi` | 2 of 3 | 122, 67 | 245 | 12 | No verdict: it was stopped to take the last fixes |
+| 7121 | d6be74a9 | `bucket` | 5 | 67, 86 | 528 | 84 | None |
+| 7122 | d6be74a9 | A failing `bucket` | 4 | 67, 81 | 468 | 60 | P20: 1, the harness's |
+| 7123 | d6be74a9 | The campaign: `s3`, `files` | 4 | 65, 78 | 792 | 33 | `unreached`: 1 |
+| 7124 | d6be74a9 | `slurm` | 5 | 65, 64 | 649 | 40 | None |
+| 7125 | d6be74a9 | The campaign: `slurm`, `cluster-mpi` | 3.7 of 4 | 65, 93 | 429 | 15 | No verdict: it was stopped to free memory |
+| 7126 | d6be74a9 | `cluster` | 4 | 64, 72 | 650 | 45 | None |
+| 7127 | d6be74a9 | `folder` | 4 | 81, 63 | 694 | 93 | None |
+| 7128 | d6be74a9 | `servers`, with power | 4 | 86, 71 | 1,126 | 37 | None |
+| 7129 | d6be74a9 | `rivals` | 3 | 64, 65 | 911 | 27 | P6: 1, the checker's |
+| 7130 | d6be74a9 | The campaign: `spill` | 4 | 72, 73 | 527 | 14 | `unreached`: 1 |
+| 7131 | d6be74a9 | `pair` | 3 | 63, 90 | 501 | 22 | None |
+| 7132 | d6be74a9 | `standins`, with more requests | 3 | 71, 62 | 889 | 66 | None |
+| 7133 | d6be74a9 | The campaign: `slurm`, `cluster-mpi` | 3.5 | 78, 81 | 824 | 24 | `unreached`: 1 |
+| 7134 | d6be74a9 | The campaign: `mpi`, `local` | 2.5 | 81, 38 | 827 | 33 | `unreached`: 2 |
+| 7135 | d6be74a9 | The campaign: `cluster` | 2.5 | 73, 32 | 392 | 12 | None |
+
+- **Seed 7122.** The analyst lists the bucket with obstore itself, in `writes.objects_beside`. That met "Slow Down", gave up after 2 s, and ended the driver. None of the library's code was in the traceback.
+- **Seed 7129.** The worker that "lived for 180.7 s more" is recorded as gone within 0.1 s of its kill. After its machine had restarted, another worker of that driver got the same process number, and `workers_stop` keeps only the last end for each number. The rule was left as it is.
+- **The `unreached`.** `release` was never drawn in seeds 7102 and 7123, nor `main_job` in 7107, nor `redistribution` in 7130. The three writes of seeds 7133 and 7134 were each drawn once, and met a failed mesh or Ctrl-C.
+- Checked as they are, the records of seeds 7110 and 7125 give `never_hangs` for the three calls that were open in each, `complete` for each lane, and one `written` for a write among those calls. They had no audit.
+- Of the 65 cases that are marked as known bugs at d6be74a9, 63 still fail, so the promises that they touch are still broken. The two that pass are those of expired snapshots and of a link that is set back, which that commit fixed.
+
+**P45 is still broken, within a quarter of a second.** A save that had to wait for its workers replaced one that began 0.1 s later, and had returned, in 5 of 5 plays, as at 212931b. With a gap of 1 s, or with no wait, it did so in none of 5.
+[The fix](bug-waiting-save-lost-its-place.md) names that window as a cost, but saving.md does not. The last check's script gave the later save in 10 of its 12 plays at d6be74a9; the other two have a gap of 0.2 s.
+At 4418e2c0, under a load of about 120, it gave the later save in five plays, no verdict in two, and was then stopped. In those two a wait of 45 s ran out, and the cause was not found, as the script kept no evidence. Neither recurred.
+
+This record says nothing of the promises for which the last check had no evidence, nor of commits after d6be74a9.
+
+### Another reading of 33a53fc5
+
+c11782bf changes only this journal. The change to `check.py` is **at least as strict**: its excuse is the old one with one more condition. In 216 forged records it reported all that the old rule did, and the new plant is missed by the old rule and caught by the new.
+
+**But it is no stricter on a real record.** The nemesis always records `apart` inside `second_store`, which has `is_many`. So the `NotSavedError` that is no longer skipped is excused further down, as a `StoreError` while many machines are out.
+The plant leaves that outer fault out; with it, the forged violation passes. That seed 7002 passed the narrower rule therefore shows nothing.
