@@ -239,6 +239,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
+- [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
@@ -272,7 +273,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
-- [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)
@@ -354,6 +354,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Crashes
 
+- [`sk.compat.enable()` fails if Dask has been imported and xarray has not](bug-enable-after-dask-alone.md). **Partly fixed.**
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
 - [A script that had used an object store could abort as it ended](bug-abort-at-exit-after-s3.md)
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
@@ -364,7 +365,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
 - [Writes that had worked failed once they went through drafts](bug-drafts-refused-sound-writes.md)
 - [An empty piece under a stencil ended the mesh](bug-empty-piece-under-a-stencil.md)
-- [`sk.compat.enable()` fails if Dask has been imported and xarray has not](bug-enable-after-dask-alone.md)
 - [A full temporary folder ended a node, and its disk's server with it](bug-full-temporary-folder-ends-a-node.md)
 - [A function's `np.seterr` or `MemoryError` ends the mesh](bug-function-ends-the-mesh.md)
 - [A function with two results ends the mesh](bug-function-with-two-results.md)

@@ -32,3 +32,4 @@ Where no trial can be made, as while another thread is computing, that worker go
 
 `tests/api/test_constants.py` ("opens a package's default"). `tests/api/cases_shipping.py`: `packages_object_opens_its_own_connection_on_a_worker`, `database_that_a_worker_has_open_is_not_taken_for_the_scripts`,
 and as a known bug, `packages_object_opens_the_database_that_the_script_chose`.
+Expected to fail too, in `tests/api/cases_shipping.py`: `object_that_has_set_itself_up_with_two_defaults_runs_on_a_worker`. It ran at 212931b, and is the price of [not guessing among several defaults](bug-option-taken-for-a-note.md).

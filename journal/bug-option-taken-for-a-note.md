@@ -1,6 +1,6 @@
 # A package's option fell back to its default if its setter made a lock
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by the reader who wrote [this review](reading-notes-of-opening.md).
 
@@ -21,6 +21,9 @@ And all code that reads the attribute must come to that call first, on no other 
 
 A second reader found that with `setup(order=1, retries=3)`, a script's `setup(order=3)` still gave workers order 1. So the value is kept back only if that code offers no other.
 
+The last check of the promises showed that this still guesses. With `setup(retries=3, *, order=1)`, `setup(order=None, retries=3)`, or a guarded `setup(3)` for `retries`, a script's `setup(order=3)`
+gives workers order 1, as it did at 212931b. *A fix is left to try:* follow each argument to its attribute, or else keep nothing back, so that such a function raises.
+
 ## Cost
 
 A package that reads its path with no such test, or whose opening call has several values, and needs the connection too, raises on a worker again.
@@ -29,3 +32,4 @@ A package that reads its path with no such test, or whose opening call has sever
 
 `tests/api/test_constants.py` ("not taken for a note").
 In `tests/api/cases_shipping.py`: `option_that_equals_another_default_of_a_setter_that_makes_a_lock_holds`.
+Expected to fail, there too: `option_that_is_only_a_keyword_of_a_setter_that_makes_a_lock_holds`.

@@ -12,7 +12,8 @@
 | 300 random programs | 8863be6 | Five failed, all in a dry run's counts |
 | 1,075 random programs | 33832c6 | None failed |
 | 910 of the tests in `tests/ops/rules`, in 82 minutes on four processes | cb794ee | `test_operator[ipow]` failed, for a scalar exponent |
-| 1,904 random programs, from seed 71000000 | cb794ee | Two failed, both in a dry run's counts |
+| 1,904 random programs, from seed 71000000 | cb794ee | Two failed, both in a dry run's counts ([one](bug-dry-run-missed-a-writers-passes.md), [the other](bug-product-recomputes-flattened-maps.md)) |
+| 1,240 random programs, from seed 72000000 | 9deafc8 | None failed |
 
 Not run in their long forms: much of the rule checker, 182 of the 263 in the sweep of writes (but see [the writers' reading](reading-writers-again.md)), and the tests that measure.
 

@@ -515,3 +515,18 @@ c11782bf changes only this journal. The change to `check.py` is **at least as st
 
 **But it is no stricter on a real record.** The nemesis always records `apart` inside `second_store`, which has `is_many`. So the `NotSavedError` that is no longer skipped is excused further down, as a `StoreError` while many machines are out.
 The plant leaves that outer fault out; with it, the forged violation passes. That seed 7002 passed the narrower rule therefore shows nothing.
+
+## At f096641, after the last change to the library
+
+Another person who wrote none of the fixes ran these side by side, once each, for six minutes. **None reported a violation.** A first launch named a lane that does not exist, and ran nothing.
+
+| Seed | World or lanes | Calls | Faults |
+|---|---|---|---|
+| 7201 | `standins` | 2,045 | 138 |
+| 7201 | `folder` | 2,165 | 135 |
+| 7201 | `bucket` | 843 | 82 |
+| 7202 | The campaign: `local`, `local`, `files` | 1,884 | 44 |
+| 7202 | The campaign: `cluster` | 845 | 11 |
+
+Slurm, MPI, spill, `pair` and `rivals` were last run at d6be74a9. Probes of the last commit's three changes found [a wrong answer that is left](bug-option-taken-for-a-note.md),
+[a function that now raises](bug-note-of-a-load-is-sent.md), and [an import that still fails](bug-enable-after-dask-alone.md).

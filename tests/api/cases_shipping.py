@@ -623,6 +623,44 @@ def option_that_equals_another_default_of_a_setter_that_makes_a_lock_holds():
         assert (order := float(y.max())) == 3, f"a worker used order {order}"
 
 
+def filters_whose_setup_takes(parameters):
+    Path("site-packages").mkdir()
+    Path("site-packages/filters.py").write_text(
+        "import threading\nclass Filter:\n def __init__(self): self.order = self.lock = None\n"
+        f" def setup(self, {parameters}): self.order = order; self.lock = threading.Lock()\n"
+        " def gain(self):\n  if self.order is None: self.setup()\n"
+        "  with self.lock: return self.order\nfilter = Filter()"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    return importlib.import_module("filters")
+
+
+def gain_in_deep_water(filters):
+    def of_deep_water(depth):  # The sample has none.
+        return depth * 0 + (filters.filter.gain() if (depth == 1234.5).any() else 0)
+
+    with sk.Mesh(1):
+        y = sk.apply_gufunc(of_deep_water, "()->()", sk.full(4, 1234.5), output_dtypes=float)
+        return float(y.max())
+
+
+@known_bug
+@case("wrong")
+def option_that_is_only_a_keyword_of_a_setter_that_makes_a_lock_holds():
+    """Cause: `_would_write` takes the only positional default for that of `order`."""
+    (filters := filters_whose_setup_takes("retries=3, *, order=1")).filter.setup(order=3)
+    with contextlib.suppress(RuntimeError, TypeError):
+        assert (order := gain_in_deep_water(filters)) == 3, f"a worker used order {order}"
+
+
+@known_bug
+@case("promise")
+def object_that_has_set_itself_up_with_two_defaults_runs_on_a_worker():
+    """Cause: its order is sent, as the default is in doubt, and its lock cannot be."""
+    (filters := filters_whose_setup_takes("order=1, retries=3")).filter.gain()
+    assert gain_in_deep_water(filters) == 1
+
+
 @known_bug
 @case("wrong")
 def changed_list_on_the_left_of_is_is_the_packages_own():
