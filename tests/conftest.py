@@ -49,6 +49,18 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
         items[:] = [item for item in items if not item.get_closest_marker("long")]
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol() -> Iterator[None]:
+    """The command line lowers the log's level, and some tests run that in their own process. So
+    do fixtures of whole modules, which a fixture of each test would come too late to undo."""
+    logger = logging.getLogger("skerry")
+    level = logger.level
+    try:
+        return (yield)
+    finally:
+        logger.setLevel(level)
+
+
 @pytest.fixture(scope="session")
 def thorough(request: pytest.FixtureRequest) -> bool:
     return bool(request.config.getoption("--thorough"))
@@ -69,15 +81,6 @@ def meshes() -> Iterator[Callable[[tuple[int, ...]], sk.Mesh]]:
         if "COVERAGE_PROCESS_CONFIG" in os.environ and not mesh._program.session.failure:
             save_coverage(mesh)
         mesh.close()
-
-
-@pytest.fixture(autouse=True)
-def log_level() -> Iterator[None]:
-    """The command line lowers it, and some tests run that in their own process."""
-    logger = logging.getLogger("skerry")
-    level = logger.level
-    yield
-    logger.setLevel(level)
 
 
 @pytest.fixture
