@@ -235,9 +235,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
 - [A file that is copied over as it is opened keeps its old units, names and dates](bug-copied-over-while-opening.md). **Open.**
 - [A file that ends with strings keeps its old names if it is replaced as it is opened](bug-last-variable-of-strings.md). **Open.**
-- [A timestamp's time zone is dropped in a comparison](bug-time-zone-dropped.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
-- [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -259,6 +257,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A link that is set back is read with the other file's scale](bug-description-kept-under-another-stamp.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
+- [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md)
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
 - [A view's flags can be wrong just after its base has been deleted](bug-flags-of-a-lone-view.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
@@ -301,6 +300,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function forgets what the script's caches, contexts and registries hold](bug-state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md)
 - [Workers ignored the script's `tempfile.tempdir`](bug-tempdir-is-not-sent.md)
+- [A timestamp's time zone is dropped in a comparison](bug-time-zone-dropped.md)
 - [A file's dates wrapped round, or were cut short](bug-times-cast-unsafely.md)
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
@@ -354,7 +354,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Crashes
 
-- [`sk.compat.enable()` fails if Dask has been imported and xarray has not](bug-enable-after-dask-alone.md). **Partly fixed.**
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
 - [A script that had used an object store could abort as it ended](bug-abort-at-exit-after-s3.md)
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
@@ -365,6 +364,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
 - [Writes that had worked failed once they went through drafts](bug-drafts-refused-sound-writes.md)
 - [An empty piece under a stencil ended the mesh](bug-empty-piece-under-a-stencil.md)
+- [`sk.compat.enable()` fails if Dask has been imported and xarray has not](bug-enable-after-dask-alone.md)
 - [A full temporary folder ended a node, and its disk's server with it](bug-full-temporary-folder-ends-a-node.md)
 - [A function's `np.seterr` or `MemoryError` ends the mesh](bug-function-ends-the-mesh.md)
 - [A function with two results ends the mesh](bug-function-with-two-results.md)

@@ -1,6 +1,6 @@
 # `sk.compat.enable()` fails if Dask has been imported and xarray has not
 
-Kind: crash. State: partly fixed.
+Kind: crash. State: fixed.
 
 Found by a developer who ran `tests/api/test_docstrings.py` apart from the other tests, which import xarray first.
 
@@ -14,9 +14,7 @@ Dask's wrappers import `adapters/writing.py`, and so `without_dask.py`, which im
 
 ## Fix
 
-`for_dask.py` imports xarray before any module of ours.
-
-It still raises if xarray is not installed at all, which worked at 212931b. No fix has been tried: `adapters/writing.py` would have to do without xarray.
+Neither module imports xarray any more. A first fix imported it before them, and so still raised where it is not installed.
 
 ## Cost
 
@@ -25,4 +23,4 @@ None.
 ## Tests
 
 `the_wrappers_can_be_enabled_once_dask_is_imported_and_xarray_is_not` in `tests/api/adapters/cases_adapters.py`.
-Expected to fail, there too: `the_wrappers_can_be_enabled_where_dask_is_installed_and_xarray_is_not`.
+There too: `the_wrappers_can_be_enabled_where_dask_is_installed_and_xarray_is_not`.

@@ -1,6 +1,6 @@
 # `==` with one of Dask's arrays was False everywhere
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a tester of the connectors.
 
@@ -17,8 +17,9 @@ Each side left the comparison to the other, and Python then compares identities.
 Dask's arrays are compared as the other operators take them. Any other array that does not answer for itself raises `TypeError`.
 xarray's `equals` takes that for a difference, as it did for an array of numbers that are held as objects. Those are now compared as numbers.
 
-Still open: objects that no dtype is known to hold exactly are refused, so `equals` says False though they are equal. That is so for integers of 2**63 or more beside smaller ones,
-and for floats of 2**53 or more against integers. It was so at e6a87bc too. No fix has been tried. *A fix is left to try:* cast the objects to the array's own dtype, where that changes none of them.
+Objects that no one dtype was known to hold, such as integers of 2**63 or more beside smaller ones, were still refused, so `equals` said False though they were equal.
+They are now first cast to the array's own dtype, where that changes none of them. If it changes one, the arrays do differ.
+So a comparison that `test_a_large_integer_is_not_rounded_to_equal_an_object` expected to raise now has the exact answer, and the test requires that answer.
 
 ## Cost
 
@@ -27,4 +28,4 @@ None.
 ## Tests
 
 `tests/api/test_comparing_with_others.py`: `test_equality_with_dasks_arrays_goes_by_their_elements` and `test_equality_with_an_array_that_neither_side_knows_raises`, and `test_numbers_that_are_held_as_objects_are_compared_as_numbers`.
-Expected to fail, in `tests/api/cases_values.py`: `large_integers_that_are_held_as_objects_equal_their_own_values`.
+`test_objects_that_fit_our_own_dtype_are_compared_in_it`, there too. In `tests/api/cases_values.py`: `large_integers_that_are_held_as_objects_equal_their_own_values`.

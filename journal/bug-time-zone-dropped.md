@@ -1,6 +1,6 @@
 # A timestamp's time zone is dropped in a comparison
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a tester of the mends to comparisons.
 
@@ -15,8 +15,12 @@ since pandas does not guess the zone of dates that have none. Ours are taken to 
 
 ## Fix
 
-None has been tried. *A fix is left to try:* refuse a date that has a `tzinfo`.
+`as_numpys` refuses a date that has a zone, and `==` and `!=` find it equal to none, as NumPy does. Assignment and `full` store it in UTC, as NumPy does too.
+
+## Cost
+
+`where`, `isin` and `==` with a list of such dates now raise. NumPy makes an array of objects for those, which a mesh cannot hold.
 
 ## Tests
 
-Expected to fail, in `tests/api/cases_values.py`: `dates_do_not_equal_a_timestamp_that_has_a_time_zone`.
+`dates_do_not_equal_a_timestamp_that_has_a_time_zone` in `tests/api/cases_values.py`, and `test_a_date_with_a_time_zone_equals_none_without_and_has_no_order_among_them` in `tests/api/test_comparing_with_others.py`.

@@ -17,7 +17,7 @@ import pandas as pd
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 
@@ -482,7 +482,6 @@ def a_trend_through_values_near_the_largest_float_is_finite():
         np.testing.assert_allclose(fit.polyfit_coefficients.values, expected, 1e-6)
 
 
-@known_bug
 @case("wrong", seconds=60)
 def dates_do_not_equal_a_timestamp_that_has_a_time_zone():
     """Cause: `as_numpys` turns it into UTC and drops its zone."""
@@ -492,7 +491,6 @@ def dates_do_not_equal_a_timestamp_that_has_a_time_zone():
         np.testing.assert_array_equal(np.asarray(sk.asarray(dates) == moment), dates == moment)
 
 
-@known_bug
 @case("wrong", seconds=60)
 def large_integers_that_are_held_as_objects_equal_their_own_values():
     """Cause: they are read as floats and so refused, which xarray takes for a difference."""

@@ -76,13 +76,36 @@ def test_integers_that_are_reduced_as_floats_do_not_meet_that_bug_either(ufunc, 
     np.testing.assert_allclose(ufunc.reduce(sk.asarray(data), axis=0, dtype=dtype), folded)
 
 
-@pytest.mark.parametrize(("ours", "theirs"), [(2.0**53, 2**53 + 1), (2**53 + 1, 2.0**53)])
-def test_a_large_integer_is_not_rounded_to_equal_an_object(ours, theirs):
+def test_a_large_integer_is_not_rounded_to_equal_an_object():
     with pytest.raises(TypeError):
-        _ = sk.asarray([ours]) == np.array([theirs], object)
+        _ = sk.asarray([2.0**53]) == np.array([2**53 + 1], object)
+    equal = sk.asarray([2**53 + 1, 2**53]) == np.array([2.0**53] * 2, object)
+    assert equal.tolist() == [False, True]
 
 
 @pytest.mark.parametrize("other", [pd.Timestamp(0), pd.Period("2000"), pd.NaT, pd.Interval(0, 1)])
 def test_equality_with_a_scalar_of_pandas_goes_by_elements(other):
     assert np.array_equal(sk.asarray(DATA) == other, np.equal(DATA, np.nan))
     assert np.array_equal(other != sk.asarray(DATA), np.not_equal(DATA, np.nan))
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs"),
+    [([1, 2**60], [1.0, 2.0**60]), ([2.0**60, 0.5], [2**60, 0.5]), ([1j, 2], [1j, np.int8(2)])],
+)
+def test_objects_that_fit_our_own_dtype_are_compared_in_it(ours, theirs):
+    assert xr.DataArray(sk.asarray(ours)).equals(xr.DataArray(np.array(theirs, object)))
+
+
+@pytest.mark.parametrize("as_python", [False, True])
+def test_a_date_with_a_time_zone_equals_none_without_and_has_no_order_among_them(as_python):
+    dates = sk.asarray(np.array(["2000-01-01T00", "2000-01-01T01"], "M8[s]"))
+    moment = pd.Timestamp("2000-01-01T01", tz="+01:00")
+    moment = moment.to_pydatetime() if as_python else moment
+    assert not np.any(dates == moment) and np.all(moment != dates)
+    for function in np.less, np.subtract, np.maximum, np.searchsorted, np.isin:
+        with pytest.raises(TypeError, match="has a time zone"):
+            function(dates, moment)
+    with pytest.warns(UserWarning, match="timezones"):  # NumPy too stores it in UTC.
+        dates[1] = moment
+    assert dates[1] == dates[0]

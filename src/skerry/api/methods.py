@@ -29,6 +29,7 @@ from skerry.api.functions.sharing import Flags, base_of
 from skerry.api.functions.subscripts import get_item, set_item, write_result
 from skerry.api.placing import redistribute
 from skerry.api.protocols import counterpart
+from skerry.api.time_array import has_zone
 from skerry.api.ufuncs import array_ufunc
 from skerry.api.wrappers import PLAIN, is_sparse, is_wrapper
 from skerry.driver.mesh import Mesh
@@ -108,14 +109,25 @@ def _as_numbers(x: Any, dtype: np.dtype) -> Any:
     difference. Objects are compared exactly, so a large integer must not meet a float."""
     if type(x) is np.ndarray and x.dtype == object and x.ndim and x.size and dtype.kind in "biufc":
         items = x.ravel().tolist()
-        if all(isinstance(item, (int, float, np.bool_)) for item in items):
-            numbers = np.array(items)
-            is_mixed = (numbers.dtype.kind == "f") != (dtype.kind in "fc")
-            if is_mixed and any(2**53 <= abs(item) <= 2**64 for item in items):
-                return x
-            if all(a == b or a != a for a, b in zip(items, numbers.tolist(), strict=True)):
-                return numbers.reshape(x.shape)
+        if all(isinstance(item, (int, float, complex, np.bool_, np.integer)) for item in items):
+            for held in dtype, None:  # Whatever could equal all of our elements fits their dtype.
+                if (numbers := _exactly(items, held)) is None:
+                    continue
+                is_mixed = (numbers.dtype.kind in "fc") != (dtype.kind in "fc")
+                if not (is_mixed and any(2**53 <= abs(item) <= 2**64 for item in items)):
+                    return numbers.reshape(x.shape)
     return x
+
+
+def _exactly(items: list[Any], dtype: np.dtype | None) -> np.ndarray | None:
+    """An array of `items`, unless it would change any of them."""
+    try:
+        with np.errstate(all="ignore"):
+            numbers = np.array(items, dtype)
+    except (OverflowError, TypeError, ValueError):
+        return None
+    pairs = zip(items, numbers.tolist(), strict=True)
+    return numbers if all(a == b or (a != a and b != b) for a, b in pairs) else None
 
 
 def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
@@ -135,6 +147,8 @@ def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
         kind = type(other := _as_numbers(other, self.dtype))
         if isinstance(other, (str, bytes)):
             return compare(self, np.nan)  # nothing equals NaN either
+        if has_zone(other) and self.dtype.kind == "M":  # It equals no date that has none.
+            return compare(self, np.array("NaT", self.dtype))
         is_date = isinstance(other, (datetime.date, datetime.timedelta))
         if _is_operand(other) and not is_sparse(kind) and (self.dtype.kind in "mM" or not is_date):
             return compare(self, other)

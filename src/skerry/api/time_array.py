@@ -87,14 +87,23 @@ def time_dtype(x: Any) -> np.dtype | None:
     """The dtype of an array or scalar of times, or the dtype that `x` names if it is one."""
     if (isinstance(x, str) and _NAMED.fullmatch(x)) or x is np.datetime64 or x is np.timedelta64:
         return np.dtype(x)
-    dtype = getattr(as_numpys(x), "dtype", x)
+    dtype = getattr(as_numpys(x.replace(tzinfo=None) if has_zone(x) else x), "dtype", x)
     return dtype if isinstance(dtype, np.dtype) and dtype.kind in "mM" else None
+
+
+def has_zone(x: Any) -> bool:
+    return isinstance(x, datetime.datetime) and x.tzinfo is not None
 
 
 def as_numpys(x: Any) -> Any:
     """Python's or pandas' date or duration, as NumPy's. Anything else stays as it is."""
     if not isinstance(x, (datetime.date, datetime.timedelta)):
         return x
+    if has_zone(x):
+        raise TypeError(
+            f"{x} has a time zone, and an array's dates have none; convert it to their zone, and "
+            f"then use replace(tzinfo=None)"
+        )
     if hasattr(x, "to_numpy"):
         return x.to_numpy()
     return np.datetime64(x) if isinstance(x, datetime.date) else np.timedelta64(x)

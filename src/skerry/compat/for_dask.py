@@ -11,7 +11,6 @@ from operator import attrgetter
 from typing import Any
 
 import dask.array as da
-import xarray  # noqa: F401  # Its patches need `writing` whole, and that imports xarray.
 
 from skerry.api.adapters.wrapping import Function, sk, wraps
 from skerry.api.adapters.writing import store

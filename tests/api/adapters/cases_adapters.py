@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 sys.dont_write_bytecode = True  # or an edit within the same second could go unseen
@@ -438,7 +438,6 @@ def the_wrappers_can_be_enabled_once_dask_is_imported_and_xarray_is_not():
     assert not done.returncode, done.stderr.splitlines()[-1]
 
 
-@known_bug
 @case("crash", seconds=90)
 def the_wrappers_can_be_enabled_where_dask_is_installed_and_xarray_is_not():
     """Cause: Dask's wrappers import `adapters/writing.py`, which needs xarray."""

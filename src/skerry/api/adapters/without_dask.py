@@ -5,17 +5,15 @@ been done by then, so the failure of that import is taken for the end of the cal
 """
 
 import functools
-import importlib
+import importlib.util
 import sys
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
 
-from xarray.namedarray.daskmanager import DaskManager
-
 from skerry.api.adapters.wrapping import Function
 
-HAS_DASK = DaskManager.available
+HAS_DASK = importlib.util.find_spec("dask") is not None
 _made: ContextVar[list["LaterWrite"] | None] = ContextVar("made", default=None)
 
 

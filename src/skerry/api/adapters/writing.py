@@ -14,7 +14,6 @@ from typing import Any, TypeVar
 
 from skerry.api.adapters.pending_fills import PendingFill
 from skerry.api.adapters.without_dask import HAS_DASK, delayed
-from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
 from skerry.driver import looks, sites
@@ -64,7 +63,11 @@ def store(
 
     if kwargs.get("compute", True):
         return write_all()
-    path = path_behind(targets[0]) if targets else None
+    path = None
+    if targets and sys.modules.get("xarray"):  # Dask's wrappers do not need it to be installed.
+        from skerry.api.adapters.xarray_files import path_behind
+
+        path = path_behind(targets[0])
     template = file_drafts.templates.pop(path or "", None)
     write = _filling(path, template, targets, write_all) if path else write_all
     write = partial(as_errand, path, sources, write)
