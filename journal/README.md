@@ -356,6 +356,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
 - [A script that had used an object store could abort as it ended](bug-abort-at-exit-after-s3.md)
+- [Our batch script ended a sound job after two minutes](bug-batch-script-ends-a-sound-job.md)
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bug-cancel-cut-short-a-tidying.md)
@@ -376,6 +377,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF 3 file that is given as an object cannot be read](bug-netcdf3-file-object.md)
 - [A NumPy string as a name or a key failed the commit](bug-numpy-strings-as-names.md)
 - [A very large save could fail on the limits that `disks://` sets for one person](bug-one-persons-limits-fail-a-large-save.md)
+- [A mesh could not queue on Ray beside a placement group that has no cores](bug-ray-group-with-no-cores.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
 - [`to_zarr` of an array and a scalar from one file raises `IndexError`](bug-scalar-beside-an-array.md)
 - [Work on a sound spill disk fails, or passes the limit](bug-shield-failed-sound-work.md)

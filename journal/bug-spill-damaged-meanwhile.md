@@ -47,9 +47,10 @@ A machine that never overcommits has a shield if it could commit the file and th
   Shields were tried there, and [made sound work fail](bug-shield-failed-sound-work.md). Refusing to spill would do the same. With a shared mapping, nothing can tell the step's writes from the disk's.
   One fix is left, and was not tried: each of those kernels could read and write its file through buffers. That is a second way through every kernel, like the special cases
   that [lost blocks of a product](bug-product-on-disk-lost-blocks.md) on a sound disk. A cap on the size of files that is below the array's size also prevents a shield.
-- **A tile or a chunk for which memory has no room.** Buffers may take 16 MiB, and half of what the limit leaves beside the step's scratch. A larger tile, such as a function's whole row,
-  is computed in its place and added up there, so damage while it is computed is missed. A buffer or a shield would hold all of it in memory, past the limit.
-  The fix that is left, and was not tried, is for plans to count that buffer. They would then refuse some work that runs today.
+- **A chunk of a join for which memory has no room.** Files whose chunks do not line up are joined in chunks up to four times as large, which no plan counts. One of over 16 MiB that does not fit
+  is put together in its place and added up there, so damage meanwhile is missed. Plans did count those chunks once, and [refused sound work](bug-join-refused-for-its-chunk.md).
+  Every other tile and chunk now has a buffer, whatever its size. They too used to go without, for fear of the limit, but a buffer only takes the place of the mapped cell or of the compressed bytes.
+  With rows of 100 MiB under the least limits that allow them, eight kinds of stage peaked within 1 MiB of where they had. Chunks of 100 to 300 MiB peaked up to 98 MiB higher, and at most 48 over the limit, of the 64 allowed.
 - **No descriptor, and a disk too full for 4 MiB more**, or no descriptor free at all. The move stops, and the step goes on with no shield. The only other choice is to fail the step, and so lose `x` in `x[i] = v`.
 
 ## Cost
@@ -72,4 +73,4 @@ A step that finds damage only through a collective, such as a sort, may end the 
 `tests/io/formats/test_damaged_spill.py`, which damages each kind of step at six moments, and just before its checksums are taken. The cases named `spill_that_is_damaged_...` in `tests/io/cases_disks.py`.
 The tests of damage and of false alarms in `tests/io/formats/test_spill.py`.
 In `tests/history/cases_found.py`: `tile_that_is_damaged_in_spill_before_its_checksum_gives_no_wrong_value`.
-Expected to fail, in `tests/io/cases_disks.py`: `spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data` and `spill_that_is_damaged_within_a_huge_tile_is_noticed`.
+Expected to fail, in `tests/io/cases_disks.py`: `spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data` and `spill_that_is_damaged_within_a_huge_chunk_of_a_join_is_noticed`.

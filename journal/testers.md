@@ -50,3 +50,13 @@ None of these has been repeated or traced, so none has a test.
 - Twice a driver that had been stopped with SIGSTOP in the background died, for no known reason.
 
 Not tried: the units in `deploy/`, KubeRay, cuts of the network under MPI, and any real NFS, Lustre or S3.
+
+## A test that failed by chance
+
+CI failed e7555b1 in `test_a_file_is_told_the_running_line_and_how_far_it_has_got`. A fixture of `test_lost_disks.py` runs the command line in its own process, which lowers the log's level.
+That was undone after each test, but not after a module's fixture, so progress went to the log if that file had come first in the same process. The two in that order failed every time.
+The level is now undone around a test's set-up too. The test itself is unchanged.
+
+All the tests but the `measured` ones and the expected failures were then run with their files in a shuffled order, on an overloaded machine, noting what each left changed in its process.
+No other failed for its order. One did fail, `test_drivers_that_hang_up_at_once_leave_no_core_reserved`, because something sent SIGKILL to Ray's server. The sender was not found.
+Process numbers were being reused every 20 s, and others were testing faults on that machine. The random programs could kill a dead worker's number, and now check that it is still theirs.

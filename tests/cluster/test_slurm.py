@@ -355,6 +355,28 @@ def a_slow_prolog_and_a_job_with_no_driver():
     assert own("print(int(sk.arange(5).sum()))") == "10"
 
 
+def with_a_hasty_script(options):
+    """The batch script looks for its pilots after 15 s, and not 120. It must find them."""
+    Path("hasty").mkdir()
+    Path("hasty/sleep").write_text('#!/bin/sh\n[ "$1" = 120 ] && set 15\nexec /bin/sleep "$@"\n')
+    Path("hasty/sleep").chmod(0o755)
+    path = f"os.environ['PATH'] = '{Path('hasty').absolute()}:' + os.environ['PATH']"
+    return f"{path}; mesh = sk.Mesh(2, cluster='slurm', job={options!r})"
+
+
+def a_hidden_partition():
+    """Slurm shows an ordinary user its steps only if asked for all."""
+    own = Notebook(Slurm())
+    own(with_a_hasty_script({"partition": "own"}))
+    assert own("time.sleep(20); print(int(sk.arange(5).sum()))") == "10"
+
+
+def one_nodes_prolog_is_slow():
+    own = Notebook(Slurm(prolog='[ "$SLURMD_NODENAME" != n2 ] || /bin/sleep 25'))
+    own(with_a_hasty_script({"nodes": 2, "nodelist": "n1,n2"}))
+    assert own("print(int(sk.arange(5).sum()), mesh.size)") == "10 2"
+
+
 STEPS = """
 def step(_, shard):
     print(shard[0, 0], file=open("steps", "a"))
@@ -438,6 +460,8 @@ def test_a_job_that_is_longer_than_its_time_limit(has_store):
         an_idle_mesh_gives_its_nodes_back,
         a_batch_script_uses_its_own_nodes,
         a_strict_centre,
+        a_hidden_partition,
+        one_nodes_prolog_is_slow,
         pytest.param(submitit_runs_the_driver, marks=pytest.mark.long),
         pytest.param(the_workers_are_in_a_container, marks=pytest.mark.long),
         pytest.param(a_slow_python_and_a_firewall, marks=pytest.mark.long),

@@ -731,10 +731,9 @@ def spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data():
         assert_noticed(mesh, x, Path.cwd(), "one scan")
 
 
-@known_bug
 @case("wrong", seconds=120)
 def spill_that_is_damaged_within_a_huge_tile_is_noticed():
-    """A function takes whole rows of 20 MiB, and memory has no room for a buffer of one."""
+    """A function takes whole rows of 20 MiB, under the least limit that allows them."""
 
     def arm(*_):
         def damaging(self, cell, count=Guard.count):
@@ -750,6 +749,39 @@ def spill_that_is_damaged_within_a_huge_tile_is_noticed():
             x = sk.ones((17, 20 * 2**17))
             y = sk.apply_gufunc(np.negative, "(n)->(n)", x, output_dtypes=float).persist()
             assert float(y.max()) == -1, "the damage became a value"
+
+
+def damage_as_files_are_read(sides, limit):
+    """Rows of 24 MiB, from a file for each side of a chunk. A block that is added up on the disk is
+    damaged just before."""
+
+    def arm(*_):
+        def damaging(self, block, sum_of_bits=Spill.sum_of_bits):
+            if (file := pages_of(block)) and block.nbytes < len(file):
+                os.pwrite(file.descriptor, bytes(8), block.ctypes.data - file.address)
+            return sum_of_bits(self, block)
+
+        Spill.sum_of_bits = damaging
+
+    for side in sides:
+        zarr.create_array(f"{side}", shape=(2, 3 * 2**20), chunks=(1, side), dtype="f8")[:] = 1
+    with sk.Mesh(1, memory_limit=limit, spill="spill") as mesh:
+        mesh._program.tell(Task(arm))
+        with contextlib.suppress(sk.StoreError):
+            x = sk.concat([sk.open_zarr(f"{side}") for side in sides]).persist()
+            assert float(x.min()) == 1, "the damage became a value"
+
+
+@case("wrong", seconds=120)
+def spill_that_is_damaged_within_a_huge_chunk_is_noticed():
+    damage_as_files_are_read([3 * 2**20], "40 MiB")
+
+
+@known_bug
+@case("wrong", seconds=120)
+def spill_that_is_damaged_within_a_huge_chunk_of_a_join_is_noticed():
+    """Chunks of 8 and of 12 MiB end together only every 24, and no plan counts a buffer of that."""
+    damage_as_files_are_read([2**20, 3 * 2**19], "16 MiB")
 
 
 def damage_the_first_tile(is_within):

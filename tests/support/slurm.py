@@ -33,6 +33,7 @@ EnforcePartLimits=ALL
 MailProg=/bin/true
 PartitionName=all Nodes=ALL Default=YES MaxTime=60
 PartitionName=urgent Nodes=ALL PriorityTier=2
+PartitionName=own Nodes=ALL Hidden=YES
 """
 BATCH_ONLY = """
 function slurm_job_submit(job, partitions, uid)

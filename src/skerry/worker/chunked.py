@@ -77,6 +77,8 @@ class Chunked(Lazy):
     """`window` has its positions in the stored array. A decoded chunk is kept until the reads have
     passed it along the dimension `flow`, so reads that go that way decode none twice."""
 
+    _is_pieced = False  # whether each chunk is put together from smaller ones
+
     def __init__(self, window: Window, grain: Sequence[int], dtype: np.dtype, flow: int) -> None:
         self.shape, self.dtype = tuple(map(len, window)), dtype
         self._window, self._grain, self._flow = window, grain, flow
@@ -94,7 +96,8 @@ class Chunked(Lazy):
 
     def _decoded(self, box: Box) -> np.ndarray:
         """On disk, the bits of each block are added up before it is written, and again at the end.
-        Only a chunk for which memory has no room is decoded straight into its place."""
+        A chunk's buffer takes over from its compressed bytes. One that is put together from
+        smaller pieces has none of those, and goes straight to its place if memory has no room."""
         with spill.unshielded():
             out = memory.empty(extent(box), self.dtype)
         if pages_of(out) is None or failure_of(out):
@@ -104,7 +107,7 @@ class Chunked(Lazy):
         window, written = tuple(p[side] for p, side in zip(self._window, box, strict=True)), 0
         for own in blocks(window, self._grain, self.dtype.itemsize):
             into = inside(out, own)
-            is_buffered = spill.can_buffer(into.nbytes, 2 * into.nbytes)
+            is_buffered = not self._is_pieced or spill.can_buffer(into.nbytes, 2 * into.nbytes)
             part = np.empty(into.shape, into.dtype) if is_buffered else into
             self._decode(_within(box, own), part)
             written += spill.sum_of_bits(part)

@@ -7,15 +7,14 @@ every line can be fused with its neighbours or written over an operand.
 import contextlib
 import gc
 import math
-import os
 import random
-import signal
 import time
 from collections.abc import Iterator
 from typing import Any
 from unittest import mock
 
 import numpy as np
+import psutil
 
 import skerry as sk
 from skerry.plan.policy import Policy
@@ -218,8 +217,10 @@ def examine_staged(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> bool:
             if settle := fused._program.settle:  # which `cancel` leaves to whoever has the lock
                 settle()
         if rng.random() < kills and fused.workers:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(rng.choice(fused.workers).pid, signal.SIGKILL)
+            with contextlib.suppress(psutil.NoSuchProcess):
+                worker = psutil.Process(rng.choice(fused.workers).pid)
+                if psutil.Process() in worker.parents():  # A dead one's number may be another's.
+                    worker.kill()
 
     # Memory is released in whole pages. New workers start their counts again, and a cancelled step
     # leaves blanks that are counted though they are never touched.

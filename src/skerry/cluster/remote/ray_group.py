@@ -170,7 +170,7 @@ def _cores_by_node(group: dict[str, Any]) -> Counter[str]:
     cores: Counter[str] = Counter()
     for index, node in group["bundles_to_node_id"].items():
         if node and group["state"] != "PENDING":
-            cores[node] += int(group["bundles"][index]["CPU"])
+            cores[node] += int(group["bundles"][index].get("CPU", 0))
     return cores
 
 

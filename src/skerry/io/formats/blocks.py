@@ -29,6 +29,7 @@ class Unread(Chunked):
     def __init__(self, worker: Worker, file: Archive, window: Window, flow: int) -> None:
         super().__init__(window, file.grain, file.dtype.newbyteorder("="), flow)
         self._worker, self._file = worker, file
+        self._is_pieced = file.piece < file.hidden * math.prod(file.grain)
         self._coming = _chunks_along(window, file.grain, flow)
         self._lead = 0  # how many more chunks have been taken from that than have been read
         self._announced: list[Key] = []

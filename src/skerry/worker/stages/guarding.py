@@ -16,7 +16,7 @@ class Guard:
     them. The result must have that sum once all of its runs have their checksums. So must the
     bits that the cells replace have the sum that they had at the start.
 
-    A cell for which memory has no room is computed in its place, and added up only there.
+    A cell with no buffer is added up in its place.
     """
 
     def __init__(

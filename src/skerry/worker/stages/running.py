@@ -113,14 +113,9 @@ class StageRunner:
         return outs, {k: error for run in reversed(runs) for k, error in run.errors.items()}
 
     def _to_buffer(self, outs: list[np.ndarray]) -> frozenset[int]:
-        """The slots of the guarded results, as far as there is room for a cell of each."""
-        slots, nbytes = set(), 0
-        for k, cells in _guarded(self.form(self._extents).lowered, outs).items():
-            cell_bytes = math.prod(span.longest for span in cells) * outs[k].itemsize
-            if spill.can_buffer(nbytes + cell_bytes, self.stage.scratch):
-                slots.add(self.stage.sinks[k].slot)
-                nbytes += cell_bytes
-        return frozenset(slots)
+        """The slots of the guarded results. A buffer takes no more memory than a mapped cell."""
+        guarded = _guarded(self.form(self._extents).lowered, outs)
+        return frozenset(self.stage.sinks[k].slot for k in guarded)
 
     def _guards(self, lowered: Lowered, outs: list[np.ndarray]) -> list[Guard]:
         """While anything is on disk, one thread takes all the tiles."""

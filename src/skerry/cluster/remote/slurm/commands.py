@@ -68,7 +68,7 @@ def status_of(job: str, patience: float | None = _ANSWER) -> JobStatus | None:
 def marked_job(mark: str, comment: str) -> str | None:
     """The number of our job that has this comment, with the mark in that or in its script, if the
     controller answers and there is one."""
-    jobs = ask("squeue", "--noheader", f"--user={os.getuid()}", "--format=%A|%k", patience=None)
+    jobs = ask("squeue", "-h", "--all", f"--user={os.getuid()}", "--format=%A|%k", patience=None)
     rows = (line.partition("|") for line in jobs.splitlines())
     for number in (number for number, _, found in rows if found == comment):
         if mark == comment or mark in ask("scontrol", "write", "batch_script", number, "-"):
@@ -121,7 +121,7 @@ def choice_of_nodes(job: str) -> tuple[str, bool]:
 
 
 def nodes_of(partition: str | None, patience: float | None = _ANSWER) -> dict[str, Node]:
-    listing = ask("sinfo", "-hN", "-o%P|%N|%c|%z %f", patience=patience)
+    listing = ask("sinfo", "-hN", "--all", "-o%P|%N|%c|%z %f", patience=patience)
     rows = (line.split("|") for line in listing.splitlines())
     return {
         name: Node(int(cpus), kind)

@@ -46,8 +46,11 @@ if [ $# != 0 ]; then
 else
     # The job lasts until the driver hangs up, or is found to have no pilots in it.
     trap 'kill $!; exit 0' HUP
+    ask() {{ squeue --all --noheader --jobs="$SLURM_JOB_ID" "$@"; }}  # in a hidden partition too
+    # No pilot starts until the site's prolog has ended on every node.
+    until reason=$(ask --format=%r) && [ "$reason" != Prolog ]; do sleep 10 & wait; done
     while sleep 120 & wait; do
-        steps=$(squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format=%j) || continue
+        steps=$(ask --steps --format=%j) || continue
         grep -qx skerry <<<"$steps" || exit 0
     done
 fi
