@@ -401,10 +401,9 @@ def a_dead_scripts_slow_deletion_of_metadata_spoils_no_write():
             assert "sst/zarr.json" in trees.tree_of(store).keys(""), "a variable has been lost"
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_delayed_write_that_fails_says_so_though_a_future_of_its_explanation_lives():
-    """P54. Cause: the outcome is sent under a key for which the scheduler already has one."""
+    """P54. The scheduler keeps the first result of each key."""
     from distributed import Client
 
     with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
@@ -420,10 +419,9 @@ def a_delayed_write_that_fails_says_so_though_a_future_of_its_explanation_lives(
             job()
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_delayed_write_that_fails_says_so_though_a_future_of_its_success_lives():
-    """P54. The cause is the same."""
+    """P54."""
     from distributed import Client
 
     with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
@@ -435,10 +433,9 @@ def a_delayed_write_that_fails_says_so_though_a_future_of_its_success_lives():
         first.release()
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_delayed_write_that_succeeds_does_not_raise_a_dry_runs_refusal_again():
-    """P76. The cause is the same. Without a future that is kept, it shows only by chance."""
+    """P76. Without a future that is kept, that showed only by chance."""
     from distributed import Client
 
     with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
@@ -448,6 +445,63 @@ def a_delayed_write_that_succeeds_does_not_raise_a_dry_runs_refusal_again():
         later.compute()
         refused.release()
     assert (xr.load_dataset("ocean.nc").sst == 1).all()
+
+
+def a_full_disk_for(rows):
+    """Writes fail if their arrays have so many rows."""
+    write_into = writing.write_into
+
+    def write(arrays, *others):
+        if len(arrays[0]) == rows:
+            raise OSError("the disk is full")
+        write_into(arrays, *others)
+
+    return mock.patch.object(writing, "write_into", write)
+
+
+@case("lost", seconds=90)
+def each_attempt_at_a_batch_of_delayed_writes_has_outcomes_of_its_own():
+    """And a task that needs a write does not run on the strength of an earlier attempt."""
+    from distributed import Client, wait
+
+    with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
+        batch = [dataset(sst=sk.ones((n, 5))).to_zarr(f"{n}.zarr", compute=False) for n in (2, 3)]
+        unrelated, attempts = dask.delayed(lambda: None)(), []  # Only cloudpickle can send it.
+        for rows in 2, 3, None:
+            mark = dask.delayed(lambda _, name: Path(name).touch())(batch[1], f"done-{rows}")
+            with a_full_disk_for(rows):
+                attempts.append(client.compute([unrelated, *batch, mark]))
+            wait(attempts[-1])
+        failures = [[bool(future.exception()) for future in futures] for futures in attempts]
+    assert failures == [[0, 1, 0, 0], [0, 0, 1, 1], [0, 0, 0, 0]], failures
+    assert sorted(map(str, Path().glob("done-*"))) == ["done-2", "done-None"]
+
+
+@case("lost", seconds=90)
+def a_delayed_write_that_fails_as_it_is_persisted_says_so_though_its_success_lives():
+    from distributed import Client
+
+    with Client(processes=False, dashboard_address=None), sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_zarr("ocean.zarr", compute=False)
+        (first := later.persist()).compute()
+        with a_full_disk_for(4), pytest.raises((OSError, TypeError)) as raised:
+            later.persist().compute()
+        assert "the disk is full" in f"{raised.value} {raised.value.__cause__}"
+        first.compute()
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_delayed_write_that_succeeds_does_not_raise_the_error_of_a_persisted_one_again():
+    """Cause: what `persist` returns has the write's own key, and brings the failure under it."""
+    from distributed import Client
+
+    with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
+        later = dataset(sst=sk.ones((4, 5))).to_zarr("ocean.zarr", compute=False)
+        with a_full_disk_for(4), pytest.raises(OSError):
+            (failed := client.compute(later.persist())).result()
+        later.compute()
+        failed.release()
 
 
 if __name__ == "__main__":

@@ -4,7 +4,6 @@ As a task, the write would run on a thread of Dask's, go on after a signal had e
 and land later. But the local schedulers ask for a graph's data on the thread that computes.
 """
 
-import secrets
 import sys
 from typing import Any
 
@@ -23,7 +22,7 @@ class _WriteNode(DataNode):
 
 def delayed(write: Any) -> Any:
     """Two tasks depend on the node, as Dask could fuse it with a single one."""
-    key = f"store-{secrets.token_hex(16)}"
+    key = write.key
     node = Delayed(key, {key: _WriteNode(key, write)})  # type: ignore[no-untyped-call]
     return dask.delayed(_finish, "store", pure=False)(node, dask.delayed(type, pure=False)(node))
 

@@ -4,7 +4,6 @@ A task hands the write to the thread that called `compute()`, where a signal can
 thread waits in `dask.local.get_async`, on a queue of futures, and asks each for its result.
 """
 
-import secrets
 import sys
 import traceback
 from collections.abc import Iterator
@@ -18,7 +17,7 @@ from dask.delayed import Delayed
 def delayed(write: Any) -> Any:
     """The write, a `DelayedWrite`, is data of the graph. Two tasks depend on it, or Dask could
     fuse it with one."""
-    key = f"store-{secrets.token_hex(16)}"
+    key = write.key
     node = Delayed(key, {key: write})  # type: ignore[no-untyped-call]
     other = dask.delayed(type, pure=False)(node)
     return dask.delayed(_hand_over, "store", pure=False)(node, other)

@@ -3,6 +3,7 @@
 import contextlib
 import importlib.util
 import os
+import secrets
 import sys
 import threading
 import traceback
@@ -215,6 +216,8 @@ class DelayedWrite:
 
     def __init__(self, write: Callable[[], None], template: file_drafts.Template | None) -> None:
         self._write, self._template = write, template
+        self.key = f"store-{secrets.token_hex(16)}"  # its name in a graph
+        self._has_sent_a_success = False
 
     def __call__(self) -> None:
         self._write()
@@ -241,10 +244,54 @@ class DelayedWrite:
             try:
                 with _let_go_of(call.f_locals["self"]._refcount_lock):
                     self._write()
-                errors[self] = None
+                errors[self], self._has_sent_a_success = None, True
             except Exception as error:
                 errors[self] = error
+                _fail_under_a_new_key(call.f_locals, self.key, error)
+        is_persisted = call.f_back and call.f_back.f_code.co_name == "persist"
+        if errors[self] and is_persisted and self._has_sent_a_success:
+            raise errors[self]  # What `persist` returns has the old key, and so the old outcome.
         return _report, (errors[self],)
+
+
+def _fail_under_a_new_key(call: Any, write: str, error: Exception) -> None:
+    """The scheduler keeps the first result of each key, so one attempt could report another's
+    outcome. Only successes may therefore use the graph's keys. In `call`, the local names of the
+    client's `_graph_to_futures`, those that need the failed `write` give way to a task that raises.
+    """
+    keys, futures = call["keys"], call["futures"]
+    failed = _keys_that_need(write, call) or set(futures)
+    future = call["self"].submit(_report(error), pure=False)
+    futures.update(dict.fromkeys([*failed.intersection(futures), future.key], future))
+    if isinstance(keys, list):  # The caller will look its futures up by this list.
+        keys[:] = [future.key if key in failed else key for key in keys]
+    else:
+        keys -= failed
+
+
+def _keys_that_need(write: str, call: Any) -> set[Any]:
+    """They include its own. There are none if the write cannot be found among the tasks."""
+    from dask.core import get_deps
+
+    if "skerry_dependents" not in call:
+        call["skerry_dependents"] = get_deps(_tasks_of(call))[1]
+    dependents, needing = call["skerry_dependents"], set[Any]()
+    newest = {write} if write in dependents else set()
+    while newest:
+        needing |= newest
+        newest = {other for key in newest for other in dependents[key]} - needing
+    return needing
+
+
+def _tasks_of(call: Any) -> dict[Any, Any]:
+    """Dask's own ways to list them add caches to the graph, which must not change as it is being
+    pickled. An older Dask sends a graph, and a newer one an expression that holds several."""
+    if "expr" in call:
+        graphs = [part.hlg for part in call["expr"].walk() if hasattr(type(part), "hlg")]
+    else:
+        graphs = [call["dsk"]]
+    layers = (layer for graph in graphs for layer in graph.layers.values())
+    return {key: task for layer in layers for key, task in layer.items()}
 
 
 @contextlib.contextmanager
