@@ -1,6 +1,6 @@
 # A dry run counts nothing for a delayed NetCDF write
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the fixes to region writes.
 
@@ -11,12 +11,17 @@ A job ended in `to_netcdf(compute=False).compute()`. It moved 12,000 bytes and h
 
 ## Cause
 
-`dry_writing._to_netcdf` ends the plan as a read does only if the write is not delayed. Otherwise it gives a delayed call that plans nothing, and the result is dropped uncounted.
+`dry_writing._to_netcdf` ended the plan as a read does only if the write was not delayed. Otherwise it gave a delayed call that planned nothing, and the result was dropped uncounted.
 
-## What was tried
+## Fix
 
-Nothing yet. *A fix is left to try:* that call could `plan_reading`, as the direct write does. A dry run's block would then raise there again, where it now goes on to its end.
+That call now plans a read, as the direct write does, and so does one from `save_mfdataset`. It has the same place in Dask's graph as a real write, so it runs on the thread that computes it, and cannot outlast the look.
+Under a Dask `Client` it used to raise a `TypeError`, and now acts as it does without one.
+
+## Cost
+
+A dry run's block raises `PlanError` where such a write is computed, as it did at 212931b, and `explain` stops there. Making the template stops neither.
 
 ## Tests
 
-`tests/tools/cases_crossings.py`: `a_dry_run_counts_a_delayed_netcdf_write_or_stops_there`.
+`tests/tools/cases_crossings.py`: `a_dry_run_counts_a_delayed_netcdf_write_or_stops_there`. `tests/tools/test_looks.py`: `test_a_delayed_netcdf_write_ends_a_plan_once_it_is_computed`.

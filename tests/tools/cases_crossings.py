@@ -691,10 +691,8 @@ def a_program_that_a_look_starts_while_a_pool_grows_writes_nothing():
     assert not os.path.exists("out.zarr"), "sk.explain has really written"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_dry_run_counts_a_delayed_netcdf_write_or_stops_there():
-    """Cause: the delayed call that a look gives for it plans nothing."""
     xr.Dataset({"sst": (("time", "x"), np.ones((400, 500)))}).to_zarr("in.zarr")
     with sk.Mesh(2, dry_run=True) as mesh, contextlib.suppress(sk.PlanError):
         (xr.open_zarr("in.zarr", **SKERRY) + 1).to_netcdf("out.nc", compute=False).compute()

@@ -101,6 +101,15 @@ def test_a_delayed_write_of_a_dry_run_does_not_pretend_later(mesh, folder):
             write.compute()
 
 
+@pytest.mark.parametrize("writer", ["netcdf later", "many later"])
+def test_a_delayed_netcdf_write_ends_a_plan_once_it_is_computed(mesh, folder, writer):
+    def template():
+        return WRITERS[writer](dataset(sk.asarray(DATA) + 1))
+
+    assert not sk.explain(template, show=False).stopped
+    assert sk.explain(lambda: template().compute(), show=False).stopped
+
+
 def write_on_a_mesh_of_its_own(path):
     with sk.Mesh(1):
         sk.to_zarr(sk.ones(4), path)

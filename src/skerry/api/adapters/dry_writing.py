@@ -13,8 +13,8 @@ from typing import Any
 
 import xarray
 
-from skerry.api.adapters.without_dask import delayed
 from skerry.api.adapters.wrapping import Function, array_in
+from skerry.api.adapters.writing import postponed
 from skerry.api.files import are_read_from, check_write, refuse_to_clear_a_source
 from skerry.driver import look_remote, looks
 from skerry.errors import PlanError
@@ -165,15 +165,16 @@ def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any
     if arrays and real in look.files.made and not are_read_from(arrays, f"{real}/"):
         look.files.note_template(real)
 
-    def check() -> None:
+    def fill() -> None:
         """A delayed write may be asked for after the look, when it must not pretend."""
         if not (looks.here() and look.is_open):
             raise PlanError(_TOO_LATE)
-
-    is_later = not call["compute"]
-    if not is_later:
         plan_reading(arrays)
-    if call.get("multifile"):
-        store = SimpleNamespace(sync=lambda: None, close=lambda: check() if is_later else None)
-        return xarray.backends.common.ArrayWriter(), store
-    return delayed(check) if is_later else None
+
+    if call["compute"]:
+        plan_reading(arrays)
+    later = None if call["compute"] else postponed(fill)
+    if call.get("multifile"):  # xarray wants a writer and a store
+        store = SimpleNamespace(sync=lambda: None, close=lambda: None)
+        return SimpleNamespace(sync=lambda compute: later), store
+    return later

@@ -5,7 +5,6 @@ been done by then, so the failure of that import is taken for the end of the cal
 """
 
 import functools
-import importlib
 import sys
 from collections.abc import Callable
 from contextvars import ContextVar
@@ -31,9 +30,7 @@ class LaterWrite:
 
 
 def delayed(write: Callable[[], None], close: Callable[[], None] | None = None) -> Any:
-    """A call that will `write`. With Dask, it is xarray that has the file closed afterwards."""
-    if HAS_DASK:
-        return importlib.import_module("dask").delayed(write, "store", pure=False)()
+    """A call that will `write`, and then `close` the file, as xarray would have Dask do."""
     later = LaterWrite(write, *[close] if close else [])
     if (made := _made.get()) is not None:
         made.append(later)

@@ -69,8 +69,14 @@ def store(
     template = file_drafts.templates.pop(path or "", None)
     write = _filling(path, template, targets, write_all) if path else write_all
     write = partial(as_errand, path, sources, write)
+    return postponed(write, template, getattr(targets[0], "datastore", None) if targets else None)
+
+
+def postponed(
+    write: Callable[[], None], template: file_drafts.Template | None = None, file: Any = None
+) -> Any:
+    """A delayed call that will `write`, on the thread that computes it. `file` is xarray's."""
     if not HAS_DASK:
-        file = getattr(targets[0], "datastore", None) if targets else None
         return delayed(write, file and file.close)
     if importlib.util.find_spec("dask.task_spec"):  # which came in 2025.1
         from skerry.api.adapters import dask_graph
