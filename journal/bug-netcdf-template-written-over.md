@@ -35,7 +35,22 @@ whether or not the write was ever computed, and the other file then cannot be op
 We tried pointing the library's descriptor at a scratch file upon the refusal. That saved the copied file. But all of a process's handles of one file share that descriptor, so a second group's delayed write
 then returned with its values in the scratch file. That is worse, and it was left out.
 
-One fix is left to try: to close every template as soon as it is made. Then a script that opens its template to look at it could no longer fill it, as HDF5 will not open for writing what it has open for reading.
+Two more fixes were then tried, each with netCDF4 and with h5netcdf, and both were left out.
+
+**To close every template as soon as it is made**, and to close xarray's readers of it before it is filled. That saved the copied file, and a template that xarray had open could still be filled.
+But it gave up HDF5's lock, and five kinds of script that are right today failed:
+
+- Plain xarray, which the lock had kept out, put a template of its own there with another `scale_factor`. The delayed write returned, and its values read wrongly.
+- The write failed if the script had the template open through netCDF4 or h5py, as HDF5 will not open for writing what it has open for reading.
+- An append by plain xarray failed while the script was looking at the template, for the same reason.
+- The write failed if a viewer in another process had opened the template meanwhile.
+- An append of ours, which had been refused, took the template's place, so that it could not be filled.
+
+**To point the descriptor at a scratch file only while our handle closes**, if the template has been written over, and to point it back if another handle still needs it. A second group's write was then right.
+But a variable that the script was adding through a handle of its own was lost, with no error until it was read, as our close sent its metadata to the scratch file. An append in place that fills the template's
+variables is enough to bring that about, as it cannot be told from a copy. And it saved the copy only with h5netcdf, and not if xarray's cache had closed the template first, or a reader held the last handle.
+
+So while HDF5 has the file open for writing, its last close writes in it, and we control neither when that comes nor whose changes go with it. If it does not have it open, the lock and the shared handle are gone. We know of no third way.
 
 ## Cost
 
