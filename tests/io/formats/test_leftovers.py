@@ -464,6 +464,19 @@ def test_a_template_that_has_been_written_over_is_not_filled(
     xr.testing.assert_equal(xr.load_dataset(options["path"]), other)
 
 
+@pytest.mark.parametrize("kind", FORMATS)
+@pytest.mark.parametrize("packing", ["scale_factor", "add_offset", "_FillValue"])
+def test_a_template_that_is_packed_otherwise_is_not_taken_for_ours(mesh, tmp_path, kind, packing):
+    """Neither has any values yet, by which to tell them apart."""
+    options = FORMATS[kind] | {"path": tmp_path / "out.nc", "compute": False}
+    later = dated(sk.asarray(OLD)).to_netcdf(**options)
+    close_xarrays_files()
+    dated(dask.array.from_array(OLD)).to_netcdf(encoding={"sst": {packing: 2.0}}, **options)
+    close_xarrays_files()
+    with pytest.raises(sk.StoreError, match="written over"):
+        later.compute()
+
+
 def test_a_second_group_is_not_filled_once_it_has_been_written_over(mesh, tmp_path):
     options = {"path": tmp_path / "out.nc", "compute": False}
     first = dated(sk.asarray(OLD)).to_netcdf(group="a", **options)

@@ -8,12 +8,13 @@ from typing import BinaryIO, NamedTuple
 
 _ITEM_SIZES = dict(enumerate([1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8], 1))  # by a type's code
 _LONGEST_NAME = 256
+PACKING = ("scale_factor", "add_offset", "_FillValue")
 MAGICS = (b"CDF\1", b"CDF\2", b"CDF\5")
 
 
 class Variable(NamedTuple):
     dimensions: tuple[str, ...]
-    units: bytes | None
+    attributes: dict[str, bytes]  # only its units and its packing
     size: int  # in bytes, of each record if it has records
     starts: range  # the offset of each record, or of the whole
 
@@ -52,24 +53,24 @@ class _Header:
         self._file = file
         self._count, self._offset = {1: (4, 4), 2: (4, 8), 5: (8, 8)}[magic[3]]  # their widths
         self.starts: dict[str, tuple[int, bool]] = {}  # and whether it has records; set by `end`
-        self.forms: dict[str, tuple[tuple[str, ...], bytes | None, int]] = {}  # as in `Variable`
+        self.forms: dict[str, tuple[tuple[str, ...], dict[str, bytes], int]] = {}  # see `Variable`
         self.stride = self.records = 0
 
     def end(self) -> int:
         """Of the last element of any variable."""
         records = self.records = self._number(self._count)
         dimensions = [(name, self._number(self._count)) for name in self._named_items()]
-        self._units_in_attributes()
+        self._attributes()
         ends, recorded = [0], []
         for name in self._named_items():
             rank = self._number(self._count)
             axes = [dimensions[self._number(self._count)] for _ in range(rank)]
-            shape, units = [length for _, length in axes], self._units_in_attributes()
+            shape, attributes = [length for _, length in axes], self._attributes()
             size = _ITEM_SIZES[self._number(4)] * math.prod(filter(None, shape))
             self._number(self._count)  # its size too, but that overflows
             end = self._number(self._offset) + size
             self.starts[name] = end - size, 0 in shape
-            self.forms[name] = tuple(axis for axis, _ in axes), units, size
+            self.forms[name] = tuple(axis for axis, _ in axes), attributes, size
             if 0 in shape:  # which marks the unlimited dimension
                 recorded.append((end, size))
             else:
@@ -86,16 +87,16 @@ class _Header:
             self._file.seek(_padded(length) - len(name), os.SEEK_CUR)
             yield name.decode(errors="replace")
 
-    def _units_in_attributes(self) -> bytes | None:
-        """It skips the others."""
-        units = None
+    def _attributes(self) -> dict[str, bytes]:
+        """It skips all but the units and the packing."""
+        attributes = {}
         for name in self._named_items():
             length = _ITEM_SIZES[self._number(4)] * self._number(self._count)
             end = self._file.tell() + _padded(length)
-            if name == "units":
-                units = self._file.read(min(length, _LONGEST_NAME))
+            if name in ("units", *PACKING):
+                attributes[name] = self._file.read(min(length, _LONGEST_NAME))
             self._file.seek(end)
-        return units
+        return attributes
 
     def _number(self, width: int) -> int:
         if len(data := self._file.read(width)) < width:

@@ -10,6 +10,8 @@ import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, BinaryIO
 
+import numpy as np
+
 from skerry.io.formats import classic, errands
 from skerry.net.signals import held_back
 from skerry.units import MiB
@@ -42,7 +44,7 @@ def _in_netcdf_3(file: BinaryIO, variables: Iterable[str]) -> Iterator[_Describe
     axes = {axis for name in names for axis in stored[name].dimensions if axis in stored}
     for name in sorted({*names, *axes}):
         x = stored[name]
-        form = x.dimensions, x.size, x.units if name in axes else None
+        form = x.dimensions, x.size, _meaning(x.attributes, name in axes)
         yield f"/{name}", form, zip(x.starts, itertools.repeat(x.size))
 
 
@@ -54,8 +56,13 @@ def _in_hdf5(file: BinaryIO, variables: Iterable[str]) -> Iterator[_Described]:
         axes = {axis.name: axis for x in stored.values() for dim in x.dims for axis in dim.values()}
         for name, x in (stored | axes).items():
             if x.dtype.kind != "O":  # Strings are pointers, which change as they are written again.
-                units = repr(x.attrs.get("units")) if name in axes else None
-                yield name, (x.maxshape, x.dtype.str, units), _spans_of(x)
+                yield name, (x.maxshape, x.dtype.str, _meaning(x.attrs, name in axes)), _spans_of(x)
+
+
+def _meaning(attributes: Any, is_axis: bool) -> str:
+    """The values that are yet to be written have already been packed as the template says."""
+    names = ["units"] if is_axis else classic.PACKING
+    return repr([np.ravel(attributes.get(name)).tolist() for name in names])
 
 
 def _spans_of(dataset: Any) -> list[tuple[int, int]]:
