@@ -185,15 +185,16 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Data was lost
 
 - [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md). **Open.**
-- [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Open.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
+- [A job whose account could not be looked up was told that nothing is saved](bug-nameless-account-finds-nothing-saved.md). **Partly fixed.**
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md). **Partly fixed.**
 - [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md). **Partly fixed.**
+- [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
 - [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
@@ -207,6 +208,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
 - [`skerry explain` committed to an Icechunk repository](bug-look-commits-to-icechunk.md)
+- [A load said that nothing is saved while the home folder was away](bug-missing-home-taken-for-a-missing-save.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
 - [A NetCDF write to a temporary file's descriptor went to another file](bug-netcdf-to-a-nameless-file.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
@@ -346,6 +348,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A second order to start was obeyed](bug-second-start.md)
 - [Ctrl-C during `to_netcdf` on a busy machine hangs the script](bug-signal-leaves-netcdf-lock-held.md)
 - [Ctrl-C or a handler's `close()` hangs a later call](bug-signals-left-locks-held.md)
+- [A save noticed no dead worker while DNS was silent](bug-silent-dns-hides-a-dead-worker.md)
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)
 - [`svd` or `pinv` of a matrix with an infinity never ends](bug-svd-of-an-infinity.md)
 - [`skerry store verify` never ended beside a job that saved often](bug-verify-never-ended.md)
@@ -396,7 +399,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
-- [A dry run counts nothing for a delayed NetCDF write](bug-delayed-netcdf-is-not-counted.md). **Open.**
 - [A new HDF5 file whose scale is a half float is taken to have been replaced](bug-half-float-scale-refused.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [A load waits for a silent disk to time out, if the other copy's disk has just been slow](bug-load-waits-out-a-silent-disk.md). **Open.**
@@ -424,6 +426,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C in xarray's first import of Dask broke every later `to_netcdf`](bug-ctrl-c-left-half-of-dask.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
 - [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)
+- [A dry run counts nothing for a delayed NetCDF write](bug-delayed-netcdf-is-not-counted.md)
 - [A diagonal stored all of an operand that did not fit](bug-diagonal-stores-its-operand.md)
 - [A dry run counted one pass over a file where a writer made several](bug-dry-run-missed-a-writers-passes.md)
 - [Each checkpoint left a record in the store for ever](bug-each-checkpoint-left-a-record.md)
@@ -451,6 +454,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [On hundreds of workers, small shards passed the memory bound](bug-memory-for-each-link.md)
 - [More room could miss the schedule that fits](bug-more-room-missed-the-lean-schedule.md)
 - [A reshape, a sort or a roll held over two shards](bug-move-read-as-a-view.md)
+- [Under MPI, `spill="$TMPDIR"` spilled into memory](bug-mpi-spills-into-memory.md)
 - [The sign of a rolling sum's or a transform's NaN depended on fusion](bug-nan-signs-by-tile.md)
 - [`where` gave NaNs of another sign the second time](bug-nan-signs-of-where.md)
 - [A nested function that uses Dask is refused](bug-nested-function-that-uses-dask-is-refused.md)
@@ -461,6 +465,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`map_overlap` of a long chunked series fills the driver](bug-overlap-index-on-the-driver.md)
 - [What a function printed never reached the log](bug-prints-never-reach-the-log.md)
 - [A program that a function started outlives the mesh](bug-programs-outlived-the-mesh.md)
+- [A script that a Slurm prologue sourced was given the pilot's arguments](bug-prologue-is-given-arguments.md)
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
 - [After a group-by that imports flox, work is refused where it should spill](bug-refused-beside-a-library.md)
 - [Repair began minutes late in a large store](bug-repair-begins-late.md)

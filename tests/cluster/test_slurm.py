@@ -371,6 +371,13 @@ def a_hidden_partition():
     assert own("time.sleep(20); print(int(sk.arange(5).sum()))") == "10"
 
 
+def a_prologue_sources_a_script():
+    """Conda's `activate` takes any arguments for the name of an environment."""
+    Path("activate").write_text("[ $# = 0 ]")
+    job = {"prologue": f"source {Path('activate').absolute()} && set -- a b"}
+    assert not Notebook(Slurm())(f"sk.Mesh(1, cluster='slurm', job={job!r}).close()")
+
+
 def one_nodes_prolog_is_slow():
     own = Notebook(Slurm(prolog='[ "$SLURMD_NODENAME" != n2 ] || /bin/sleep 25'))
     own(with_a_hasty_script({"nodes": 2, "nodelist": "n1,n2"}))
@@ -461,6 +468,7 @@ def test_a_job_that_is_longer_than_its_time_limit(has_store):
         a_batch_script_uses_its_own_nodes,
         a_strict_centre,
         a_hidden_partition,
+        a_prologue_sources_a_script,
         one_nodes_prolog_is_slow,
         pytest.param(submitit_runs_the_driver, marks=pytest.mark.long),
         pytest.param(the_workers_are_in_a_container, marks=pytest.mark.long),

@@ -6,6 +6,7 @@ import resource
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -246,3 +247,17 @@ def test_a_launcher_that_ends_in_silence_is_run_again(tmp_path):
 def test_an_unknown_transport_is_refused():
     with pytest.raises(ValueError, match='"tcp" or "mpi"'):
         sk.Mesh(2, transport="rdma")
+
+
+def test_workers_keep_their_own_temporary_folder(tmp_path, monkeypatch):
+    """MPI's is in memory, and `spill="$TMPDIR"` must not go there."""
+
+    def is_as_given(comm):
+        return float(os.environ["TMPDIR"] == tempfile.gettempdir() == folder)
+
+    monkeypatch.setenv("TMPDIR", folder := str(tmp_path))
+    with sk.Mesh(2, transport="mpi", memory_limit="4 MiB", spill="$TMPDIR") as mesh:
+        x = sk.ones((2**10, 2**11)).persist()
+        assert x.sum() == x.size
+        assert folder in Path(f"/proc/{mesh.workers[0].pid}/maps").read_text()
+        assert sk.local_map(is_as_given, placements=(sk.Partial(),)) == 2

@@ -73,6 +73,12 @@ def address_of(host: str) -> str:
     return address
 
 
+def needs_no_look_up(host: str) -> bool:
+    """Whether `address_of` would answer at once."""
+    is_numeric = host.count(".") == 3 and host.replace(".", "").isdigit()
+    return is_numeric or time.monotonic() < _addresses.get(host, (host, 0.0))[1]
+
+
 def listen_locally() -> socket.socket:
     """A listener that only this machine can reach."""
     name = f"\0skerry-{os.urandom(12).hex()}"

@@ -23,7 +23,8 @@ class ClusterStore(Served):
 
     def __init__(self, address: str) -> None:
         self.finder = Finder(address)
-        super().__init__(lambda: _disks(self._status(0.0)))
+        self._key = b""
+        super().__init__(lambda: _disks(self._status(0.0), self._disks_key()))
 
     def disk_of(self, machine: int | str) -> str:
         return str(machine)
@@ -32,7 +33,7 @@ class ClusterStore(Served):
         """A head knows only the machines that have joined it, and all of those may be blank. So a
         store counts as new only once every host in `--head`, and two machines, have been heard."""
         status = attended(partial(self._status, patience), fleet.check)
-        fleet.relist(_disks(status))
+        fleet.relist(_disks(status, attended(self._disks_key, fleet.check)))
         heard = {machine.name for machine in status.machines if machine.silent < _GIVEN_UP}
         fleet.pass_over(fleet.addresses.keys() - heard)
         fleet.unlisted = ["{}:{} (it is in --head)".format(*x) for x in status.missing_heads]
@@ -45,8 +46,18 @@ class ClusterStore(Served):
         except (MeshError, OSError) as error:
             raise StoreError(f"the machines' disks cannot be found: {error}") from None
 
+    def _disks_key(self) -> bytes:
+        """A home folder may be away for a moment. A `FileNotFoundError` must not get out of a load,
+        where it means that nothing is saved."""
+        try:
+            self._key = disk_secret(secret.read(secret.location()))
+        except OSError as error:
+            if not self._key:
+                raise StoreError(f"the cluster's secret cannot be read: {error}") from None
+        return self._key
 
-def _disks(status: Status) -> list[DiskAddress]:
+
+def _disks(status: Status, key: bytes) -> list[DiskAddress]:
     if not (machines := [machine for machine in status.machines if machine.data]):
         raise StoreError(
             "this cluster was not started by `skerry node`, so it has no disks of its own; "
@@ -55,7 +66,6 @@ def _disks(status: Status) -> list[DiskAddress]:
     answering = Counter(machine.name for machine in machines if not machine.silent)
     if twice := [name for name, count in answering.items() if count > 1]:
         raise StoreError(f"two machines are called {twice[0]}; give each its own --name")
-    key = disk_secret(secret.read(secret.location()))
     machines.sort(key=lambda machine: -machine.silent)  # one that moved replaces its old self
     by_name = sorted({machine.name: machine for machine in machines}.items())
     return [

@@ -15,7 +15,7 @@ from urllib.parse import unquote
 
 from skerry.cluster import helpers
 from skerry.errors import MeshError, StoreError
-from skerry.io.store import kinds
+from skerry.io.store import kinds, owners
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
 from skerry.io.store.disks import rights
 from skerry.io.store.disks.fleet import Fleet
@@ -32,7 +32,7 @@ from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import Awaited, NoQuorum, Roster
 from skerry.io.store.repair import Scrubber
 from skerry.io.store.sites import Site
-from skerry.linux import allow_many_files
+from skerry.linux import allow_many_files, login_of_nameless_account
 from skerry.net import rpc
 from skerry.net.threads import attended, in_background
 from skerry.units import MiB
@@ -87,6 +87,8 @@ class Store:
         A `patient` operation is one that a job depends on, so it waits for a machine that pauses.
         What an earlier attempt has waited counts too, if that is given as `after`.
         """
+        if patient:
+            self.check_person()
         with contextlib.closing(Fleet([], check=check)) as fleet:
             if after and (since := after.fleet.still_silent()):
                 fleet.pass_over(since, since)
@@ -101,6 +103,9 @@ class Store:
     def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
         """Tell a fleet where the disks are now."""
         fleet.relist(attended(self.addresses, fleet.check))
+
+    def check_person(self) -> None:
+        """Raise if it is not certain whose names are meant."""
 
     def known_disks(self) -> Mapping[str, DiskAddress]:
         """Those heard of so far, as pins are renewed too. It is replaced, and never changed."""
@@ -258,7 +263,19 @@ class Served(Store):
     def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
         allow_many_files()  # a save links the driver to every disk
         super().__init__(addresses)
+        is_numbered = self.person.name == str(os.getuid()) and not os.environ.get(owners.VARIABLE)
+        self._login = login_of_nameless_account() if is_numbered else None
         self.person = self.person._replace(has_namespace=True)
+
+    def check_person(self) -> None:
+        """An account with no name goes by its number. One that has only mislaid its name would
+        find nothing saved, and save where it will never look again."""
+        if self._login and not self.person.is_guest:
+            raise StoreError(
+                f"you logged in as {self._login}, but this machine could not find that account, so "
+                f"it is not known which saves are yours. Set {owners.VARIABLE}={self._login} and "
+                f"open the mesh again. If they were made with no account, set it to {os.getuid()}"
+            )
 
     def watch(self) -> None:
         """The daemons repair it."""

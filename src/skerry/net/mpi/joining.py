@@ -49,6 +49,7 @@ def join(
         first = job_order(endpoints).index(rank)
         environments = runtime.join(command, range(first, first + len(near)), on_work)
     variables = _deal(sockets, rank, near, environments).split(b"\0")
+    own = {name: os.environ.get(name) for name in ("TMPDIR", "PWD")}
     os.environb.update(variable.split(b"=", 1) for variable in variables if variable)
     # Open MPI files what it knows of a machine under its host name, and would abort in silence.
     if int(os.environ.get("OMPI_COMM_WORLD_LOCAL_SIZE", len(near))) != len(near):
@@ -61,7 +62,11 @@ def join(
         os.environ.setdefault(name, value)  # a site's own settings come first
     code = _deal(sockets, rank, near, [compile_responder()] * len(near) if rank in leaders else [])
     on_work()
-    return _initialised(patience), code
+    mpi = _initialised(patience)
+    for name, found in own.items():  # MPI's temporary folder is in memory, and no place for spill.
+        os.environ.pop(name, None)
+        os.environ.update({} if found is None else {name: found})
+    return mpi, code
 
 
 def _deal(sockets: Transport, rank: int, group: Sequence[int], items: Sequence[Any]) -> Any:

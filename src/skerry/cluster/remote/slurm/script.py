@@ -30,10 +30,12 @@ _SCRIPT = """\
 trap '' USR1 USR2  # Slurm's warnings are for the driver.
 
 start_pilot() {{
+skerry_arguments=("$@")
+set --  # A script that the prologue sources would take them for its own.
 {{ :
 {prologue}
 }} >&2 </dev/null || exit
-exec {pilot} "$@"
+exec {pilot} "${{skerry_arguments[@]}}"
 }}
 
 if [ $# != 0 ]; then

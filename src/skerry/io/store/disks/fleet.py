@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.protocol.terms import Procedure
-from skerry.net.connections import address_of
+from skerry.net.connections import address_of, needs_no_look_up
 from skerry.net.threads import in_background, in_parallel
 
 _T = TypeVar("_T")
@@ -40,7 +40,10 @@ class Fleet:
     def relist(self, addresses: Iterable[DiskAddress]) -> None:
         """These are the disks now. What is known of one that has moved or gone is forgotten."""
         before, self.addresses = self.addresses, {address.name: address for address in addresses}
-        hosts = {x.name: address_of(x.server[0]) for x in self.addresses.values() if x.server}
+        hosts = {x.name: x.server[0] for x in self.addresses.values() if x.server}
+        if unknown := {host for host in hosts.values() if not needs_no_look_up(host)}:
+            in_parallel(address_of, unknown, len(unknown), self.check)  # DNS may be silent.
+        hosts = {disk: address_of(host) for disk, host in hosts.items()}
         # Disks that are all on one computer stand in for machines.
         self.machines = hosts if len(set(hosts.values())) > 1 else {}
         for disk in (x for x in before if before[x] != self.addresses.get(x)):
