@@ -16,12 +16,14 @@ On a worker it raised `AttributeError`, as it had a path and no connection. That
 ## Fix
 
 An attribute or a global is a note if code tests it, and then calls a function that writes it together with something that cannot be sent (`Notes.of_opening` in `ops/shipping/guards.py`).
-A worker that has `None` or `False` there keeps that, and so opens its own. A setter that only empties a cache does not count, so its setting still arrives.
+A worker that has `None` or `False` there opens its own, and [checks that it has come to the script's values](bug-option-taken-for-a-note.md). A setter that only empties a cache does not count, so its setting still arrives.
 
-This is done only if a worker is [sure to make that call](bug-option-taken-for-a-note.md), and the script's value is one that the call is passed or has by default. Otherwise a worker would open the default database
-where the script had chosen another, and an error would become a wrong answer.
+That is done if the script's value seems to be the default. It is also done if the code would fail for want of the connection, and every argument that the opener uses is kept in an attribute that can be checked.
+So a call with several defaults works again, and so does a path that the package works out.
 
-So what is left is a path that the script chose or that the package works out. It is still sent, and the function raises. To open it, a worker would have to repeat a call of which there is no record.
+What is left is a path that the script chose, for which the function is refused or raises. To open it, a worker would have to repeat a call of which there is no record. Passing the attribute as the argument
+would be a guess at the other arguments, and at whether the opener rewrites it. Also left is an opener that has several values, of which one goes only into the connection: nothing shows what the script passed for it.
+The function raises. At 212931b both ran with the default, which was right only if the script had that too. No fix is left to try that does not guess.
 
 ## Cost
 
@@ -30,6 +32,5 @@ Where no trial can be made, as while another thread is computing, that worker go
 
 ## Tests
 
-`tests/api/test_constants.py` ("opens a package's default"). `tests/api/cases_shipping.py`: `packages_object_opens_its_own_connection_on_a_worker`, `database_that_a_worker_has_open_is_not_taken_for_the_scripts`,
-and as a known bug, `packages_object_opens_the_database_that_the_script_chose`.
-Expected to fail too, in `tests/api/cases_shipping.py`: `object_that_has_set_itself_up_with_two_defaults_runs_on_a_worker`. It ran at 212931b, and is the price of [not guessing among several defaults](bug-option-taken-for-a-note.md).
+`tests/api/test_openings.py`. `tests/api/test_constants.py` ("opens a package's default"). `tests/api/cases_shipping.py`: `packages_object_opens_its_own_connection_on_a_worker`, `database_that_a_worker_has_open_is_not_taken_for_the_scripts`,
+`object_that_has_set_itself_up_with_two_defaults_runs_on_a_worker`, and as a known bug, `packages_object_opens_the_database_that_the_script_chose`.

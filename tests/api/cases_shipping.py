@@ -644,19 +644,17 @@ def gain_in_deep_water(filters):
         return float(y.max())
 
 
-@known_bug
 @case("wrong")
 def option_that_is_only_a_keyword_of_a_setter_that_makes_a_lock_holds():
-    """Cause: `_would_write` takes the only positional default for that of `order`."""
+    """The only positional default looks like that of `order`."""
     (filters := filters_whose_setup_takes("retries=3, *, order=1")).filter.setup(order=3)
     with contextlib.suppress(RuntimeError, TypeError):
         assert (order := gain_in_deep_water(filters)) == 3, f"a worker used order {order}"
 
 
-@known_bug
 @case("promise")
 def object_that_has_set_itself_up_with_two_defaults_runs_on_a_worker():
-    """Cause: its order is sent, as the default is in doubt, and its lock cannot be."""
+    """Its code does not show which default is the order, and its lock cannot be sent."""
     (filters := filters_whose_setup_takes("order=1, retries=3")).filter.gain()
     assert gain_in_deep_water(filters) == 1
 
@@ -771,7 +769,7 @@ def package_with_a_database():
 @known_bug
 @case("promise")
 def packages_object_opens_the_database_that_the_script_chose():
-    """Cause: the path is sent, and nothing tells a worker which call would open it."""
+    """Cause: nothing tells a worker which call would open it, so the function is refused."""
     tides = package_with_a_database()
     tides.TABLES.open(os.path.abspath("tides.db"))
     assert answer_of_workers(lambda: tides.TABLES.value()) == 3

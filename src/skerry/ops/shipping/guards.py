@@ -9,6 +9,8 @@ import dis
 import functools
 import inspect
 import itertools
+import math
+import operator
 import os
 import re
 from collections.abc import Collection, Iterable, Iterator
@@ -20,7 +22,7 @@ import numpy as np
 
 from skerry.ops.shipping.fingerprints import SCALARS
 from skerry.ops.shipping.holders import CACHED
-from skerry.ops.shipping.owners import attributes_of, mentions_of
+from skerry.ops.shipping.owners import attributes_of, is_installed, locals_in, mentions_of
 
 _CHANGING = {
     *("add", "append", "extend", "insert", "update", "setdefault"),
@@ -29,6 +31,7 @@ _CHANGING = {
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
 _RANDOM_LETTERS = 8  # in the name of a temporary file
 _LOADS = "LOAD_GLOBAL", "LOAD_ATTR", "LOAD_METHOD"
+_EQUALITY, _BRANCH = ("==", "!="), re.compile("_IF_|FOR_ITER|RETURN")
 
 
 class _Writes(NamedTuple):
@@ -42,11 +45,22 @@ class _Writes(NamedTuple):
     is_keyed: bool  # It assigns an argument to one, and something else to another.
 
 
+class Opening(NamedTuple):
+    """How a package opens something when it is first needed. See `openings`."""
+
+    module: str
+    guards: dict[tuple[str, str], bool]  # by full name: whether it may open though the note is set
+    written: frozenset[str]  # the note, and whatever else the opening assigns to
+    lost: frozenset[str]  # those of them that cannot be sent
+    is_default: bool  # The script seems to have what a guard would open.
+
+
 class Notes:
     """Those of some functions. What other code of their module writes to may be a setting, or be
     emptied when one changes, and so may whatever is written together with that."""
 
-    def __init__(self, functions: Iterable[FunctionType]) -> None:
+    def __init__(self, functions: Collection[FunctionType]) -> None:
+        self._all = functions
         self._writes: dict[tuple[str, str], _Writes] = {}
         self._functions: dict[str, list[FunctionType]] = {}  # by module
         for function in (x for x in functions if not is_constructor(x)):
@@ -65,28 +79,187 @@ class Notes:
             return writes.is_keyed or all(map(_is_inert, items))
         return writes.is_keyed or type(value) in SCALARS
 
-    def of_opening(self, module: str, parts: dict[str, Any], lost: set[str]) -> dict[str, bool]:
+    def of_opening(
+        self, module: str, parts: dict[str, Any], lost: set[str], read: Collection[str]
+    ) -> dict[str, Opening | None]:
         """The `parts` that say that one which cannot be sent has been made, as `path` does in
-        `if self.path is None: self.open(DEFAULT)`. Each is true if a worker that lacks it is sure
-        to make that call, and so to come to the script's values."""
-        functions, notes = self._functions.get(module, []) if lost else [], dict[str, bool]()
+        `if self.path is None: self.open(DEFAULT)`. Each has an `Opening` if a worker is to make
+        that call. That is only a forecast, and the worker checks the outcome. The user's own
+        code may `read` some parts."""
+        packaged = {k for k, x in parts.items() if type(x) is str and is_installed(x)}  # never sent
+        functions = self._functions.get(module, []) if lost or packaged else []
+        notes: dict[str, Opening | None] = {}
         for opener, writes in ((x, _writes_of(x.__code__)) for x in functions):
-            if lost.isdisjoint(writes.names - writes.emptied):
-                continue
+            made = lost & (writes.names - writes.emptied)
             written = (writes.names & parts.keys()) - lost
-            callers = [
-                x for x in functions if x is opener or opener.__name__ in x.__code__.co_names
-            ]
-            for name in written:
+            for name in written if made else written & packaged:
+                callers = _with_callers(opener, functions)
                 if not (guards := [x for x in callers if name in _writes_of(x.__code__).tested]):
                     continue
-                readers = (x for x in functions if name in x.__code__.co_names)
-                unguarded = (x for x in readers if not _begins_with(x, guards, name))
-                is_sure = all(_opens_first(x, name, opener) for x in unguarded)
                 choosers = [x for x in (callers if opener in guards else guards) if x is not opener]
-                is_sure &= all(_would_write(x, opener, parts, written) for x in choosers or guards)
-                notes[name] = is_sure or notes.get(name, False)
+                is_default = all(
+                    _would_write(x, opener, parts, written) for x in choosers or guards
+                )
+                if name in packaged:
+                    is_default = not any(_may_reopen(x, opener, name) for x in guards)
+                if is_default or _keeps_its_arguments(opener, name, written):
+                    opening = _opening(opener, name, guards, functions, made, read, is_default)
+                    opening = opening and self._with_other_guards(opening, opener, name)
+                    notes[name] = _joined(opening, notes.get(name))
+                notes.setdefault(name, None)
         return notes
+
+    def _with_other_guards(self, opening: Opening, opener: FunctionType, name: str) -> Opening:
+        """Those in constructors and in other modules."""
+        callers = _with_callers(opener, self._all)
+        testers = (x for x in callers if name in _writes_of(x.__code__).tested)
+        others = (x for x in testers if _skipped_in(x, opener, name))
+        named = {full_name_of(x): _may_reopen(x, opener, name) for x in others}
+        return opening._replace(guards=named | opening.guards)
+
+
+def _with_callers(opener: FunctionType, functions: Iterable[FunctionType]) -> list[FunctionType]:
+    return [x for x in functions if x is opener or opener.__name__ in x.__code__.co_names]
+
+
+def full_name_of(function: FunctionType) -> tuple[str, str]:
+    return function.__globals__["__name__"], function.__qualname__
+
+
+def _keeps_its_arguments(opener: FunctionType, note: str, names: Collection[str]) -> bool:
+    """Whether each that it opens with is assigned as it is to one of `names`, where it can be
+    checked. If it is its own guard, its variables from before the test count as arguments."""
+    whole = [*dis.get_instructions(opener)]
+    steps = _skipped_in(opener, opener, note) or whole
+    plain, *starred = inspect.getargs(opener.__code__)
+    earlier = (name for x in whole if x.offset < steps[0].offset for name in locals_in(x))
+    unkept, used = {*plain, *starred, *earlier}, set(opener.__code__.co_cellvars)
+    statement: list[dis.Instruction] = []
+    for step in steps:
+        if "LOAD_FAST" in step.opname:
+            used.update(locals_in(step))
+        is_alone = len(statement) <= 1 + (step.opname == "STORE_ATTR")
+        is_plain = is_alone or any(x.opname == "SWAP" for x in statement)  # as in `a, b = a, c`
+        if step.opname.startswith("STORE") and step.argval in names and statement and is_plain:
+            unkept.difference_update(locals_in(statement[0])[:1])
+        if step.opname == "STORE_ATTR" and statement:  # That is `self`.
+            unkept.difference_update(locals_in(statement[-1])[-1:])
+        is_end = step.opname.startswith(("STORE", "POP", "RESUME", "NOP"))
+        statement = [] if is_end else [*statement, step]
+    return unkept.isdisjoint(used)
+
+
+def _opening(
+    opener: FunctionType,
+    name: str,
+    guards: list[FunctionType],
+    functions: list[FunctionType],
+    made: set[str],
+    read: Collection[str],
+    is_default: bool,
+) -> Opening | None:
+    readers = (x for x in functions if name in x.__code__.co_names)
+    unguarded = (x for x in readers if not _begins_with(x, guards, name))
+    if not all(_opens_first(x, name, opener) for x in unguarded):
+        return None
+    if not (is_default or all(_needs(x, opener, name, made, functions) for x in guards)):
+        return None
+    indirect = (_assigned_with(x, opener, name, functions, read) for x in guards)
+    written = _writes_of(opener.__code__).names.union(*indirect)
+    named = {full_name_of(x): _may_reopen(x, opener, name) for x in guards}
+    return Opening(opener.__globals__["__name__"], named, written, frozenset(made), is_default)
+
+
+def _joined(first: Opening | None, second: Opening | None) -> Opening | None:
+    """A note may have several openers."""
+    if not (first and second):
+        return first or second
+    return Opening(first.module, *map(operator.or_, first[1:], second[1:]))
+
+
+def _assigned_with(
+    guard: FunctionType,
+    opener: FunctionType,
+    name: str,
+    functions: list[FunctionType],
+    read: Collection[str],
+) -> set[str]:
+    """What it assigns to as it opens, by any of the `functions`, and other code only reads. The
+    user's own code may `read` some. What other code writes to is a cache or a position."""
+    skipped = _skipped_in(guard, opener, name)
+    named = {x.argval for x in skipped if x.opname in _LOADS}
+    others, within = set(functions) - {guard}, [*skipped]
+    while called := {x for x in others if x.__name__ in named}:
+        others -= called
+        named.update(*(x.__code__.co_names for x in called))
+        within += (step for x in called for step in dis.get_instructions(x))
+    rest = [x for x in dis.get_instructions(guard) if x not in skipped]
+    used = {*read, *(x.argval for x in rest if x.opname in _LOADS)}
+    used.update(*(x.__code__.co_names for x in others))
+    changed = _assigned_in(rest)
+    changed.update(_writes_of(guard.__code__).names - _assigned_in(skipped))
+    changed.update(*(_writes_of(x.__code__).names for x in others))
+    return (_assigned_in(within) & used) - changed
+
+
+def _assigned_in(steps: list[dis.Instruction]) -> set[str]:
+    return {x.argval for x in steps if x.opname in ("STORE_GLOBAL", "STORE_ATTR")}
+
+
+def _is_opening(step: dis.Instruction, opener: FunctionType, name: str) -> bool:
+    return step.argval == opener.__name__ or (step.argval == name and step.opname[:5] == "STORE")
+
+
+def _test_in(guard: FunctionType, opener: FunctionType, name: str) -> list[dis.Instruction]:
+    """From where it first reads `name` until it opens."""
+    steps = dis.get_instructions(guard)
+    before = itertools.takewhile(lambda x: not _is_opening(x, opener, name), steps)
+    return [*itertools.dropwhile(lambda x: x.argval != name, before)]
+
+
+def _skipped_in(guard: FunctionType, opener: FunctionType, name: str) -> list[dis.Instruction]:
+    """What it does only if `name` is not set. That is nothing, if it opens in any case."""
+    steps, test = [*dis.get_instructions(guard)], _test_in(guard, opener, name)
+    for step in test:
+        if step.opname.startswith("RETURN"):
+            return [x for x in steps if x.offset > step.offset]
+        if "_IF_" in step.opname and step.argval > test[-1].offset:
+            skipped = [x for x in steps if step.offset < x.offset < step.argval]
+            if any(_is_opening(x, opener, name) for x in skipped):
+                return skipped
+    return []
+
+
+def _may_reopen(guard: FunctionType, opener: FunctionType, name: str) -> bool:
+    """Whether it may open though `name` is set, as `if self.path != path: self.open(path)` does."""
+    test = _test_in(guard, opener, name)
+    is_compared = any(x.opname == "COMPARE_OP" and x.argval in _EQUALITY for x in test)
+    return is_compared or not _skipped_in(guard, opener, name)
+
+
+def _needs(
+    guard: FunctionType,
+    opener: FunctionType,
+    name: str,
+    made: set[str],
+    functions: list[FunctionType],
+) -> bool:
+    """Whether it would fail if it were only sent the note. It goes straight on to use what is
+    `made`, or all its callers do, and no code asks whether that is there."""
+
+    def uses_after(user: FunctionType, passed: Iterable[dis.Instruction]) -> bool:
+        end = max((x.offset for x in passed), default=math.inf)
+        rest = (x for x in dis.get_instructions(user) if x.offset > end)
+        straight = itertools.takewhile(lambda x: not _BRANCH.search(x.opname), rest)
+        return any(x.opname in _LOADS and x.argval in made for x in straight)
+
+    is_asked = any(made & _writes_of(x.__code__).tested for x in functions)
+    if is_asked or _may_reopen(guard, opener, name):
+        return False
+    callers = [x for x in functions if guard.__name__ in x.__code__.co_names and x is not guard]
+    calls = {x: [y for y in dis.get_instructions(x) if y.argval == guard.__name__] for x in callers}
+    is_needed_by_callers = bool(calls) and all(itertools.starmap(uses_after, calls.items()))
+    return is_needed_by_callers or uses_after(guard, _skipped_in(guard, opener, name))
 
 
 def _begins_with(reader: FunctionType, guards: list[FunctionType], name: str) -> bool:
@@ -111,7 +284,7 @@ def _opens_first(reader: FunctionType, name: str, opener: FunctionType) -> bool:
     ]
     written, others = _writes_of(opener.__code__).names, 0
     for step in steps[uses[0] :] if uses else ():
-        if step.argval == opener.__name__ or (step.argval == name and step.opname[:5] == "STORE"):
+        if _is_opening(step, opener, name):
             return others <= 0
         others += ("_IF_" in step.opname) - (step.opname in _LOADS and step.argval in written)
     return not uses
@@ -120,8 +293,8 @@ def _opens_first(reader: FunctionType, name: str, opener: FunctionType) -> bool:
 def _would_write(
     caller: FunctionType, opener: FunctionType, parts: dict[str, Any], written: Collection[str]
 ) -> bool:
-    """Whether each of the `written` parts is a constant that the opener assigns to it, or else what
-    it is passed, or else a default, or else something that it has at hand."""
+    """Whether each of the `written` parts seems to be a constant that the opener assigns to it, or
+    else what it is passed, or else a default, or else something that it has at hand."""
     values = {k: x for k, x in (caller.__globals__ | parts).items() if k not in written}
     steps = () if caller is opener else dis.get_instructions(caller)
     call = itertools.dropwhile(lambda x: x.argval != opener.__name__, steps)

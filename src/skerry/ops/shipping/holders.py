@@ -68,7 +68,7 @@ def _slots_of(kind: type) -> dict[str, Any]:
     return {name: x for name, x in own if type(x) is MemberDescriptorType}
 
 
-def _get(holder: Any, key: Any) -> Any:
+def get_part(holder: Any, key: Any) -> Any:
     if key is CONTENTS:
         return holder.copy()
     if type(holder) is ModuleType:
@@ -76,7 +76,7 @@ def _get(holder: Any, key: Any) -> Any:
     return parts_of(holder).get(key, MISSING)
 
 
-def _put(holder: Any, key: Any, value: Any) -> None:
+def put_part(holder: Any, key: Any, value: Any) -> None:
     kind: Any = type(holder)
     if key is CONTENTS:
         holder.clear()
@@ -84,7 +84,7 @@ def _put(holder: Any, key: Any, value: Any) -> None:
     elif kind is list:
         holder[key : key + 1] = [] if value is MISSING else [value]
     elif kind is FunctionType and is_dispatcher(holder):
-        _put(closure_of(holder.register)["registry"], key, value)
+        put_part(closure_of(holder.register)["registry"], key, value)
         holder._clear_cache()
     elif kind is FunctionType and key in _DEFAULTS:
         setattr(holder, _DEFAULTS[key], None if value is MISSING else value)
@@ -116,13 +116,13 @@ class Change:
         if type(self._holder) is contextvars.ContextVar:
             undo.callback(self._holder.reset, self._holder.set(self._value))
             return
-        undo.callback(_put, self._holder, self._key, _get(self._holder, self._key))
-        _put(self._holder, self._key, self._value)
+        undo.callback(put_part, self._holder, self._key, get_part(self._holder, self._key))
+        put_part(self._holder, self._key, self._value)
         undo.callback(self._keep)
 
     def _keep(self) -> None:
         """It may be a cache, which the function's next block should not have to fill again."""
-        self._value = _get(self._holder, self._key)
+        self._value = get_part(self._holder, self._key)
 
 
 class Awaited(Change):
@@ -143,7 +143,7 @@ class Awaited(Change):
 
     def make(self, undo: contextlib.ExitStack) -> None:
         def changed() -> bool:
-            if (made := _get(self._holder, self._key)) is None or made is MISSING:
+            if (made := get_part(self._holder, self._key)) is None or made is MISSING:
                 return False
             if made is not self._value:
                 self._value, self._changes = made, list(self._changes_to(made))

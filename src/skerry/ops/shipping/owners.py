@@ -127,6 +127,12 @@ def tested_by_identity(code: CodeType) -> frozenset[str]:
     return frozenset(names.union(*inner))
 
 
+def locals_in(step: dis.Instruction) -> tuple[str, ...]:
+    """From Python 3.13, one step may name two."""
+    names = step.argval if "_FAST" in step.opname else ()
+    return (names,) if type(names) is str else names
+
+
 def _compared_in(steps: list[dis.Instruction]) -> Iterator[str]:
     loaded: list[str] = []
     for step in steps:

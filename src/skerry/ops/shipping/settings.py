@@ -26,7 +26,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping import guards, refusals, singletons
+from skerry.ops.shipping import guards, openings, refusals, singletons
 from skerry.ops.shipping.fingerprints import SCALARS, Digester, is_drawn_from
 from skerry.ops.shipping.holders import (
     CACHED,
@@ -75,9 +75,16 @@ class _Value(NamedTuple):
     is_users: bool = False
     is_exact: bool = True  # If not, a worker only adds to its own collection.
     process: int = 0  # see `guards.process_in`
-    is_note: bool = False  # A worker that has none makes its own. See `guards.Notes.of_opening`.
     homes: tuple["_Name", ...] = ()  # those of the `constants` that are this very collection
     constants: tuple["_Name", ...] = ()  # see `_constant_collections`
+
+
+class _Note(NamedTuple):
+    """A value that says that something is open. A worker that has none opens its own."""
+
+    opening: guards.Opening
+    states: dict[str, Any]  # of the note, and of what is written with it
+    names: tuple[str, ...]  # all that the function's code and the packages' use
 
 
 class _Name(NamedTuple):
@@ -140,7 +147,7 @@ class Survey:
         fixed = {(home, name) for home, x in stores for name in x.fixed}
         self._kept = {(home, name) for home, x in stores for name in x.counted}
         self._kept |= {x for x in fixed if not _has_default(*x)}
-        self._notes = guards.Notes(reach.functions)
+        self._notes, self._names = guards.Notes(reach.functions), tuple(sorted(reach.names))
         self._homes = _constant_collections(reach)
         self._constants = tuple(name for names in self._homes.values() for name in names)
         bases = reach.classes if "__subclasses__" in reach.names else ()
@@ -227,10 +234,12 @@ class Survey:
     ) -> Iterator[tuple[str, Any]]:
         """A worker may have opened something else than the script has, so it is tried too."""
         lost = {name for name, x in parts.items() if not _is_whole(x, states.get(name))}
-        notes = self._notes.of_opening(module, parts, lost)
-        for name in (x for x in notes if type(states.get(x)) is _Value):
-            self.doubtful.add(self._package)
-            yield name, states[name]._replace(is_note=notes[name])
+        notes = self._notes.of_opening(module, parts, lost, self._reach.users_names)
+        for name, opening in notes.items():
+            if type(states.get(name)) is _Value:
+                self.doubtful.add(self._package)
+            if opening and name in (compared := _compared(name, opening, states)):
+                yield name, _Note(opening, compared, self._names)
 
     def _state(self, key: Any, x: Any, depth: int, is_exact: bool, may_be_new: bool) -> Any:
         """None for what a worker keeps its own of."""
@@ -347,6 +356,17 @@ class Survey:
             states |= {key: state} if state else {}
             self.doubtful |= set() if _arrives(value, state) else {self._package}
         return states
+
+
+def _compared(note: str, opening: guards.Opening, states: dict[str, Any]) -> dict[str, Any]:
+    """The states by which a worker checks an opening. If it is no default, they must be all."""
+    if type(states.get(note)) is _Packaged:
+        return {note: states[note]} if opening.is_default else {}
+    written = {x: states[x] for x in opening.written if x in states}
+    values = {k: x for k, x in written.items() if type(x) is _Value and not x.is_users}
+    others = (x for k, x in written.items() if k not in values)
+    is_whole = all(type(x) is _Holder and not (x.parts or x.pickled) for x in others)
+    return values if opening.is_default or is_whole else {}
 
 
 def _constant_collections(reach: Reach) -> dict[int, tuple[_Name, ...]]:
@@ -594,7 +614,12 @@ def changes_for(settings: Settings) -> list[Change]:
             if (empty := _emptied(attributes[name], states.get(name))) is not MISSING:
                 by_name[name] = [Change(holder, name, empty)]
         changes += (change for x in by_name.values() for change in x)
-    return changes
+    return _in_order(changes)
+
+
+def _in_order(changes: Iterable[Change]) -> list[Change]:
+    """A guard may also be a maker, whose own lines `Awaited` must be the first to divert."""
+    return sorted(changes, key=lambda x: type(x) is openings.Unopened)
 
 
 def _emptied(cache: Any, state: Any) -> Any:
@@ -630,6 +655,8 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
                 yield Change(holder, key, found)
     elif type(state) is _Value:
         yield from _of_value(holder, key, ours, state, path)
+    elif type(state) is _Note:
+        yield from _of_note(holder, key, ours, state, path)
     elif type(state) is _Packaged:
         if (other := guards.other_packaged_file(ours, state.path)) is not None:
             yield Change(holder, key, other)
@@ -644,9 +671,20 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
         yield from _of_holder(holder, key, ours, state, path)
 
 
+def _of_note(holder: Any, key: Any, ours: Any, note: _Note, path: str) -> Iterator[Change]:
+    def is_same(x: Any, drivers: Any) -> bool:
+        if type(note.states[key]) is _Packaged:
+            return str(x).rpartition("-packages/")[2] == drivers.rpartition("-packages/")[2]
+        return _is_same(x, drivers)
+
+    if openings.is_due(holder, key, note.opening):
+        scripts = {k: x.value if type(x) is _Value else x.path for k, x in note.states.items()}
+        yield openings.Unopened(holder, key, note.opening, note.names, scripts, is_same)
+    else:
+        yield from _changes(holder, key, ours, note.states[key], path)
+
+
 def _of_value(holder: Any, key: Any, ours: Any, state: _Value, path: str) -> Iterator[Change]:
-    if state.is_note and (ours is None or ours is False or ours is MISSING):
-        return
     is_same = functools.partial(_is_same, drivers=state.value)
     if originals := [x for x in map(_find, state.homes) if is_same(x)]:
         yield from [] if any(x is ours for x in originals) else [Change(holder, key, originals[0])]
@@ -684,7 +722,8 @@ def _of_holder(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> I
 
 
 def _once_made(holder: Any, key: Any, state: _Holder, path: str, ours: Any) -> Iterable[Change]:
-    return _within(holder, key, ours, state, path) if _kind_of(ours) == state.kind else ()
+    is_alike = _kind_of(ours) == state.kind
+    return _in_order(_within(holder, key, ours, state, path)) if is_alike else ()
 
 
 def _is_another(ours: Any, state: _Holder) -> bool:
