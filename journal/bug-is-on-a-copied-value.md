@@ -35,9 +35,13 @@ If the constant has been changed, or is an item of the options, and code tests f
 
 If the user's own code uses `is`, a number that the function holds twice stays one object.
 
-What is left is such a copy, if it is tested under another name or as in `AUTO is self.mode`, or by a package whose code is not followed. So is a constant that lies two levels deep. Refusing every copy would stop a function that merely
-holds a package's large table, and taking the worker's own would lose the script's change if that is not among the settings that are sent. Following each value through a package's code would take an analysis
-of any program's data flow. Looking deeper, or following a name through one assignment, is left to try, and would narrow this without closing it.
+A constant that is named in capitals also counts if it is on the left, as in `AUTO is self.mode`, or is tested through a local variable. One that is tested as `Grid.Edges.Kinds.OPEN` is found up to three levels down.
+Other names do not count there, as they may be options.
+
+What is left is such a copy, if it is tested in a helper that is passed both sides, or by a package whose code is not followed. So is a constant that lies deeper, or deep within dicts, or has no name in capitals.
+We tried refusing the copy of any named constant if the code that is reached has an `is` whose sides we cannot name. That refused a function which only held a package's large table, and is right today.
+Taking the worker's own would lose the script's change if that is not among the settings that are sent, and even if it is, the function is unpickled before they are in place.
+Following each value through a package's code would take an analysis of any program's data flow. More spellings would narrow this without closing it, so no fix is left to try.
 
 ## Cost
 
@@ -47,4 +51,4 @@ A function that holds such a constant, be it only `np.pi`, is pickled twice. On 
 ## Tests
 
 `tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`, `option_that_is_set_to_a_bare_object_is_not_ignored`, `option_that_is_an_item_and_the_packages_own_list_is_not_ignored`,
-and as known bugs, `changed_list_that_a_package_tests_under_another_name_is_its_own` and `changed_list_on_the_left_of_is_is_the_packages_own`.
+`changed_list_that_a_package_tests_under_another_name_is_its_own`, `changed_list_on_the_left_of_is_is_the_packages_own`, and as a known bug, `changed_list_that_a_package_passes_to_a_helper_is_its_own`.

@@ -587,10 +587,9 @@ def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
     assert answer_of_workers(lambda how=modes.AUTO: modes.gain(how)) in (2, None)
 
 
-@known_bug
 @case("wrong")
 def changed_list_that_a_package_tests_under_another_name_is_its_own():
-    """Cause: a worker's list differs, so the function keeps its copy, and no `is` names `ALL`."""
+    """A worker's list differs, so the function keeps its copy, and no `is` names `ALL`."""
     Path("site-packages").mkdir()
     Path("site-packages/modes.py").write_text(
         "ALL = [1]\ndef gain(how):\n every = ALL\n return 1 + (how is every)"
@@ -601,9 +600,23 @@ def changed_list_that_a_package_tests_under_another_name_is_its_own():
     assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
 
 
+@known_bug
+@case("wrong")
+def changed_list_that_a_package_passes_to_a_helper_is_its_own():
+    """Cause: the function keeps its copy, and the `is` names only the helper's arguments."""
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "ALL = [1]\ndef same(a, b): return a is b\ndef gain(how): return 1 + same(how, ALL)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    modes.ALL.append(2)
+    assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
+
+
 @case("wrong")
 def option_that_equals_another_default_of_a_setter_that_makes_a_lock_holds():
-    """Cause: `_would_write` takes any of the setter's defaults for that of `order`."""
+    """Any of the setter's defaults might be taken for that of `order`."""
     Path("site-packages").mkdir()
     Path("site-packages/filters.py").write_text(
         "import threading\nclass Filter:\n def __init__(self): self.order = self.lock = None\n"
@@ -659,10 +672,9 @@ def object_that_has_set_itself_up_with_two_defaults_runs_on_a_worker():
     assert gain_in_deep_water(filters) == 1
 
 
-@known_bug
 @case("wrong")
 def changed_list_on_the_left_of_is_is_the_packages_own():
-    """Cause: the object keeps its copy, and the `is` is taken to test for `mode`, not `AUTO`."""
+    """The object keeps its copy, and the `is` might be taken to test for `mode`, not `AUTO`."""
     Path("site-packages").mkdir()
     Path("site-packages/modes.py").write_text(
         "AUTO = [1]\nclass Model:\n def __init__(self): self.mode = AUTO\n"

@@ -109,6 +109,32 @@ def test_a_copy_is_refused_only_if_code_tests_for_the_original(answer, install, 
     assert answer(lambda: modes.gain(modes.AUTO)) == 2
 
 
+@pytest.mark.parametrize(
+    "body", ["return AUTO is how[0]", "return AUTO is max(how)", "a = AUTO; return how[0] is a"]
+)
+def test_a_copy_is_refused_however_the_test_is_spelled(answer, install, body):
+    modes = install("[1]", f"def is_auto(*how): {body}")
+    assert answer(lambda how=modes.AUTO: modes.is_auto(how)) == 1
+    modes.AUTO.append(2)
+    with pytest.raises(RuntimeError, match=r"holds modes\d+\.AUTO, which code tests for by `is`"):
+        answer(lambda how=modes.AUTO: modes.is_auto(how))
+
+
+NESTED = """
+class Grid:
+    class Edges:
+        class Kinds:
+            OPEN = {}
+def is_open(how): return how is Grid.Edges.Kinds.OPEN
+"""
+
+
+@pytest.mark.parametrize("constant", ["'<open>'", "object()", "[]"])
+def test_a_constant_that_lies_deep_is_the_packages_own(answer, install, constant):
+    modes = install("None", NESTED.format(constant))
+    assert answer(lambda how=modes.Grid.Edges.Kinds.OPEN: modes.is_open(how)) == 1
+
+
 def test_a_collection_keeps_the_members_that_the_function_also_holds(answer, install):
     modes = install("[object(), object()]")
     kinds = modes.AUTO

@@ -25,11 +25,11 @@ from skerry.ops.shipping.reach import Reach, is_followed, stores_of
 from skerry.ops.shipping.refusals import refuse
 from skerry.units import MiB
 
-_LARGEST, _MOST_PARTS = MiB, 2000
+_LARGEST, _MOST_PARTS, _LONGEST_PLACE = MiB, 2000, 5
 _SENT_BY_NAME = type, ModuleType, FunctionType, BuiltinFunctionType, np.ufunc, CACHED, enum.Enum
 _UNCHANGING = str, bytes, int, float, complex, tuple
 
-Place = tuple[Any, ...]  # a module, one of its globals, and perhaps the key of a part of that
+Place = tuple[Any, ...]  # a module, one of its globals, and perhaps the keys of a part of that
 
 
 class Constant(NamedTuple):
@@ -65,7 +65,9 @@ class Index:
     def __init__(self, modules: Iterable[str], reach: Reach, tested: set[str]) -> None:
         """It also looks inside the globals that are in `reach`, of packages whose code is followed.
         `tested` has the names that the user's own code tests by `is`."""
-        self._reach, self._tested = reach, tested
+        self._reach = reach
+        self._tested = tested.union(*(tested_by_identity(x.__code__) for x in reach.functions))
+        self._capitals = set(filter(str.isupper, self._tested))
         stores = (stores_of(x.__code__) for x in reach.functions)
         self._variables = {name for x in stores for names in x for name in names}
         self._places: dict[int, tuple[Any, list[Place]]] = {}
@@ -76,6 +78,18 @@ class Index:
                 self._add(x, (module, name), name in used)
                 for key, part in _parts_of(x).items() if name in used else ():
                     self._add(part, (module, name, key), True)
+                    if key in reach.names:
+                        self._add_within(part, (module, name, key))
+
+    def _add_within(self, holder: Any, place: Place) -> None:
+        """Deeper down, only what is named in capitals and tested by `is` counts."""
+        is_followed_into = len(place) < _LONGEST_PLACE and not issubclass(type(holder), ModuleType)
+        parts = _parts_of(holder) if is_followed_into and self._capitals else {}
+        for key in (x for x in parts if type(x) is str and x in self._reach.names):
+            if key in self._capitals:
+                self._add(parts[key], (*place, key), True)
+            elif is_ordinary(key):
+                self._add_within(parts[key], (*place, key))
 
     def _add(self, x: Any, place: Place, is_named: bool) -> None:
         is_labelled = type(place[-1]) is int or is_ordinary(place[-1])
@@ -91,8 +105,7 @@ class Index:
         return {k: x for k, x in met.items() if x.tested or (x.digest and not x.has_members)}
 
     def _constant(self, x: Any, places: list[Place]) -> Constant:
-        codes = (function.__code__ for function in self._reach.functions)
-        names = self._named[id(x)] & self._tested.union(*map(tested_by_identity, codes))
+        names = self._named[id(x)] & self._tested
         tested = () if _is_users(x) else tuple(place for place in places if place[-1] in names)
         describer = _Describer(x)
         return Constant(x, tuple(places), describer.digest, tested, describer.has_members)
