@@ -35,7 +35,9 @@ read, which breaks the bound on memory, or compute all that was read before at e
 a script that writes its results beside the files that its function globs. Refusing every second read of a function that uses the network would stop one that fetches a table which never changes.
 Larger tables would only move the limit, so no fix is left to try for this.
 
-The needless refusal, where a helper makes the file on another worker, has had no attempt but the rule above. Workers could tell one another which files the function has made. That is left to try, and needs a new message.
+For the needless refusal, where a helper makes the file on another worker, we tried letting a look pass if a function that its code names can make files. The refusal went. But a function that looked for a correction,
+and also had a helper for its log, then gave 10777 and 10778 for one element, where it is refused today. So that was left out. Workers could tell one another which files the function has made,
+but that needs a new message, and would miss those made in C or by another program. We have not tried it, as the refusal is safe and names its remedy.
 
 ## Cost
 

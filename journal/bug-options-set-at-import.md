@@ -49,6 +49,9 @@ Whatever its code writes together with something that cannot be sent stays behin
 
 These rules go by the shape of code, and will miss some. So a function is also tried on made-up data if it reaches a package that is not well known, and any of that package's numbers, strings
 or objects stay behind, or an array that is too large to be sent. A setting in a singleton whose maker does more than the above is refused in that way, if the sample shows it. A copy of the object would skip its constructor.
+We tried changing such a singleton all the same, when its maker first returns. That gave `Options().n` the script's value, but it also gave that to `Options(fresh=True).n`, which is right today.
+A worker has no object yet, so both calls make one, and nothing shows which would have kept the script's. Calling the maker twice would not show it for one that is keyed by its arguments, and refusing
+whenever the two objects differ would stop the fresh one. So that change was left out.
 More shapes could be taught, one at a time, but no rule can tell every setting from a package's own state.
 Memory that a function leaves unfilled has other contents in two of the driver's tries, so it is no longer taken for a result, which refused a sound function.
 
