@@ -848,5 +848,24 @@ def file_that_a_helper_makes_on_another_worker_is_no_change():
             assert y[row].to_numpy()[0] == row + 1
 
 
+@known_bug
+@case("promise")
+def packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker():
+    """Cause: the cache's entries are sent, and the deque that lists them is not."""
+    Path("site-packages").mkdir()
+    Path("site-packages/recent.py").write_text(
+        "import collections\nclass Cache:\n"
+        " def __init__(s): s._entries, s._order = {}, collections.deque()\n"
+        " def get(s, key):\n  if key in s._entries: s._order.remove(key)\n  s._order.append(key)\n"
+        "  return s._entries[key] if key in s._entries else s.put(key, 3)\n"
+        " def put(s, key, x): s._entries[key] = x; return x\n_cache = Cache()\n"
+        "def value(): return _cache.get('a')"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    recent = importlib.import_module("recent")
+    assert recent.value() == 3
+    assert answer_of_workers(lambda: recent.value()) == 3
+
+
 if __name__ == "__main__":
     main()
