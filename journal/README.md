@@ -239,7 +239,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A file that ends with strings keeps its old names if it is replaced as it is opened](bug-last-variable-of-strings.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
-- [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
@@ -274,6 +273,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
+- [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)
@@ -397,6 +397,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md). **Open.**
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A new HDF5 file whose scale is a half float is taken to have been replaced](bug-half-float-scale-refused.md). **Open.**

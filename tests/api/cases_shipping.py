@@ -587,10 +587,9 @@ def phrase_that_a_package_knows_by_its_identity_is_that_on_workers():
     assert answer_of_workers(lambda how=modes.AUTO: modes.gain(how)) in (2, None)
 
 
-@known_bug
 @case("wrong")
 def changed_list_that_a_package_tests_under_another_name_is_its_own():
-    """Cause: a worker's list differs, so the function keeps its copy, and no `is` names `ALL`."""
+    """A worker's list differs, so the function keeps its copy, and no `is` names `ALL`."""
     Path("site-packages").mkdir()
     Path("site-packages/modes.py").write_text(
         "ALL = [1]\ndef gain(how):\n every = ALL\n return 1 + (how is every)"
@@ -601,9 +600,23 @@ def changed_list_that_a_package_tests_under_another_name_is_its_own():
     assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
 
 
+@known_bug
+@case("wrong")
+def changed_list_that_a_package_passes_to_a_helper_is_its_own():
+    """Cause: the function keeps its copy, and the `is` names only the helper's arguments."""
+    Path("site-packages").mkdir()
+    Path("site-packages/modes.py").write_text(
+        "ALL = [1]\ndef same(a, b): return a is b\ndef gain(how): return 1 + same(how, ALL)"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    modes = importlib.import_module("modes")
+    modes.ALL.append(2)
+    assert answer_of_workers(lambda how=modes.ALL: modes.gain(how)) in (2, None)
+
+
 @case("wrong")
 def option_that_equals_another_default_of_a_setter_that_makes_a_lock_holds():
-    """Cause: `_would_write` takes any of the setter's defaults for that of `order`."""
+    """Any of the setter's defaults might be taken for that of `order`."""
     Path("site-packages").mkdir()
     Path("site-packages/filters.py").write_text(
         "import threading\nclass Filter:\n def __init__(self): self.order = self.lock = None\n"
@@ -644,27 +657,24 @@ def gain_in_deep_water(filters):
         return float(y.max())
 
 
-@known_bug
 @case("wrong")
 def option_that_is_only_a_keyword_of_a_setter_that_makes_a_lock_holds():
-    """Cause: `_would_write` takes the only positional default for that of `order`."""
+    """The only positional default looks like that of `order`."""
     (filters := filters_whose_setup_takes("retries=3, *, order=1")).filter.setup(order=3)
     with contextlib.suppress(RuntimeError, TypeError):
         assert (order := gain_in_deep_water(filters)) == 3, f"a worker used order {order}"
 
 
-@known_bug
 @case("promise")
 def object_that_has_set_itself_up_with_two_defaults_runs_on_a_worker():
-    """Cause: its order is sent, as the default is in doubt, and its lock cannot be."""
+    """Its code does not show which default is the order, and its lock cannot be sent."""
     (filters := filters_whose_setup_takes("order=1, retries=3")).filter.gain()
     assert gain_in_deep_water(filters) == 1
 
 
-@known_bug
 @case("wrong")
 def changed_list_on_the_left_of_is_is_the_packages_own():
-    """Cause: the object keeps its copy, and the `is` is taken to test for `mode`, not `AUTO`."""
+    """The object keeps its copy, and the `is` might be taken to test for `mode`, not `AUTO`."""
     Path("site-packages").mkdir()
     Path("site-packages/modes.py").write_text(
         "AUTO = [1]\nclass Model:\n def __init__(self): self.mode = AUTO\n"
@@ -771,7 +781,7 @@ def package_with_a_database():
 @known_bug
 @case("promise")
 def packages_object_opens_the_database_that_the_script_chose():
-    """Cause: the path is sent, and nothing tells a worker which call would open it."""
+    """Cause: nothing tells a worker which call would open it, so the function is refused."""
     tides = package_with_a_database()
     tides.TABLES.open(os.path.abspath("tides.db"))
     assert answer_of_workers(lambda: tides.TABLES.value()) == 3
@@ -836,6 +846,25 @@ def file_that_a_helper_makes_on_another_worker_is_no_change():
         y = sk.apply_gufunc(logged, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
         for row in (500, 1500, 500):
             assert y[row].to_numpy()[0] == row + 1
+
+
+@known_bug
+@case("promise")
+def packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker():
+    """Cause: the cache's entries are sent, and the deque that lists them is not."""
+    Path("site-packages").mkdir()
+    Path("site-packages/recent.py").write_text(
+        "import collections\nclass Cache:\n"
+        " def __init__(s): s._entries, s._order = {}, collections.deque()\n"
+        " def get(s, key):\n  if key in s._entries: s._order.remove(key)\n  s._order.append(key)\n"
+        "  return s._entries[key] if key in s._entries else s.put(key, 3)\n"
+        " def put(s, key, x): s._entries[key] = x; return x\n_cache = Cache()\n"
+        "def value(): return _cache.get('a')"
+    )
+    sys.path.insert(0, os.path.abspath("site-packages"))
+    recent = importlib.import_module("recent")
+    assert recent.value() == 3
+    assert answer_of_workers(lambda: recent.value()) == 3
 
 
 if __name__ == "__main__":
