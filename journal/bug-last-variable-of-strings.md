@@ -1,22 +1,26 @@
-# A file that ends with strings keeps its old names if it is replaced as it is opened
+# A file that ends with strings kept its old names if it was replaced as it was opened
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a tester of the mends to opening files.
 
-## How it shows
+## How it showed
 
-A NetCDF 4 file whose last variable, not counting indexes and scalars, holds strings of varying length is replaced while xarray opens it.
-The dataset has the old ships' names beside the new temperatures. With the variables in the other order it is refused. That breaks P53. 212931b has it too.
+A NetCDF 4 file whose last variable, not counting indexes and scalars, held strings of varying length was replaced while xarray opened it.
+The dataset had the old ships' names beside the new temperatures. With the variables in the other order it was refused. That broke P53. 212931b has it too.
 
 ## Cause
 
-`checked_once_stamped` gives `_check_group` the backend of the last variable. xarray has already read such strings, so that is a NumPy array, and `_change_to` finds no file behind it.
-So neither strings nor attributes are compared. Packing, units, numeric indexes and scalars still are.
+`checked_once_stamped` gave `_check_group` the backend of the last variable. xarray has already read such strings, so that was a NumPy array, with no file behind it.
+So neither strings nor attributes were compared.
 
-## What a fix needs
+## Fix
 
-None has been tried. *A fix is left to try:* `_check_group` would be given the backend of any variable of that group that still has one.
+The file is found by way of any variable that still has a backend.
+
+## Cost
+
+Such a file is now checked as any other is.
 
 ## Tests
 

@@ -157,7 +157,6 @@ def opened_despite(change):
     return xr.open_dataset("ocean.nc", chunks={}, **SKERRY)
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_replaced_file_that_ends_with_strings_is_not_mixed_with_the_old():
     """Cause: its group is checked by way of the last variable's backend, and strings have none."""

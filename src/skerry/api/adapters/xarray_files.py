@@ -449,7 +449,14 @@ def checked_once_stamped(data: Any) -> Iterator[None]:
         last = next((name for name, x in backwards if x.dims and not x._in_memory), None)
         if frame.f_locals["name"] == last:
             _check_opened(frame)
-            _check_group(frame, backend)
+            _check_group(frame, _backend_among(frame.f_locals["backend_ds"].variables.values()))
+
+
+def _backend_among(variables: Iterable[Variable]) -> Any:
+    """That of any one that is still in a file, which strings of varying length are not."""
+    arrays = (innermost(x._data) for x in variables)
+    backends = (innermost(x.unguarded) if isinstance(x, OnDriver) else x for x in arrays)
+    return next((x for x in backends if type(x).__name__ in _FROM_FILES), None)
 
 
 def _check_opened(frame: FrameType) -> None:
