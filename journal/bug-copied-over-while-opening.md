@@ -1,28 +1,51 @@
-# A file that is copied over as it is opened keeps its old units, names and dates
+# A file that was copied over as it was opened kept its old units, names and dates
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a tester of the mends to opening files.
 
-## How it shows
+## How it showed
 
-`cp` writes a new version over a NetCDF 4 file while xarray opens it. The dataset has the new values beside the old attributes, so that 10 degrees Celsius reads as 10 K.
-It also keeps the old strings, and the old dates of a variable that is not an index. The same change by a rename is refused. That breaks P53. 212931b has it too.
+`cp` wrote a new version over a NetCDF 4 file while xarray opened it. The dataset had the new values beside the old attributes, so that 10 degrees Celsius read as 10 K.
+It also kept the old strings, and the old dates of a variable that is not an index. The same change by a rename was refused. That broke P53. 212931b has it too.
 
 ## Cause
 
-[The checks](bug-replaced-while-opening.md) know for certain of a replacement only if another inode has the name. Otherwise the change is only "possible", and they compare less.
+[The checks](bug-replaced-while-opening.md) know for certain of a replacement only if another inode has the name. Otherwise the change is only "possible", and they compared less.
+Attributes and strings were skipped. Dates were compared only if the stamp had changed, but that was taken after the copy, and xarray's handle answered from its cache.
 
-- `_check_group` and `_has_units_of` are skipped.
-- xarray has read the ends of each variable of dates, so its handle seems to answer `OnDriver` from a cache. The stamp is taken after the copy,
-  so `OnDriver.check_is_current` sees no change, and compares nothing.
+## Fix
 
-## What a fix needs
+A possible change now gets the same comparisons as a certain one, in `xarray_files.Opened`. That means every file that has been written since the script began,
+because we first hear of a file after xarray has described it. Such comparisons have [refused sound files](reading-opening-checks.md) when two libraries read one file differently.
+So `rereading` reads the file again with the library that xarray used, in the sandbox, where no cache can answer.
+What cannot be read there, as when a writer holds HDF5's lock, counts against a file only if it has certainly been replaced.
 
-None has been tried. *A fix is left to try:* make those comparisons for a possible change too. That would apply them to every file that has been written since the script began,
-where such comparisons have [refused sound files](reading-opening-checks.md) before. A stamp that was taken before xarray opened the file would avoid that.
+Two relatives are fixed with it. A dataset of nothing but scalars was never compared. Nor was a NetCDF tree's group that had no lazy array, such as a root with only attributes.
+
+## Limits
+
+A new version that has grown or gained a variable is taken for an append, so of its attributes only the packing and the units must be the same.
+After a copy, dates and names of fixed length are compared only up to 4 million to a variable.
+
+## Cost
+
+Only a file that has been written since the script began pays. For h5netcdf and SciPy, the sandbox now imports xarray, which took 0.6 s once.
+SciPy reads all of a gzipped file again. Medians of five openings on a busy machine:
+
+| File | Before | After |
+|---|---|---|
+| 20 arrays and 10 scalars, by netCDF4 | 0.15 s | 0.12 s |
+| The same by h5netcdf | 0.20 s | 0.26 s |
+| 300 scalars | 0.49 s | 0.70 s |
+| A tree of 60 groups | 4.6 s | 2.9 s |
+
+171 openings of new and sound files, by three engines and eight sets of options, were all accepted. They included Iris's samples, and files with odd attributes, strings and scalars.
+
+A NetCDF file whose attributes are edited in place just as it is being opened, by anything but an append, is now refused, and must be opened again.
 
 ## Tests
 
 `a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_units` and
 `a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_dates` in `tests/io/formats/cases_opening.py`.
+In `test_opening.py`, `test_nor_if_that_is_before_any_of_it_is_stamped` and the three tests after it.

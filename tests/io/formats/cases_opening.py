@@ -169,7 +169,6 @@ def a_replaced_file_that_ends_with_strings_is_not_mixed_with_the_old():
         assert (seen := (str(ds.ship.values[0]), int(ds.sst.mean()))) in versions, f"it gave {seen}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_units():
     """Cause: attributes and strings are compared only if another inode has taken the name."""
@@ -181,7 +180,6 @@ def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_units():
         assert (seen := (sst.units, int(sst.mean()))) in versions, f"it gave {seen}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_dates():
     """Cause: xarray's handle answers from its cache, and only then is the new file stamped."""

@@ -3,12 +3,14 @@
 Each change is made just before a variable is stamped, which is after it has been described.
 """
 
+import contextlib
 import os
 import shutil
 import subprocess
 import sys
 import time
 import zipfile
+from functools import partial
 from types import SimpleNamespace
 
 import h5py
@@ -113,6 +115,99 @@ def test_nor_if_the_file_is_written_over(mesh, tmp_path, meanwhile, change):
     meanwhile(lambda: path.write_bytes(newer.read_bytes()))
     with pytest.raises(sk.StoreError, match=REPLACED):
         xr.open_dataset(path, **SKERRY)
+
+
+@pytest.fixture
+def once_described(monkeypatch):
+    """`once_described(change)` has that called once, before xarray chunks any variable."""
+    guess, changes = xr.backends.api.guess_chunkmanager, []
+
+    def change_and_guess(manager):
+        if changes:
+            changes.pop()()
+        return guess(manager)
+
+    monkeypatch.setattr(xr.backends.api, "guess_chunkmanager", change_and_guess)
+    yield changes.append
+    assert not changes
+
+
+def cruise(ship="Ada", first=0, units="K", run="00Z", depth=5.0, days=4, start=0):
+    """Its dates and strings are not indexes, and the strings come last."""
+    when = "t", first + np.arange(days, dtype="i4"), {"units": "days since 2000-01-01"}
+    variables = {"depth": depth, "when": when, "sst": ("t", np.ones(days), {"units": units})}
+    variables["ship"] = "x", np.full(2, ship, object)
+    return xr.Dataset(variables, {"t": start + np.arange(days, dtype="i4")}, {"run": run})
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"ship": "Eve"},
+        {"first": 9},
+        {"start": 9},
+        {"run": "12Z"},
+        {"units": "C", "days": 8},
+        {"depth": 6.0},
+    ],
+    ids=str,
+)
+def test_nor_if_that_is_before_any_of_it_is_stamped(mesh, tmp_path, once_described, engine, change):
+    """What xarray had not yet read may be the new file's."""
+    publish(cruise(), path := tmp_path / "ocean", engine)
+    publish(cruise(**change), newer := tmp_path / "newer", engine)
+    once_described(lambda: shutil.copyfile(newer, path))
+    errors = sk.StoreError, UnicodeDecodeError  # xarray itself may meet other bytes in SciPy's map
+    with contextlib.suppress(*errors), xr.open_dataset(path, engine=engine, **SKERRY) as ds:
+        xr.testing.assert_identical(ds.compute(), xr.decode_cf(cruise(**change)))
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_nor_if_its_dates_are_too_many_to_keep(mesh, tmp_path, once_described, engine):
+    for name, first in {"ocean": 0, "newer": 9}.items():
+        ds = cruise(first=first, days=70_000)
+        ds.to_netcdf(tmp_path / name, engine=engine, encoding={"when": {"chunksizes": (70_000,)}})
+    once_described(lambda: shutil.copyfile(tmp_path / "newer", tmp_path / "ocean"))
+    options = {"engine": engine, **SKERRY}
+    with contextlib.suppress(sk.StoreError), xr.open_dataset(tmp_path / "ocean", **options) as ds:
+        assert ds.when[0] == np.datetime64("2000-01-10")
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_nor_if_it_has_nothing_but_scalars(mesh, tmp_path, once_described, engine):
+    def write_over():
+        publish(xr.Dataset({"sst": ((), 10.0, {"units": "C"})}), tmp_path / "newer", engine)
+        copy = partial(shutil.copytree, dirs_exist_ok=True) if engine == "zarr" else shutil.copyfile
+        copy(tmp_path / "newer", path)
+
+    publish(xr.Dataset({"sst": ((), 283.0, {"units": "K"})}), path := tmp_path / "ocean", engine)
+    once_described(write_over)
+    with pytest.raises(sk.StoreError, match=REPLACED):
+        xr.open_dataset(path, engine=engine, **SKERRY)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+@pytest.mark.parametrize("group", [None, "top"])
+@pytest.mark.parametrize("change", ["ship", "run", "append"])
+def test_nor_beside_a_group_that_has_no_lazy_array(
+    mesh, tmp_path, once_described, engine, group, change
+):
+    def publish_tree(ds):
+        groups = {"top": xr.Dataset(attrs=ds.attrs), "top/a": ds[["sst"]], "top/b": ds[["ship"]]}
+        publish(xr.DataTree.from_dict(groups), path, engine)
+
+    path, options = tmp_path / "ocean", {"engine": engine, "group": group, **SKERRY}
+    publish_tree(cruise())
+    if change == "append":
+        groups = {"top/a": cruise(days=8)[["sst"]], "top/b": cruise()[["ship"]]}
+        longer = xr.DataTree.from_dict({"top": xr.Dataset(attrs={"run": "12Z"}), **groups})
+        once_described(lambda: publish(longer, path, engine))
+        xr.open_datatree(path, **options).close()
+    else:
+        once_described(lambda: publish_tree(cruise(**{change: "new"})))
+        with pytest.raises(sk.StoreError, match=REPLACED):
+            xr.open_datatree(path, **options)
 
 
 @pytest.mark.parametrize(("engine", "change"), [("netcdf4", "coordinates"), ("scipy", "packing")])

@@ -15,11 +15,11 @@ import sys
 import time
 import traceback
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from types import FrameType
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import cloudpickle
 import numpy as np
@@ -30,7 +30,7 @@ from xarray.core import indexing
 from skerry.api.adapters.wrapping import array_in
 from skerry.driver import looks
 from skerry.errors import StoreError
-from skerry.io.formats import netcdf, packing, plain, sandbox, zarrs
+from skerry.io.formats import netcdf, packing, plain, rereading, sandbox, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import (
     ANYWHERE,
@@ -57,6 +57,7 @@ _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyO
 _USE_HDF5 = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper")
 _HOLD_DESCRIPTORS = (*_USE_HDF5, "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
+_MOST_COMPARED = 2**22  # of those, in a file that may have been written over
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
 _FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"}
 _FROM_FILES = ("ZarrArrayWrapper", *_HOLD_DESCRIPTORS)
@@ -281,14 +282,28 @@ class OnDriver(BackendArray):
         is_small = math.prod(self.shape) <= _READ_AT_ONCE
         return is_small and self._elements is None and self._has_changed()
 
-    def check_is_current(self, is_replaced: bool) -> None:
-        """Raise if the file has changed since this was stamped, and now has other elements.
-        `is_replaced` says that xarray's handle is of an earlier file, whatever the stamp."""
-        if not is_replaced and (self._elements is None or not self._has_changed()):
-            return  # If nothing is held, each read is checked against the stamps.
+    @property
+    def is_comparable(self) -> bool:
+        """Whether it is worth reading again, if its file may have been written over."""
+        return self._elements is not None or _READ_AT_ONCE < self.size <= _MOST_COMPARED
+
+    def check_is_current(self, stored: np.ndarray | None, is_replaced: bool) -> None:
+        """Raise if the file now has other elements. `stored` are its own, if it was read afresh.
+        xarray's handle may answer from an earlier version, even if the stamp has not changed."""
         data = self.unguarded
-        held = np.asarray(_unscrambled(data)) if self._elements is None else self._elements
-        if (now := _elements_now(data, is_replaced)) is None or not _are_alike(held, now):
+        if stored is None:
+            # If nothing is held, each read is checked against the stamps.
+            is_alike = not is_replaced and (
+                self._elements is None
+                or not self._has_changed()
+                or _are_alike(self._elements, _decoded(data, None))
+            )
+        elif self._elements is None:  # Many dates would take long to decode.
+            bare = indexing.LazilyIndexedArray(_unscrambled(innermost(data)))
+            is_alike = _are_alike(np.asarray(bare), stored)
+        else:
+            is_alike = _are_alike(self._elements, _decoded(data, stored))
+        if not is_alike:
             raise StoreError(REPLACED.format(self._file.name))
 
 
@@ -443,13 +458,21 @@ def checked_once_stamped(data: Any) -> Iterator[None]:
     yield
     if _remote_behind(backend) or (path and stamp != stamp_of_path(path)):
         _check_is_current(data)
+    if frame:
+        check_if_last(frame)
+
+
+def check_if_last(frame: FrameType) -> None:
+    """xarray has no hook at the end of opening, so its last lazy variable stands for one."""
     # In a look, xarray may have been given a private copy in place of the file at that path.
-    if frame and not looks.binding():
-        backwards = reversed(list(frame.f_locals["backend_ds"].variables.items()))
-        last = next((name for name, x in backwards if x.dims and not x._in_memory), None)
-        if frame.f_locals["name"] == last:
-            _check_opened(frame)
-            _check_group(frame, _backend_among(frame.f_locals["backend_ds"].variables.values()))
+    if frame.f_locals["name"] == _last_in(frame.f_locals["backend_ds"]) and not looks.binding():
+        Opened(frame).check()
+
+
+def _last_in(dataset: Any) -> Any:
+    """The name of the last variable that we hear of: a scalar's only if there are no arrays."""
+    lazy = [(name, x) for name, x in reversed(list(dataset.variables.items())) if not x._in_memory]
+    return next((name for name, x in lazy if x.dims), lazy[0][0] if lazy else None)
 
 
 def _backend_among(variables: Iterable[Variable]) -> Any:
@@ -459,83 +482,166 @@ def _backend_among(variables: Iterable[Variable]) -> Any:
     return next((x for x in backends if type(x).__name__ in _FROM_FILES), None)
 
 
-def _check_opened(frame: FrameType) -> None:
-    """Raise unless the file still has the packing, coordinates and scalars that xarray has read."""
-    unindexed, chunked = _before_indexing(frame), frame.f_locals["variables"]
-    changes: dict[int, _Change] = {}  # by the identities of xarray's stores
-    for name, variable in frame.f_locals["backend_ds"].variables.items():
-        is_index = isinstance(variable, IndexVariable)
-        # A tree shows a parent's index in place of a group's own, which may be stored otherwise.
-        own = unindexed.get(name, variable) if is_index else variable
-        data = _lazy_array_of(own)
-        if isinstance(kept := innermost(chunked.get(name, variable)._data), OnDriver):
-            data = kept.unguarded
-        if type(backend := innermost(data)).__name__ not in _FROM_FILES:
-            continue
-        if (store := id(getattr(backend, "datastore", None))) not in changes:
-            changes[store] = _change_to(backend)
-        if changes[store] == "none":
-            continue
-        is_replaced = changes[store] == "replaced"
-        if path := path_behind(backend):
-            is_alike = not _is_packed_otherwise(data, path, own)
-            if not is_alike or (is_replaced and not _has_units_of(own, backend, path)):
-                raise StoreError(REPLACED.format(path))
-        elif is_index and type(backend).__name__ == "ZarrArrayWrapper":
-            zarrs.check_is_current(backend.get_array())  # `Watched` has seen to the others.
-        if isinstance(kept, OnDriver):
-            kept.check_is_current(is_replaced)
-        elif is_index:
-            now = _elements_now(data, is_replaced)
-            if now is None or not _has_labels(variable, IndexVariable(name, now)):
-                raise StoreError(REPLACED.format(path or frame.f_locals["filename_or_obj"]))
+class Opened:
+    """What xarray has read of a dataset, or of one group of a tree, as it was opening that."""
+
+    def __init__(self, frame: FrameType) -> None:
+        given = frame.f_locals
+        self._name, self._engine = str(given["filename_or_obj"]), given["engine"]
+        self._dataset, self._chunked = given["backend_ds"], given["variables"]
+        self._dropped = given["extra_tokens"].get("drop_variables")
+        self._node = given["extra_tokens"].get("node", ".")
+        self._groups, self._is_last = _before_indexing(frame)
+        lineage = (self._groups[str(x)] for x in _lineage(self._node)[::-1] if self._groups)
+        self._unindexed = {name: x for group in lineage for name, x in group.variables.items()}
+
+    def check(self) -> None:
+        """Raise unless the file still holds all that."""
+        by_file: dict[int, list[_Lazy]] = {}  # by the identities of xarray's managers of files
+        for lazy in self._lazy_variables():
+            manager = getattr(getattr(innermost(lazy.data), "datastore", None), "_manager", None)
+            by_file.setdefault(id(manager), []).append(lazy)
+        for variables in by_file.values():
+            self._check_variables(variables)
+        if self._engine == "zarr":
+            self._check_zarr_group()
+        elif self._engine in ("netcdf4", "h5netcdf", "scipy") and self._is_last:
+            self._check_netcdf_groups()
+
+    def _lazy_variables(self) -> Iterator["_Lazy"]:
+        for name, variable in self._dataset.variables.items():
+            index = variable if isinstance(variable, IndexVariable) else None
+            # A tree shows a parent's index in place of a group's own, which may differ as stored.
+            own = variable if index is None else self._unindexed.get(name, variable)
+            kept = innermost(self._chunked.get(name, variable)._data)
+            kept = kept if isinstance(kept, OnDriver) else None
+            data = _lazy_array_of(own) if kept is None else kept.unguarded
+            if type(innermost(data)).__name__ in _FROM_FILES:
+                yield _Lazy(own, data, index, kept)
+
+    def _check_variables(self, variables: list["_Lazy"]) -> None:
+        """The packing, coordinates, scalars and dates of those that are in one file."""
+        if (change := _change_to(first := innermost(variables[0].data))) == "none":
+            return
+        is_replaced, elements = change == "replaced", {}
+        if path := path_behind(first):
+            held = (innermost(x.data) for x in variables if x.is_compared(is_replaced))
+            reader = rereading.reader_like(first, path)
+            elements = rereading.elements_now(reader, {_place_of(x): x.shape for x in held})
+        for own, data, index, kept in variables:
+            backend, error = innermost(data), StoreError(REPLACED.format(path or self._name))
+            stored = elements.get(_place_of(backend)) if path else None
+            if path:
+                is_alike = not _is_packed_otherwise(data, path, own)
+                if not is_alike or (is_replaced and not _has_units_of(own, backend, path)):
+                    raise error
+            elif index is not None and type(backend).__name__ == "ZarrArrayWrapper":
+                zarrs.check_is_current(backend.get_array())  # `Watched` has seen to the others.
+            if kept is not None:
+                kept.check_is_current(stored, is_replaced)
+            elif index is not None:
+                if is_replaced and stored is None:
+                    raise error
+                if not _has_labels(index, IndexVariable(index.dims, _decoded(data, stored))):
+                    raise error
+
+    def _check_zarr_group(self) -> None:
+        """What has no lazy array: attributes, and strings that xarray has already read."""
+        backend = _backend_among(self._dataset.variables.values())
+        if type(backend).__name__ != "ZarrArrayWrapper":
+            return
+        array, error = backend.get_array(), StoreError(REPLACED.format(self._name))
+        for name, held in _strings_among(self._unindexed):
+            # A coordinate may be inherited from a group further up.
+            places = (str(group / name) for group in Path(array.path).parents)
+            tries = (zarrs.elements_now(array, place, held.shape) for place in places)
+            now = next((x for x in tries if x is not None), None)
+            if now is not None and not _are_alike(held, now):
+                raise error
+        variables = self._dataset.variables.items()
+        own = {name: self._unindexed.get(name, x).attrs for name, x in variables}
+        attributes = own | {"": self._dataset.attrs}
+        # xarray's own append writes a group's attributes a moment before it makes anything grow.
+        for pause in 0, 0.1, 0.3, 1:
+            time.sleep(pause)
+            agrees = True  # if there is nothing to go by
+            for outline in zarrs.outlines_now(array, array.path.rpartition("/")[0]):
+                has_grown = _has_grown(self._dataset, self._dropped, outline)
+                if agrees := has_grown or _has_attributes(attributes, outline):
+                    break
+            if agrees:
+                return
+        raise error
+
+    def _check_netcdf_groups(self) -> None:
+        """The same, for all of a tree's groups at once, since some may have no lazy array."""
+        backends = {node: _backend_among(x.variables.values()) for node, x in self._groups.items()}
+        node, backend = next((x for x in backends.items() if x[1] is not None), ("", None))
+        if not (path := path_behind(backend)) or _change_to(backend) == "none":
+            return
+        top = Path(_place_of(backend)).parents[len(Path(node).parts)]
+        groups = {"/".join((top / node).parts): x for node, x in self._groups.items()}
+        strings = {
+            str(Path(group, name)): held
+            for group, dataset in groups.items()
+            for name, held in _strings_among(dataset.variables)
+        }
+        reader = rereading.reader_like(backend, path)
+        shapes = {place: held.shape for place, held in strings.items()}
+        error = StoreError(REPLACED.format(self._name))
+        for place, now in rereading.elements_now(reader, shapes).items():
+            held = strings[place]  # It may instead be what a script's own coder has made.
+            if now.dtype.kind in "OU" and not _are_alike(held, now.astype(held.dtype.type)):
+                raise error
+        outlines = rereading.outlines_now(reader, groups)
+        grown = (
+            x for x, outline in outlines.items() if _has_grown(groups[x], self._dropped, outline)
+        )
+        # An append to a group may well lengthen the history of those above it.
+        appended = {"/".join(x.parts) for group in grown for x in _lineage(group)}
+        for group, outline in outlines.items():
+            if not _has_attributes(_attributes_of(groups[group], group in appended), outline):
+                raise error
+
+
+class _Lazy(NamedTuple):
+    """A variable that is still in its file, with whatever the driver has read of it."""
+
+    variable: Variable
+    data: Any
+    labels: Variable | None
+    kept: OnDriver | None
+
+    def is_compared(self, is_replaced: bool) -> bool:
+        if self.kept is None:
+            return self.labels is not None
+        return is_replaced or self.kept.is_comparable
+
+
+def _lineage(group: str) -> list[Path]:
+    return [Path(group), *Path(group).parents]
 
 
 def _has_labels(index: Variable, now: Variable) -> bool:
     return _are_alike(index.values, now.values) or index.equals(now)
 
 
-def _check_group(frame: FrameType, backend: Any) -> None:
-    """The same for what has no lazy array: attributes, and strings of varying length, which xarray
-    reads as it opens a file. `backend` is that of any variable in their group."""
-    engine, kind = frame.f_locals["engine"], type(backend).__name__
-    outlines: Callable[[str], Iterable[Outline]]
-    if engine == "zarr" and kind == "ZarrArrayWrapper":
-        array = backend.get_array()
-        place, read = array.path, partial(zarrs.elements_now, array)
-        outlines = partial(zarrs.outlines_now, array)
-    elif engine in ("netcdf4", "h5netcdf", "scipy") and _change_to(backend) == "replaced":
-        path = path_behind(backend) or ""
-        place, read = _place_of(backend), partial(netcdf.elements_now, path)
-        outlines = partial(netcdf.outlines_now, path)
-    else:
-        return
-    error = StoreError(REPLACED.format(frame.f_locals["filename_or_obj"]))
-    for name, variable in (unindexed := _before_indexing(frame)).items():
+def _strings_among(variables: Mapping[Any, Variable]) -> Iterator[tuple[str, np.ndarray]]:
+    """Those of varying length, which xarray reads as it opens a file."""
+    for name, variable in variables.items():
         *layers, held = _layers(variable._data)
         # Once xarray has cached a variable, it has dropped the layers, and holds what they decoded.
         is_as_stored = any(isinstance(x, indexing.CopyOnWriteArray) for x in layers)
         if is_as_stored and isinstance(held, np.ndarray) and held.dtype.kind in "OTU":
-            # A coordinate may be inherited from a group further up.
-            tries = (read(str(group / name), held.shape) for group in Path(place).parents)
-            now = next((x for x in tries if x is not None), None)
-            if now is not None and not _are_alike(held, now):
-                raise error
-    opened = frame.f_locals["backend_ds"]
-    own = {name: unindexed.get(name, x).attrs for name, x in opened.variables.items()}
-    attributes = own | {"": opened.attrs}
-    dropped = frame.f_locals["extra_tokens"].get("drop_variables")
-    # xarray's own append writes a Zarr group's attributes a moment before it makes anything grow.
-    for pause in (0, 0.1, 0.3, 1) if engine == "zarr" else (0,):
-        time.sleep(pause)
-        agrees = True  # if there is nothing to go by
-        for outline in outlines(place.rpartition("/")[0]):
-            agrees = _has_grown(opened, dropped, outline) or _has_attributes(attributes, outline)
-            if agrees:
-                break
-        if agrees:
-            return
-    raise error
+            yield name, held
+
+
+def _attributes_of(group: Dataset, has_grown: bool) -> dict[Any, Mapping[Any, Any]]:
+    """Those that must not have changed. Even an append keeps the units."""
+    if has_grown:
+        variables = group.variables.items()
+        return {name: {"units": x.attrs["units"]} for name, x in variables if "units" in x.attrs}
+    return {name: x.attrs for name, x in group.variables.items()} | {"": group.attrs}
 
 
 def _has_grown(opened: Dataset, dropped: Any, now: Outline) -> bool:
@@ -562,16 +668,19 @@ def _text_of(attribute: Any) -> str:
     return json.dumps(attribute, sort_keys=True, default=_listed)
 
 
-def _before_indexing(frame: FrameType) -> Mapping[Any, Variable]:
-    """The callers of `_chunk_ds` still have the lazy variables from which they made its indexes."""
+def _before_indexing(frame: FrameType) -> tuple[dict[str, Dataset], bool]:
+    """The callers of `_chunk_ds` still have the lazy variables from which they made its indexes.
+    This gives each group by its path in the tree, and whether none is left to be chunked."""
     for caller, _ in traceback.walk_stack(frame):
         if caller.f_code.co_name == "_dataset_from_backend_dataset":
-            return dict(caller.f_locals["backend_ds"].variables)
+            return {".": caller.f_locals["backend_ds"]}, True
         if caller.f_code.co_name == "_datatree_from_backend_datatree":
-            node = caller.f_locals["backend_tree"][frame.f_locals["extra_tokens"]["node"]]
-            lineage = *reversed(node.parents), node
-            return {name: x for group in lineage for name, x in group.variables.items()}
-    return {}
+            nodes = caller.f_locals["backend_tree"].subtree_with_keys
+            groups = {path: node.to_dataset(inherit=False) for path, node in nodes}
+            indexed = caller.f_locals["tree"].subtree_with_keys
+            lazy = [path for path, node in indexed if _last_in(node) is not None]
+            return groups, frame.f_locals["extra_tokens"]["node"] == lazy[-1]
+    return {}, False
 
 
 def _change_to(backend: Any) -> _Change:
@@ -591,17 +700,10 @@ def _has_units_of(variable: Variable, backend: Any, path: str) -> bool:
     return bool(now) and _listed(now[-1].get("units", units)) == _listed(units)
 
 
-def _elements_now(data: Any, is_replaced: bool) -> np.ndarray | None:
-    """What the layers of `data` make of what is stored now, or None if that cannot be read."""
-    backend = innermost(data)
-    # A handle may answer from its cache. But two libraries can read one file differently, so
-    # another engine's handle is asked unless it is known to be of an earlier file.
-    if is_replaced or type(backend).__name__ == "NetCDF4ArrayWrapper":
-        stored = netcdf.elements_now(path_behind(backend) or "", _place_of(backend), backend.shape)
-        if stored is not None:
-            data = _layers_over(indexing.NumpyIndexingAdapter(stored), data)
-        elif is_replaced:
-            return None
+def _decoded(data: Any, stored: np.ndarray | None) -> np.ndarray:
+    """What the layers of `data` make of these elements, or else of those that its handle gives."""
+    if stored is not None:
+        data = _layers_over(indexing.NumpyIndexingAdapter(stored), data)
     return np.asarray(_unscrambled(data))
 
 

@@ -48,8 +48,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         dtype: Any = None,
         previous_chunks: Any = None,
     ) -> Any:
-        if xarray_files.opening():  # It comes here even if a dataset has nothing but scalars.
+        if frame := xarray_files.opening():  # It comes here even for scalars, as to nothing else.
             xarray_files.guard_scalars()
+            if not shape:
+                xarray_files.check_if_last(frame)
         labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
         return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
 

@@ -17,7 +17,6 @@ from skerry.io.formats.base import (
     File,
     Key,
     NoSuchVariable,
-    Outline,
     advise_reading,
     contiguous_grain,
     location_of_file,
@@ -67,7 +66,7 @@ class NetcdfFile(File):
         if self._dataset is None:
             # Every chunk is asked for once. But with no cache at all, the library does not notice
             # that its index gives a chunk the wrong size, and reads other bytes.
-            self._dataset = _open(self.path, cache=self._chunk_bytes)
+            self._dataset = open_raw(self.path, cache=self._chunk_bytes)
         return elements(self._dataset[self.variable], key)
 
     def rehearse(self) -> None:
@@ -122,7 +121,7 @@ def _length(side: Any) -> int:
 
 def _read(number: int, path: str, variable: str, cache: int, key: Key) -> np.ndarray:
     if number not in _handles:
-        _handles[number] = _open(path, cache)
+        _handles[number] = open_raw(path, cache)
     return elements(_handles[number][variable], key)
 
 
@@ -162,7 +161,7 @@ def _step_of(key: Key, axis: int, number: int) -> Key:
 
 def _read_all(path: str, variable: str, cache: int) -> None:
     """Any error but a crash is left for its real reader to meet."""
-    with contextlib.suppress(Exception), _open(path, cache) as dataset:
+    with contextlib.suppress(Exception), open_raw(path, cache) as dataset:
         dataset[variable][...]
 
 
@@ -184,7 +183,7 @@ class Extent(NamedTuple):
 
 def extent(path: str, variable: str) -> Extent | None:
     """Of a variable in a file that we have just made, or None if that cannot be told."""
-    with _open(path) as dataset:
+    with open_raw(path) as dataset:
         found = dataset[variable.lstrip("/")]
         shape, dtype, is_classic = found.shape, found.dtype, "NETCDF3" in dataset.file_format
     row = math.prod(shape[1:]) * dtype.itemsize
@@ -245,7 +244,7 @@ def _descriptions(path: str, stamp: int) -> dict[str, Any]:
 
 
 def _describe_all(path: str) -> dict[str, Any]:
-    with _open(path) as dataset:
+    with open_raw(path) as dataset:
         groups = [dataset]
         for group in groups:
             groups.extend(group.groups.values())
@@ -254,41 +253,11 @@ def _describe_all(path: str) -> dict[str, Any]:
         return {fields[0]: fields for fields in described}
 
 
-def elements_now(path: str, variable: str, shape: tuple[int, ...]) -> np.ndarray | None:
-    """The first elements, as stored in the file that has this name now, or None if it cannot."""
-    with contextlib.suppress(Exception):
-        stored = sandbox.call(_first_elements, path, variable, shape)
-        return np.array(stored, object if isinstance(stored, list) else None).reshape(shape)
-    return None
-
-
-def _first_elements(path: str, variable: str, shape: tuple[int, ...]) -> Any:
-    """Strings come as a list, since an answer cannot hold an array of objects."""
-    with _open(path) as dataset:
-        dataset.set_auto_chartostring(False)
-        stored = elements(dataset[variable], tuple(slice(0, size, 1) for size in shape))
-        return stored.ravel().tolist() if dataset[variable].dtype is str else stored
-
-
-def outlines_now(path: str, group: str) -> list[Outline]:
-    """That of a group in the file that has this name now, or none if it cannot be read."""
-    with contextlib.suppress(Exception):
-        return [sandbox.call(_outline, path, group)]
-    return []
-
-
-def _outline(path: str, group: str) -> Outline:
-    with _open(path) as dataset:
-        node = dataset[group] if group else dataset
-        outline = {name: (x.shape, x.__dict__) for name, x in node.variables.items()}
-        return outline | {"": ((), node.__dict__)}
-
-
 def _describe(path: str, variable: str | None) -> Any:
     """A variable's place, shape, dtype, chunks and packing, or a dict of those for a group."""
     import netCDF4
 
-    with _open(path) as dataset:
+    with open_raw(path) as dataset:
         try:
             node = dataset if variable is None else dataset[variable]
         except (IndexError, KeyError):
@@ -300,7 +269,7 @@ def _describe(path: str, variable: str | None) -> Any:
         return {name: describe(found) for name, found in plain.items()}
 
 
-def _open(path: str, cache: int = sys.maxsize) -> Any:
+def open_raw(path: str, cache: int = sys.maxsize) -> Any:
     """`cache` is the most bytes of chunks to keep. It is set beforehand, as a variable whose own
     cache is resized is mistaken for any dimension of the same name."""
     import netCDF4
