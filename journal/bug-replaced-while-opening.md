@@ -24,8 +24,11 @@ What was described is compared with what is stored once the stamps have been tak
 - xarray has no hook at the end of opening, so its last variable to be chunked stands for one. The packing, the indexes, and the scalars,
   dates and names on the driver must then be those now stored. A NetCDF file is spared this if xarray's descriptor is still that of the path,
   and the file has not changed since the script began.
-- The attributes of a Zarr group or a replaced NetCDF file, and of its variables, must be those now stored too, unless it has grown or gained a variable.
+- The attributes of a Zarr group or [a NetCDF file](bug-copied-over-while-opening.md), and of its variables, must be those now stored too, unless it has grown or gained a variable.
   xarray's own append writes the attributes first, so a Zarr group is given 1.4 s to grow. Without that, a reader beside an appender was refused about once in fifty.
+- A file of `open_mfdataset(parallel=True)` brings a stamp from a Dask `Client`'s worker, with what xarray read there. If the stamp has changed when it arrives,
+  the driver makes the same comparisons. For Zarr the stamp is that of the array's first chunk, so it misses a new store in which that is absent too, or has the same ETag.
+- The last variable was left out if it held dates, and is now compared too.
 - A later `chunk()` repeats its check if the file's stamp changed meanwhile.
 - A NetCDF file that was absent as it was chunked had no stamp at all. It now has that of an absent file, so no successor is read in its place.
 
@@ -34,11 +37,8 @@ A replacement that cannot be told from an append, or that differs only in its va
 
 ## What is left
 
-In both of these, the new values come beside the old coordinates. Neither has had an attempt at a fix.
+The new values can come beside the old coordinates.
 
-- As with a later `chunk()`, only the packing is compared for the time that a file of `open_mfdataset(parallel=True)` takes to come from a Dask `Client`'s worker.
-  That includes its `preprocess`. A stamp could travel with the file, but would have to let an append pass.
-  The case is `a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old`.
 - Another engine's description cannot be read again, so its file is watched only from the time that it is stamped.
   The case is `a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old`.
 
@@ -52,11 +52,12 @@ With [its scalars](bug-scalars-read-unchecked.md), a local dataset of 20 arrays 
 or 205 against 62 if it had been written since the script began. Those are medians of 15 on a busy machine.
 
 On S3, a store of 10 arrays and 10 scalars took 83 requests to open against 18, or 107 in Zarr's version 2.
-A NetCDF file that has been written since the script began is opened once more for each index, so such a tree of 60 groups took 3.7 s against 0.3.
+A NetCDF file that has been written since the script began is opened once more for each group, so such a tree of 60 groups took 2.9 s against 0.3.
 [A later reading](reading-opening-checks.md) mended three kinds of sound file that the check refused, and a greater delay.
 
 A Zarr group whose attributes are edited just as it is being opened, by anything but an append, is refused after 1.4 s, and must be opened again.
 
 ## Tests
 
-`tests/io/formats/test_opening.py`, which makes each change just before a variable is stamped. The expected failures are in `cases_opening.py`, beside it.
+`tests/io/formats/test_opening.py`, which makes each change just before a variable is stamped. The expected failure is in `cases_opening.py`, beside it, as are
+`a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old` and `only_an_append_is_let_pass_on_the_way_from_a_dask_client`.

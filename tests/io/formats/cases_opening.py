@@ -8,6 +8,7 @@ import os
 import queue
 import shutil
 import sys
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -33,7 +34,6 @@ def assert_is_one_version(ds):
     assert (seen := (int(ds.t[0]), int(ds.sst.mean()))) in VERSIONS, f"it gave {seen}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old():
     """Cause: its coordinates are read on Dask's worker, but it is stamped on the driver."""
@@ -49,6 +49,43 @@ def a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old():
         with contextlib.suppress(sk.StoreError):
             ds = xr.open_mfdataset([path], parallel=True, preprocess=replace, **SKERRY)
             assert_is_one_version(ds)
+
+
+@case("wrong", seconds=180)
+def only_an_append_is_let_pass_on_the_way_from_a_dask_client():
+    """Cause: the same, for Zarr and the other engines, and for what is not an index."""
+    from distributed import Client
+
+    def version(sst=10.0, first=0, date=0, units="K", ship="Ada", days=4):
+        when = "t", date + np.arange(days), {"units": "days since 2000-01-01"}
+        variables = {"when": when, "sst": ("t", np.full(days, sst), {"units": units})}
+        variables |= {"rho": 1025.0, "ship": ("x", np.full(2, ship, object))}
+        return xr.Dataset(variables, {"t": first + np.arange(days)})
+
+    def opened_despite_a_change(engine, **change):
+        def replace(ds):
+            shutil.rmtree(path, ignore_errors=True)
+            os.replace(new, path)
+            return ds.copy(deep=True)
+
+        folder = tempfile.mkdtemp(dir=os.getcwd())
+        path, new = f"{folder}/ocean", f"{folder}/new"
+        for name, ds in {path: version(), new: version(**change)}.items():
+            if engine == "zarr":
+                ds.to_zarr(name, encoding={x: {"chunks": 4} for x in ("t", "when", "sst")})
+            else:
+                ds.to_netcdf(name, engine=engine)
+        options = {"parallel": True, "preprocess": replace, "engine": engine}
+        return xr.open_mfdataset([path], **options, **SKERRY)
+
+    with Client(n_workers=1, dashboard_address=None), sk.Mesh(1):
+        for engine in "netcdf4", "h5netcdf", "zarr":
+            longer = opened_despite_a_change(engine, days=8)
+            xr.testing.assert_identical(longer.compute(), xr.decode_cf(version()))
+            for change in {"first": 9}, {"date": 9}, {"units": "degC"}, {"ship": "Eve"}:
+                with contextlib.suppress(sk.StoreError):
+                    ds = opened_despite_a_change(engine, sst=20.0, **change).compute()
+                    assert ds.identical(xr.decode_cf(version(20.0, **change))), (engine, change)
 
 
 @case("wrong", seconds=60)

@@ -164,11 +164,15 @@ def test_nor_if_that_is_before_any_of_it_is_stamped(mesh, tmp_path, once_describ
 
 
 @pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
-def test_nor_if_its_dates_are_too_many_to_keep(mesh, tmp_path, once_described, engine):
+@pytest.mark.parametrize("days", [4, 70_000])
+@pytest.mark.parametrize("change", [shutil.copyfile, os.replace])
+def test_nor_if_its_dates_come_last_or_are_many(
+    mesh, tmp_path, once_described, engine, days, change
+):
     for name, first in {"ocean": 0, "newer": 9}.items():
-        ds = cruise(first=first, days=70_000)
-        ds.to_netcdf(tmp_path / name, engine=engine, encoding={"when": {"chunksizes": (70_000,)}})
-    once_described(lambda: shutil.copyfile(tmp_path / "newer", tmp_path / "ocean"))
+        ds = cruise(first=first, days=days)[["sst", "when"]]
+        ds.to_netcdf(tmp_path / name, engine=engine, encoding={"when": {"chunksizes": (days,)}})
+    once_described(lambda: change(tmp_path / "newer", tmp_path / "ocean"))
     options = {"engine": engine, **SKERRY}
     with contextlib.suppress(sk.StoreError), xr.open_dataset(tmp_path / "ocean", **options) as ds:
         assert ds.when[0] == np.datetime64("2000-01-10")

@@ -28,7 +28,6 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from skerry.api.adapters.wrapping import array_in
-from skerry.driver import looks
 from skerry.errors import StoreError
 from skerry.io.formats import netcdf, packing, plain, rereading, sandbox, zarrs
 from skerry.io.formats.archives import Watched
@@ -430,7 +429,8 @@ def _backend_file(data: Any, variable: Variable | None = None) -> File | None:
         with backend.datastore.lock:  # HDF5 allows one thread at a time, and Dask may use several
             stored = backend.get_array(needs_lock=False)
             place = f"{stored.group().path}/{stored.name}".lstrip("/")
-            return NetcdfFile(path, place, stored.shape, backend.dtype, stored.chunking())
+            # The handle may have been opened again, and the file have grown since it was described.
+            return NetcdfFile(path, place, backend.shape, backend.dtype, stored.chunking())
     return None
 
 
@@ -451,25 +451,16 @@ def _path_to_watch(backend: Any) -> str | None:
 @contextlib.contextmanager
 def checked_once_stamped(data: Any) -> Iterator[None]:
     """For a block that stamps the file behind `data`. xarray described that earlier, so the stamps
-    may be of a later version. A dataset that is being opened is checked after its last variable."""
+    may be of a later version. A dataset that is being opened is checked by `Opened` instead."""
     backend, frame = innermost(data), opening()
     path = None if frame else path_behind(backend) or _path_that_has_gone(backend)
     stamp = path and stamp_of_path(path)
     yield
     if _remote_behind(backend) or (path and stamp != stamp_of_path(path)):
         _check_is_current(data)
-    if frame:
-        check_if_last(frame)
 
 
-def check_if_last(frame: FrameType) -> None:
-    """xarray has no hook at the end of opening, so its last lazy variable stands for one."""
-    # In a look, xarray may have been given a private copy in place of the file at that path.
-    if frame.f_locals["name"] == _last_in(frame.f_locals["backend_ds"]) and not looks.binding():
-        Opened(frame).check()
-
-
-def _last_in(dataset: Any) -> Any:
+def last_in(dataset: Any) -> Any:
     """The name of the last variable that we hear of: a scalar's only if there are no arrays."""
     lazy = [(name, x) for name, x in reversed(list(dataset.variables.items())) if not x._in_memory]
     return next((name for name, x in lazy if x.dims), lazy[0][0] if lazy else None)
@@ -485,43 +476,47 @@ def _backend_among(variables: Iterable[Variable]) -> Any:
 class Opened:
     """What xarray has read of a dataset, or of one group of a tree, as it was opening that."""
 
-    def __init__(self, frame: FrameType) -> None:
+    def __init__(self, frame: FrameType, chunked: Mapping[Any, Any]) -> None:
+        """`chunked` has what we have made of each variable's array."""
         given = frame.f_locals
         self._name, self._engine = str(given["filename_or_obj"]), given["engine"]
-        self._dataset, self._chunked = given["backend_ds"], given["variables"]
+        self._dataset = given["backend_ds"]
         self._dropped = given["extra_tokens"].get("drop_variables")
         self._node = given["extra_tokens"].get("node", ".")
         self._groups, self._is_last = _before_indexing(frame)
         lineage = (self._groups[str(x)] for x in _lineage(self._node)[::-1] if self._groups)
         self._unindexed = {name: x for group in lineage for name, x in group.variables.items()}
+        self._lazy = list(self._lazy_variables(chunked))
 
-    def check(self) -> None:
-        """Raise unless the file still holds all that."""
+    def check(self, has_changed: bool = False) -> None:
+        """Raise unless the file still holds all that. If it is not known to have changed, one
+        that is older than the script is spared."""
         by_file: dict[int, list[_Lazy]] = {}  # by the identities of xarray's managers of files
-        for lazy in self._lazy_variables():
+        for lazy in self._lazy:
             manager = getattr(getattr(innermost(lazy.data), "datastore", None), "_manager", None)
             by_file.setdefault(id(manager), []).append(lazy)
         for variables in by_file.values():
-            self._check_variables(variables)
+            self._check_variables(variables, has_changed)
         if self._engine == "zarr":
             self._check_zarr_group()
         elif self._engine in ("netcdf4", "h5netcdf", "scipy") and self._is_last:
-            self._check_netcdf_groups()
+            self._check_netcdf_groups(has_changed)
 
-    def _lazy_variables(self) -> Iterator["_Lazy"]:
+    def _lazy_variables(self, chunked: Mapping[Any, Any]) -> Iterator["_Lazy"]:
         for name, variable in self._dataset.variables.items():
             index = variable if isinstance(variable, IndexVariable) else None
             # A tree shows a parent's index in place of a group's own, which may differ as stored.
             own = variable if index is None else self._unindexed.get(name, variable)
-            kept = innermost(self._chunked.get(name, variable)._data)
+            kept = innermost(chunked.get(name, variable._data))
             kept = kept if isinstance(kept, OnDriver) else None
             data = _lazy_array_of(own) if kept is None else kept.unguarded
             if type(innermost(data)).__name__ in _FROM_FILES:
                 yield _Lazy(own, data, index, kept)
 
-    def _check_variables(self, variables: list["_Lazy"]) -> None:
+    def _check_variables(self, variables: list["_Lazy"], has_changed: bool) -> None:
         """The packing, coordinates, scalars and dates of those that are in one file."""
-        if (change := _change_to(first := innermost(variables[0].data))) == "none":
+        first = innermost(variables[0].data)
+        if (change := _change_to(first, has_changed)) == "none":
             return
         is_replaced, elements = change == "replaced", {}
         if path := path_behind(first):
@@ -573,11 +568,11 @@ class Opened:
                 return
         raise error
 
-    def _check_netcdf_groups(self) -> None:
+    def _check_netcdf_groups(self, has_changed: bool) -> None:
         """The same, for all of a tree's groups at once, since some may have no lazy array."""
         backends = {node: _backend_among(x.variables.values()) for node, x in self._groups.items()}
         node, backend = next((x for x in backends.items() if x[1] is not None), ("", None))
-        if not (path := path_behind(backend)) or _change_to(backend) == "none":
+        if not (path := path_behind(backend)) or _change_to(backend, has_changed) == "none":
             return
         top = Path(_place_of(backend)).parents[len(Path(node).parts)]
         groups = {"/".join((top / node).parts): x for node, x in self._groups.items()}
@@ -673,24 +668,34 @@ def _before_indexing(frame: FrameType) -> tuple[dict[str, Dataset], bool]:
     This gives each group by its path in the tree, and whether none is left to be chunked."""
     for caller, _ in traceback.walk_stack(frame):
         if caller.f_code.co_name == "_dataset_from_backend_dataset":
-            return {".": caller.f_locals["backend_ds"]}, True
+            # It is copied, as a `preprocess` may yet change the attributes of its scalars.
+            return {".": caller.f_locals["backend_ds"].copy()}, True
         if caller.f_code.co_name == "_datatree_from_backend_datatree":
             nodes = caller.f_locals["backend_tree"].subtree_with_keys
             groups = {path: node.to_dataset(inherit=False) for path, node in nodes}
             indexed = caller.f_locals["tree"].subtree_with_keys
-            lazy = [path for path, node in indexed if _last_in(node) is not None]
+            lazy = [path for path, node in indexed if last_in(node) is not None]
             return groups, frame.f_locals["extra_tokens"]["node"] == lazy[-1]
     return {}, False
 
 
-def _change_to(backend: Any) -> _Change:
+def version_of(data: Any) -> int | None:
+    """A stamp that is quick to take, and changes if the file behind `data` is replaced. It is None
+    if there is no such stamp. That of a Zarr array is its first chunk's."""
+    if (kind := type(backend := innermost(data)).__name__) == "ZarrArrayWrapper":
+        return plain.file_of(backend.get_array()).stamp((0,) * len(backend.shape))
+    path = path_behind(backend) if kind in _HOLD_DESCRIPTORS else None
+    return stamp_of_path(path) if path else None
+
+
+def _change_to(backend: Any, has_changed: bool) -> _Change:
     if type(backend).__name__ == "ZarrArrayWrapper":
         return "possible"
     if not (path := path_behind(backend)) or backend.datastore._manager._kwargs.get("memory"):
         return "none"
     if _has_descriptor(backend) and _is_replaced(backend, path):
         return "replaced"
-    return "possible" if os.stat(path).st_ctime > _process_began() else "none"
+    return "possible" if has_changed or os.stat(path).st_ctime > _process_began() else "none"
 
 
 def _has_units_of(variable: Variable, backend: Any, path: str) -> bool:

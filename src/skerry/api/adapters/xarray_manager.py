@@ -8,7 +8,7 @@ import functools
 import math
 from collections.abc import Callable
 from operator import methodcaller
-from types import SimpleNamespace
+from types import FrameType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -25,9 +25,22 @@ from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
 from skerry.api.lazy import alias, marked
 from skerry.api.wrappers import is_wrapper
+from skerry.driver import looks
 from skerry.io.formats import packing
 
 _MOST_TIMES = 2**20
+
+
+def _check_if_last(frame: FrameType, array: Any) -> None:
+    """xarray has no hook at the end of opening, so its last lazy variable stands for one. `array`
+    is what that has just become, unless it is a scalar."""
+    name, chunked = frame.f_locals["name"], frame.f_locals["variables"]
+    # In a look, xarray may have been given a private copy in place of the file at that path.
+    if name != xarray_files.last_in(frame.f_locals["backend_ds"]) or looks.binding():
+        return
+    arrays = {key: x._data for key, x in chunked.items()} | ({} if array is None else {name: array})
+    (opened := xarray_files.Opened(frame, arrays)).check()
+    dask_client.send_along(opened, arrays.values())
 
 
 class SkerryManager(ChunkManagerEntrypoint[Any]):
@@ -51,7 +64,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if frame := xarray_files.opening():  # It comes here even for scalars, as to nothing else.
             xarray_files.guard_scalars()
             if not shape:
-                xarray_files.check_if_last(frame)
+                _check_if_last(frame, None)
         labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
         return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
 
@@ -61,6 +74,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         xarray_files.guard_scalars()
         with xarray_files.checked_once_stamped(data):
             array = self._from_array(data, chunks, kwargs)
+        if frame := xarray_files.opening():
+            _check_if_last(frame, array)
         return marked(array) if isinstance(array, Array) else array
 
     def _from_array(self, data: Any, chunks: Any, kwargs: dict[str, Any]) -> Any:
