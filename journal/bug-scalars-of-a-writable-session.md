@@ -1,21 +1,25 @@
-# A dataset of scalars in a writable Icechunk session is refused
+# A dataset of scalars in a writable Icechunk session was refused
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the fixes to opening files.
 
-## How it shows
+## How it showed
 
-Opening it for Skerry raises Icechunk's `ValueError` about pickling. A dataset with an array there did so already, but one of nothing but scalars ran
+Opening it for Skerry raised Icechunk's `ValueError` about pickling. A dataset with an array there did so already, but one of nothing but scalars ran
 before [scalars were guarded](bug-scalars-read-unchecked.md).
 
 ## Cause
 
 `Watched` pickles each file that it stamps, for the workers. A scalar never leaves the driver, but is stamped by the same class.
 
-## What a fix needs
+## Fix
 
-`Watched` would pickle only what is to be sent. That has not been tried, since the pickle also fixes what the file's description was at opening.
+A file that stays on the driver is kept as it is, if it cannot be pickled. Arrays in such a store are refused as before.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -169,7 +169,6 @@ def a_new_file_whose_scale_is_a_half_float_can_be_opened():
         assert xr.open_dataset("ocean.h5", **options, **SKERRY).sst.mean() == 2
 
 
-@known_bug
 @case("promise", seconds=60)
 def scalars_can_be_opened_in_a_store_that_cannot_be_pickled():
     """Cause: whatever is stamped is also pickled, even if it is never to leave the driver."""

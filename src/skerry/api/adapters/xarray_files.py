@@ -238,6 +238,8 @@ class OnDriver(BackendArray):
         if not source and (path := path_behind(backend)):  # Another engine reads it.
             chunks = backend.shape if _has_index(backend) else None
             source = NetcdfFile(path, _place_of(backend), backend.shape, backend.dtype, chunks)
+        if source:
+            source.stays_on_driver = True
         self._file = Wrapped(data, data.shape, source or _remote_behind(backend), None)
         self.unguarded = data
         self._untried = source if isinstance(source, NetcdfFile) else None

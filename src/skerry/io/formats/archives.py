@@ -67,7 +67,13 @@ class Watched(Archive):
             file.check()
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
-        self._stamps, self._pickled = file.survey(), current_folder.pickled(file)
+        self._stamps = file.survey()
+        try:
+            self._pickled = current_folder.pickled(file)
+        except Exception:
+            if not file.stays_on_driver:
+                raise
+            self.file = file
         file.check_is_current()  # It was described before it was stamped, and may have changed.
         self._parts = list(map(np.arange, self._stamps.shape))  # to which the stamps belong
         self._folder = working_folder.current() if file.is_relative else None

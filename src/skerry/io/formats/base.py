@@ -45,6 +45,7 @@ class File(ABC):
     decoders: Sequence[Decoder] = ()
     locations: tuple[str, ...] = ()  # of the arrays or files that it reads; see `zarrs.location`
     is_relative = False  # it may name a file by a path that depends on the working folder
+    stays_on_driver = False  # so it is no matter if it cannot be pickled
 
     @property
     def part_shape(self) -> tuple[int, ...]:
