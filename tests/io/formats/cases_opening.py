@@ -155,7 +155,6 @@ def scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone():
         assert (rho := int(ds.rho)) == 1025, f"it gave {rho}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_new_file_whose_scale_is_a_half_float_can_be_opened():
     """Cause: it is described again by NetCDF's library, which does not see such an attribute."""

@@ -449,11 +449,14 @@ def test_a_group_may_have_its_own_copy_of_a_coordinate(mesh, tmp_path, engine, m
         xr.testing.assert_identical(tree.compute(), expected)
 
 
-def test_a_file_of_half_floats_is_not_refused_unless_it_is_replaced(mesh, tmp_path, meanwhile):
+@pytest.mark.parametrize("kind", [float, np.float16])
+def test_a_file_of_half_floats_is_not_refused_unless_it_is_replaced(
+    mesh, tmp_path, meanwhile, kind
+):
     def write(scale):
         with h5py.File(tmp_path / "new", "w") as file:
             file["sst"] = np.ones((4, 5), "f2")
-            file["sst"].attrs["scale_factor"] = scale
+            file["sst"].attrs["scale_factor"] = kind(scale)
         os.replace(tmp_path / "new", tmp_path / "ocean.h5")
 
     write(2.0)

@@ -747,7 +747,7 @@ def _has_descriptor(backend: Any) -> bool:
 def _is_packed_otherwise(data: Any, path: str, variable: Variable | None) -> bool:
     """Descriptors tell nothing of a file that was closed, or written over. But the layers that
     `open_dataset` made, which end with one that copies on writing, still decode as for the old."""
-    backend, *above = reversed(_layers(data))
+    backend = innermost(data)
     if backend.dtype.kind not in "iuf" or not (
         now := netcdf.described_now(path, _place_of(backend))
     ):
@@ -755,6 +755,21 @@ def _is_packed_otherwise(data: Any, path: str, variable: Variable | None) -> boo
     _, shape, dtype, _, attributes = now
     if netcdf.has_shrunk(backend.shape, shape) or not _is_described_as(backend.dtype, dtype):
         return True
+    if not _decodes_otherwise(data, path, variable, dtype, attributes):
+        return False
+    if type(backend).__name__ != "H5NetCDFArrayWrapper":
+        return True
+    # NetCDF's library leaves out an attribute that is a half float, so h5netcdf has the last word.
+    group, _, name = _place_of(backend).rpartition("/")
+    own = rereading.outlines_now(rereading.reader_like(backend, path), [group]).get(group, {})
+    return name not in own or _decodes_otherwise(data, path, variable, dtype, own[name][1])
+
+
+def _decodes_otherwise(
+    data: Any, path: str, variable: Variable | None, dtype: np.dtype, attributes: Mapping[str, Any]
+) -> bool:
+    """Whether the layers of `data` are not those for a variable that is now stored like this."""
+    backend, *above = reversed(_layers(data))
     first = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
     used = _keywords_of(first)
     times = (name for name in ("units", "calendar") if used.get(name) and name in attributes)
