@@ -20,12 +20,17 @@ It puts each scalar that is still in a Zarr store or a NetCDF file in an `OnDriv
 An append to a Zarr store writes every scalar again, so one that changes just then is tried three times.
 A scalar that cannot be read raises when it is used, and costs nothing else.
 
-A patch would not do, since a script's first `chunk()` may pass its scalars before any patch is in place.
+A patch would not do for that, since a script's first `chunk()` may pass its scalars before any patch is in place.
+
+A later `chunk()` of a dataset with nothing but scalars and indexes calls on no manager at all. The wrapper of `Dataset.chunk` now guards those, if the call is meant for Skerry.
+If that call is the first to chunk anything, there is no wrapper yet, but xarray makes our `LazyManager` during it, and that guards them.
 
 ## What is left
 
-A later `chunk()` of a dataset that has nothing but scalars never calls on Skerry, and leaves them to xarray. With their store gone, 1,025 reads as 0, as it does without Skerry.
-The case is `scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone`, in `tests/io/formats/cases_opening.py`.
+If xarray has already loaded its managers, as by chunking for Dask, and Skerry has not yet been used with xarray, such a `chunk()` runs none of our code.
+xarray only looks the name up in a dict. With their store gone, 1,025 then reads as 0, as it does without Skerry.
+Only a patch that is in place before Skerry is used could see that call, and [we promise that there is none](../docs/packages.md#what-skerry-changes-in-other-packages).
+The case is `nor_do_they_if_xarray_has_so_far_chunked_only_for_dask`, in `tests/io/formats/cases_opening.py`.
 
 ## Cost
 
@@ -34,4 +39,5 @@ A later `chunk()` raises if a scalar's file has been replaced, as it does for na
 
 ## Tests
 
-`test_scalars_stay_as_they_were_opened` and the two tests after it, in `tests/io/formats/test_opening.py`.
+`test_scalars_stay_as_they_were_opened` and the three tests after it, in `tests/io/formats/test_opening.py`, and
+`scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone` in `cases_opening.py`.

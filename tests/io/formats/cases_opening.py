@@ -144,7 +144,6 @@ def a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old():
         assert_is_one_version(xr.open_dataset("ocean.bin", engine=Engine, chunks={}, **SKERRY))
 
 
-@known_bug
 @case("wrong", seconds=60)
 def scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone():
     """Cause: xarray calls on no chunk manager for a dataset that has no dimensions."""
@@ -153,6 +152,14 @@ def scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone():
         ds = xr.open_zarr("ocean.zarr", chunks=None).chunk(**SKERRY)
         shutil.rmtree("ocean.zarr")
         assert (rho := int(ds.rho)) == 1025, f"it gave {rho}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def nor_do_they_if_xarray_has_so_far_chunked_only_for_dask():
+    """Cause: xarray has already loaded our manager, and none of our patches is in place yet."""
+    xr.Dataset({"sst": ("x", np.ones(4))}).chunk()
+    scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone()
 
 
 @case("promise", seconds=60)

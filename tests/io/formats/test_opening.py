@@ -373,6 +373,19 @@ def test_so_do_those_of_a_tree_that_is_the_first_thing_that_a_script_chunks(tmp_
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
 
 
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("way", ["dataset", "array", "tree", "by default"])
+def test_so_do_those_that_are_chunked_later_with_no_array(mesh, tmp_path, engine, way):
+    xr.DataArray(sk.ones(2))  # which puts our patches in place
+    publish(constants().assign_coords(x=[1, 2]), path := tmp_path / "ocean", engine)
+    with xr.open_dataset(path, engine=engine) as ds:
+        whole = {"array": ds.rho, "tree": xr.DataTree(ds)}.get(way, ds)
+        with xr.set_options(chunk_manager="skerry" if way == "by default" else "dask"):
+            chunked = whole.chunk(chunked_array_type=None if way == "by default" else "skerry")
+    publish(constants(1030.0, 0.01), path, engine)
+    assert (chunked if way == "array" else chunked["rho"]) == 1025
+
+
 def test_a_damaged_scalar_costs_only_itself(mesh, tmp_path):
     publish(forecast(), path := tmp_path / "ocean", "zarr")
     assert zarr.open_array(path / "cycle").compressors

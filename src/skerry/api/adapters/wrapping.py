@@ -85,12 +85,15 @@ def _has_ours(args: Any, kwargs: Any) -> bool:
     return array_in((*args, *kwargs.values())) is not None
 
 
-def wraps(*places: str, always: bool = False) -> Callable[[Function], Function]:
+def wraps(
+    *places: str, always: bool = False, applies: Function = _has_ours
+) -> Callable[[Function], Function]:
     """Declare that calls which involve our arrays, or `always` all, go to `wrapper(original, ...)`.
 
     Each place is "module:name" or "module:owner.name". An owner that is a module is not changed:
     the first module alone gets an overlay of it. The wrapper's named parameters must be the
     original's first ones, or the calls raise. Each patch needs an entry in `patches.toml`.
+    `applies(args, kwargs)` is for a call that can be meant for us without having our arrays.
     """
     patches = declared[sys._getframe(1).f_globals["__name__"]]
 
@@ -98,7 +101,7 @@ def wraps(*places: str, always: bool = False) -> Callable[[Function], Function]:
         if always:
             patches[places[0]] = Patch(wrapper, places, lambda *_: True)
         else:
-            patches[places[0]] = Patch(tracebacks.shortened(wrapper), places, _has_ours)
+            patches[places[0]] = Patch(tracebacks.shortened(wrapper), places, applies)
         return wrapper
 
     return declare

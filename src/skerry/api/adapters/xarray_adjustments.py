@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 import xarray
 from xarray.core import indexing
+from xarray.core.options import OPTIONS
 
 from skerry.api import times, trends
 from skerry.api.adapters import xarray_files
@@ -63,10 +64,23 @@ def _manager(original: Function, *args: Any) -> Any:
     return original(array_in(args))
 
 
-@wraps("xarray:Dataset.chunk", "xarray:Variable.chunk", always=not HAS_DASK)
+def _is_ours_to_chunk(args: Any, kwargs: Any) -> bool:
+    return array_in((*args, *kwargs.values())) is not None or _has_lone_scalars(args[0], kwargs)
+
+
+def _has_lone_scalars(whole: Any, kwargs: Any) -> bool:
+    manager = kwargs.get("chunked_array_type") or OPTIONS["chunk_manager"]
+    return manager == "skerry" and xarray_files.has_lone_scalars(whole)
+
+
+@wraps(
+    "xarray:Dataset.chunk", "xarray:Variable.chunk", always=not HAS_DASK, applies=_is_ours_to_chunk
+)
 def _chunk(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
     """`x.chunk(time=-1)` would wrap our array in one of Dask's. New chunks also replace those that
     a variable had in its file, so that `to_zarr` writes them."""
+    if _has_lone_scalars(self, kwargs):
+        xarray_files.guard_scalars_of(self)
     if mesh_of(self) is None:
         # Beside any chunked array, `interp` chunks the coordinates, but uses them only for Dask's.
         frames = itertools.islice(traceback.walk_stack(caller()), 2)  # one may be a comprehension

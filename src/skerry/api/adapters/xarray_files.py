@@ -323,12 +323,23 @@ def guard_scalars() -> None:
     """xarray hands no scalar to a chunk manager, so they are sought in what it is chunking."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         name = {"_chunk_ds": "backend_ds", "chunk": "self"}.get(frame.f_code.co_name)
-        if not name or not isinstance(whole := frame.f_locals.get(name), (Dataset, DataTree)):
-            continue
-        nodes = whole.subtree if isinstance(whole, DataTree) else [whole]
-        for variable in (x for node in nodes for x in node.variables.values() if not x.dims):
-            if type(innermost(variable._data)).__name__ in _FROM_FILES:
-                variable._data = left_on_driver(_lazy_array_of(variable), variable)
+        if name and isinstance(whole := frame.f_locals.get(name), (Dataset, DataTree)):
+            guard_scalars_of(whole)
+
+
+def guard_scalars_of(whole: Dataset | DataTree) -> None:
+    nodes = whole.subtree if isinstance(whole, DataTree) else [whole]
+    for variable in (x for node in nodes for x in node.variables.values() if not x.dims):
+        if type(innermost(variable._data)).__name__ in _FROM_FILES:
+            variable._data = left_on_driver(_lazy_array_of(variable), variable)
+
+
+def has_lone_scalars(whole: Any) -> bool:
+    """Whether it is a dataset with scalars in a file, and no array for a chunk manager."""
+    variables = whole.variables.values() if isinstance(whole, Dataset) else ()
+    others = [x for x in variables if not isinstance(x, IndexVariable)]
+    is_stored = (type(innermost(x._data)).__name__ in _FROM_FILES for x in others)
+    return not any(x.dims for x in others) and any(is_stored)
 
 
 def _lazy_array_of(variable: Variable) -> Any:
