@@ -28,6 +28,7 @@ What was described is compared with what is stored once the stamps have been tak
   xarray's own append writes the attributes first, so a Zarr group is given 1.4 s to grow. Without that, a reader beside an appender was refused about once in fifty.
 - A file of `open_mfdataset(parallel=True)` brings a stamp from a Dask `Client`'s worker, with what xarray read there. If the stamp has changed when it arrives,
   the driver makes the same comparisons. For Zarr the stamp is that of the array's first chunk, so it misses a new store in which that is absent too, or has the same ETag.
+  Such a NetCDF variable keeps the shape that xarray described, where it used to take that of a file that had grown meanwhile.
 - The last variable was left out if it held dates, and is now compared too.
 - A later `chunk()` repeats its check if the file's stamp changed meanwhile.
 - A NetCDF file that was absent as it was chunked had no stamp at all. It now has that of an absent file, so no successor is read in its place.
@@ -37,10 +38,12 @@ A replacement that cannot be told from an append, or that differs only in its va
 
 ## What is left
 
-The new values can come beside the old coordinates.
+Another engine's file is watched only from the time that it is stamped, so its new values can come beside its old coordinates.
+The case is `a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old`.
 
-- Another engine's description cannot be read again, so its file is watched only from the time that it is stamped.
-  The case is `a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old`.
+We tried having the engine open a file a second time, if it had changed since the script began, and comparing the coordinates. That caught the replacement, but broke sound work.
+An engine that holds a lock on its file raised `BlockingIOError`, and one that touches its file had every read refused. Both give the right answer without it, so it was left out.
+A stamp from before the engine is called would tell a new file from a replaced one, but none of our code runs before a script's first opening.
 
 Within a dry run or `explain` the coordinates and scalars are not compared, since xarray may have been given a private copy there.
 They are compared again in a daemon thread that has outlived its look (`a_file_replaced_as_a_daemon_that_a_look_has_started_opens_it_is_not_mixed_with_the_old`).
