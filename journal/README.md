@@ -235,8 +235,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
-- [A file that is copied over as it is opened keeps its old units, names and dates](bug-copied-over-while-opening.md). **Open.**
-- [A file that ends with strings keeps its old names if it is replaced as it is opened](bug-last-variable-of-strings.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -252,6 +250,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function that changes an argument spoils later blocks](bug-blocks-share-their-arguments.md)
 - [Ctrl-C left a package half imported on the workers](bug-cancel-left-half-a-package.md)
 - [A chunk that is missing for a moment reads as the fill value](bug-chunk-away-for-a-moment.md)
+- [A file that was copied over as it was opened kept its old units, names and dates](bug-copied-over-while-opening.md)
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
 - [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md)
@@ -266,6 +265,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A loop over a set adds one machine's salinity to another's temperature](bug-hash-seed.md)
 - [A folder appended to the import path hides an installed package](bug-import-path-order.md)
 - [Fits and factorisations are less accurate than NumPy's](bug-inaccurate-fits.md)
+- [A file that ends with strings kept its old names if it was replaced as it was opened](bug-last-variable-of-strings.md)
 - [A rank that swaps two like collectives gets a wrong answer](bug-like-collectives-swapped.md)
 - [Every worker repeats what a module does as it is imported](bug-lines-before-an-option-run-again.md)
 - [`<store>/<name>` led to an older version](bug-link-to-an-old-version.md)
@@ -400,13 +400,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md). **Open.**
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
-- [A new HDF5 file whose scale is a half float is taken to have been replaced](bug-half-float-scale-refused.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [A load waits for a silent disk to time out, if the other copy's disk has just been slow](bug-load-waits-out-a-silent-disk.md). **Open.**
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
-- [A dataset of scalars in a writable Icechunk session is refused](bug-scalars-of-a-writable-session.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
@@ -442,6 +440,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
 - [A full spill disk lets workers grow without bound](bug-full-spill-disk.md)
+- [A new HDF5 file whose scale is a half float was taken to have been replaced](bug-half-float-scale-refused.md)
 - [A half-upgraded Ray cluster refused a mesh with an internal error](bug-half-upgraded-cluster.md)
 - [An open mesh never learnt of hosts that were added to `--head`](bug-heads-added-later.md)
 - [A plain redistribution took up to 1.87 shards](bug-huge-pages-in-a-redistribution.md)
@@ -474,6 +473,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)
 - [A save failed at once if a server that it needed was being restarted](bug-restarting-server-fails-a-save.md)
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md)
+- [A dataset of scalars in a writable Icechunk session was refused](bug-scalars-of-a-writable-session.md)
 - [`unique` of a small array held more than its dry run said](bug-scratch-of-a-short-sort.md)
 - [A cancelled Slurm job sometimes printed `Terminated` in the notebook](bug-shell-says-terminated.md)
 - [A short pause of a disk or of the head failed a save](bug-short-pause-fails-a-save.md)

@@ -3,12 +3,14 @@
 Each change is made just before a variable is stamped, which is after it has been described.
 """
 
+import contextlib
 import os
 import shutil
 import subprocess
 import sys
 import time
 import zipfile
+from functools import partial
 from types import SimpleNamespace
 
 import h5py
@@ -113,6 +115,103 @@ def test_nor_if_the_file_is_written_over(mesh, tmp_path, meanwhile, change):
     meanwhile(lambda: path.write_bytes(newer.read_bytes()))
     with pytest.raises(sk.StoreError, match=REPLACED):
         xr.open_dataset(path, **SKERRY)
+
+
+@pytest.fixture
+def once_described(monkeypatch):
+    """`once_described(change)` has that called once, before xarray chunks any variable."""
+    guess, changes = xr.backends.api.guess_chunkmanager, []
+
+    def change_and_guess(manager):
+        if changes:
+            changes.pop()()
+        return guess(manager)
+
+    monkeypatch.setattr(xr.backends.api, "guess_chunkmanager", change_and_guess)
+    yield changes.append
+    assert not changes
+
+
+def cruise(ship="Ada", first=0, units="K", run="00Z", depth=5.0, days=4, start=0):
+    """Its dates and strings are not indexes, and the strings come last."""
+    when = "t", first + np.arange(days, dtype="i4"), {"units": "days since 2000-01-01"}
+    variables = {"depth": depth, "when": when, "sst": ("t", np.ones(days), {"units": units})}
+    variables["ship"] = "x", np.full(2, ship, object)
+    return xr.Dataset(variables, {"t": start + np.arange(days, dtype="i4")}, {"run": run})
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"ship": "Eve"},
+        {"first": 9},
+        {"start": 9},
+        {"run": "12Z"},
+        {"units": "C", "days": 8},
+        {"depth": 6.0},
+    ],
+    ids=str,
+)
+def test_nor_if_that_is_before_any_of_it_is_stamped(mesh, tmp_path, once_described, engine, change):
+    """What xarray had not yet read may be the new file's."""
+    publish(cruise(), path := tmp_path / "ocean", engine)
+    publish(cruise(**change), newer := tmp_path / "newer", engine)
+    once_described(lambda: shutil.copyfile(newer, path))
+    errors = sk.StoreError, UnicodeDecodeError  # xarray itself may meet other bytes in SciPy's map
+    with contextlib.suppress(*errors), xr.open_dataset(path, engine=engine, **SKERRY) as ds:
+        xr.testing.assert_identical(ds.compute(), xr.decode_cf(cruise(**change)))
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+@pytest.mark.parametrize("days", [4, 70_000])
+@pytest.mark.parametrize("change", [shutil.copyfile, os.replace])
+def test_nor_if_its_dates_come_last_or_are_many(
+    mesh, tmp_path, once_described, engine, days, change
+):
+    for name, first in {"ocean": 0, "newer": 9}.items():
+        ds = cruise(first=first, days=days)[["sst", "when"]]
+        ds.to_netcdf(tmp_path / name, engine=engine, encoding={"when": {"chunksizes": (days,)}})
+    once_described(lambda: change(tmp_path / "newer", tmp_path / "ocean"))
+    options = {"engine": engine, **SKERRY}
+    with contextlib.suppress(sk.StoreError), xr.open_dataset(tmp_path / "ocean", **options) as ds:
+        assert ds.when[0] == np.datetime64("2000-01-10")
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_nor_if_it_has_nothing_but_scalars(mesh, tmp_path, once_described, engine):
+    def write_over():
+        publish(xr.Dataset({"sst": ((), 10.0, {"units": "C"})}), tmp_path / "newer", engine)
+        copy = partial(shutil.copytree, dirs_exist_ok=True) if engine == "zarr" else shutil.copyfile
+        copy(tmp_path / "newer", path)
+
+    publish(xr.Dataset({"sst": ((), 283.0, {"units": "K"})}), path := tmp_path / "ocean", engine)
+    once_described(write_over)
+    with pytest.raises(sk.StoreError, match=REPLACED):
+        xr.open_dataset(path, engine=engine, **SKERRY)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+@pytest.mark.parametrize("group", [None, "top"])
+@pytest.mark.parametrize("change", ["ship", "run", "append"])
+def test_nor_beside_a_group_that_has_no_lazy_array(
+    mesh, tmp_path, once_described, engine, group, change
+):
+    def publish_tree(ds):
+        groups = {"top": xr.Dataset(attrs=ds.attrs), "top/a": ds[["sst"]], "top/b": ds[["ship"]]}
+        publish(xr.DataTree.from_dict(groups), path, engine)
+
+    path, options = tmp_path / "ocean", {"engine": engine, "group": group, **SKERRY}
+    publish_tree(cruise())
+    if change == "append":
+        groups = {"top/a": cruise(days=8)[["sst"]], "top/b": cruise()[["ship"]]}
+        longer = xr.DataTree.from_dict({"top": xr.Dataset(attrs={"run": "12Z"}), **groups})
+        once_described(lambda: publish(longer, path, engine))
+        xr.open_datatree(path, **options).close()
+    else:
+        once_described(lambda: publish_tree(cruise(**{change: "new"})))
+        with pytest.raises(sk.StoreError, match=REPLACED):
+            xr.open_datatree(path, **options)
 
 
 @pytest.mark.parametrize(("engine", "change"), [("netcdf4", "coordinates"), ("scipy", "packing")])
@@ -274,6 +373,19 @@ def test_so_do_those_of_a_tree_that_is_the_first_thing_that_a_script_chunks(tmp_
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
 
 
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("way", ["dataset", "array", "tree", "by default"])
+def test_so_do_those_that_are_chunked_later_with_no_array(mesh, tmp_path, engine, way):
+    xr.DataArray(sk.ones(2))  # which puts our patches in place
+    publish(constants().assign_coords(x=[1, 2]), path := tmp_path / "ocean", engine)
+    with xr.open_dataset(path, engine=engine) as ds:
+        whole = {"array": ds.rho, "tree": xr.DataTree(ds)}.get(way, ds)
+        with xr.set_options(chunk_manager="skerry" if way == "by default" else "dask"):
+            chunked = whole.chunk(chunked_array_type=None if way == "by default" else "skerry")
+    publish(constants(1030.0, 0.01), path, engine)
+    assert (chunked if way == "array" else chunked["rho"]) == 1025
+
+
 def test_a_damaged_scalar_costs_only_itself(mesh, tmp_path):
     publish(forecast(), path := tmp_path / "ocean", "zarr")
     assert zarr.open_array(path / "cycle").compressors
@@ -350,11 +462,14 @@ def test_a_group_may_have_its_own_copy_of_a_coordinate(mesh, tmp_path, engine, m
         xr.testing.assert_identical(tree.compute(), expected)
 
 
-def test_a_file_of_half_floats_is_not_refused_unless_it_is_replaced(mesh, tmp_path, meanwhile):
+@pytest.mark.parametrize("kind", [float, np.float16])
+def test_a_file_of_half_floats_is_not_refused_unless_it_is_replaced(
+    mesh, tmp_path, meanwhile, kind
+):
     def write(scale):
         with h5py.File(tmp_path / "new", "w") as file:
             file["sst"] = np.ones((4, 5), "f2")
-            file["sst"].attrs["scale_factor"] = scale
+            file["sst"].attrs["scale_factor"] = kind(scale)
         os.replace(tmp_path / "new", tmp_path / "ocean.h5")
 
     write(2.0)

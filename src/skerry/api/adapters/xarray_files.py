@@ -15,11 +15,11 @@ import sys
 import time
 import traceback
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from types import FrameType
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import cloudpickle
 import numpy as np
@@ -28,9 +28,8 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from skerry.api.adapters.wrapping import array_in
-from skerry.driver import looks
 from skerry.errors import StoreError
-from skerry.io.formats import netcdf, packing, plain, sandbox, zarrs
+from skerry.io.formats import netcdf, packing, plain, rereading, sandbox, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import (
     ANYWHERE,
@@ -57,6 +56,7 @@ _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyO
 _USE_HDF5 = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper")
 _HOLD_DESCRIPTORS = (*_USE_HDF5, "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
+_MOST_COMPARED = 2**22  # of those, in a file that may have been written over
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
 _FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"}
 _FROM_FILES = ("ZarrArrayWrapper", *_HOLD_DESCRIPTORS)
@@ -238,6 +238,8 @@ class OnDriver(BackendArray):
         if not source and (path := path_behind(backend)):  # Another engine reads it.
             chunks = backend.shape if _has_index(backend) else None
             source = NetcdfFile(path, _place_of(backend), backend.shape, backend.dtype, chunks)
+        if source:
+            source.stays_on_driver = True
         self._file = Wrapped(data, data.shape, source or _remote_behind(backend), None)
         self.unguarded = data
         self._untried = source if isinstance(source, NetcdfFile) else None
@@ -281,14 +283,28 @@ class OnDriver(BackendArray):
         is_small = math.prod(self.shape) <= _READ_AT_ONCE
         return is_small and self._elements is None and self._has_changed()
 
-    def check_is_current(self, is_replaced: bool) -> None:
-        """Raise if the file has changed since this was stamped, and now has other elements.
-        `is_replaced` says that xarray's handle is of an earlier file, whatever the stamp."""
-        if not is_replaced and (self._elements is None or not self._has_changed()):
-            return  # If nothing is held, each read is checked against the stamps.
+    @property
+    def is_comparable(self) -> bool:
+        """Whether it is worth reading again, if its file may have been written over."""
+        return self._elements is not None or _READ_AT_ONCE < self.size <= _MOST_COMPARED
+
+    def check_is_current(self, stored: np.ndarray | None, is_replaced: bool) -> None:
+        """Raise if the file now has other elements. `stored` are its own, if it was read afresh.
+        xarray's handle may answer from an earlier version, even if the stamp has not changed."""
         data = self.unguarded
-        held = np.asarray(_unscrambled(data)) if self._elements is None else self._elements
-        if (now := _elements_now(data, is_replaced)) is None or not _are_alike(held, now):
+        if stored is None:
+            # If nothing is held, each read is checked against the stamps.
+            is_alike = not is_replaced and (
+                self._elements is None
+                or not self._has_changed()
+                or _are_alike(self._elements, _decoded(data, None))
+            )
+        elif self._elements is None:  # Many dates would take long to decode.
+            bare = indexing.LazilyIndexedArray(_unscrambled(innermost(data)))
+            is_alike = _are_alike(np.asarray(bare), stored)
+        else:
+            is_alike = _are_alike(self._elements, _decoded(data, stored))
+        if not is_alike:
             raise StoreError(REPLACED.format(self._file.name))
 
 
@@ -307,12 +323,23 @@ def guard_scalars() -> None:
     """xarray hands no scalar to a chunk manager, so they are sought in what it is chunking."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         name = {"_chunk_ds": "backend_ds", "chunk": "self"}.get(frame.f_code.co_name)
-        if not name or not isinstance(whole := frame.f_locals.get(name), (Dataset, DataTree)):
-            continue
-        nodes = whole.subtree if isinstance(whole, DataTree) else [whole]
-        for variable in (x for node in nodes for x in node.variables.values() if not x.dims):
-            if type(innermost(variable._data)).__name__ in _FROM_FILES:
-                variable._data = left_on_driver(_lazy_array_of(variable), variable)
+        if name and isinstance(whole := frame.f_locals.get(name), (Dataset, DataTree)):
+            guard_scalars_of(whole)
+
+
+def guard_scalars_of(whole: Dataset | DataTree) -> None:
+    nodes = whole.subtree if isinstance(whole, DataTree) else [whole]
+    for variable in (x for node in nodes for x in node.variables.values() if not x.dims):
+        if type(innermost(variable._data)).__name__ in _FROM_FILES:
+            variable._data = left_on_driver(_lazy_array_of(variable), variable)
+
+
+def has_lone_scalars(whole: Any) -> bool:
+    """Whether it is a dataset with scalars in a file, and no array for a chunk manager."""
+    variables = whole.variables.values() if isinstance(whole, Dataset) else ()
+    others = [x for x in variables if not isinstance(x, IndexVariable)]
+    is_stored = (type(innermost(x._data)).__name__ in _FROM_FILES for x in others)
+    return not any(x.dims for x in others) and any(is_stored)
 
 
 def _lazy_array_of(variable: Variable) -> Any:
@@ -415,7 +442,8 @@ def _backend_file(data: Any, variable: Variable | None = None) -> File | None:
         with backend.datastore.lock:  # HDF5 allows one thread at a time, and Dask may use several
             stored = backend.get_array(needs_lock=False)
             place = f"{stored.group().path}/{stored.name}".lstrip("/")
-            return NetcdfFile(path, place, stored.shape, backend.dtype, stored.chunking())
+            # The handle may have been opened again, and the file have grown since it was described.
+            return NetcdfFile(path, place, backend.shape, backend.dtype, stored.chunking())
     return None
 
 
@@ -436,99 +464,192 @@ def _path_to_watch(backend: Any) -> str | None:
 @contextlib.contextmanager
 def checked_once_stamped(data: Any) -> Iterator[None]:
     """For a block that stamps the file behind `data`. xarray described that earlier, so the stamps
-    may be of a later version. A dataset that is being opened is checked after its last variable."""
+    may be of a later version. A dataset that is being opened is checked by `Opened` instead."""
     backend, frame = innermost(data), opening()
     path = None if frame else path_behind(backend) or _path_that_has_gone(backend)
     stamp = path and stamp_of_path(path)
     yield
     if _remote_behind(backend) or (path and stamp != stamp_of_path(path)):
         _check_is_current(data)
-    # In a look, xarray may have been given a private copy in place of the file at that path.
-    if frame and not looks.binding():
-        backwards = reversed(list(frame.f_locals["backend_ds"].variables.items()))
-        last = next((name for name, x in backwards if x.dims and not x._in_memory), None)
-        if frame.f_locals["name"] == last:
-            _check_opened(frame)
-            _check_group(frame, backend)
 
 
-def _check_opened(frame: FrameType) -> None:
-    """Raise unless the file still has the packing, coordinates and scalars that xarray has read."""
-    unindexed, chunked = _before_indexing(frame), frame.f_locals["variables"]
-    changes: dict[int, _Change] = {}  # by the identities of xarray's stores
-    for name, variable in frame.f_locals["backend_ds"].variables.items():
-        is_index = isinstance(variable, IndexVariable)
-        # A tree shows a parent's index in place of a group's own, which may be stored otherwise.
-        own = unindexed.get(name, variable) if is_index else variable
-        data = _lazy_array_of(own)
-        if isinstance(kept := innermost(chunked.get(name, variable)._data), OnDriver):
-            data = kept.unguarded
-        if type(backend := innermost(data)).__name__ not in _FROM_FILES:
-            continue
-        if (store := id(getattr(backend, "datastore", None))) not in changes:
-            changes[store] = _change_to(backend)
-        if changes[store] == "none":
-            continue
-        is_replaced = changes[store] == "replaced"
-        if path := path_behind(backend):
-            is_alike = not _is_packed_otherwise(data, path, own)
-            if not is_alike or (is_replaced and not _has_units_of(own, backend, path)):
-                raise StoreError(REPLACED.format(path))
-        elif is_index and type(backend).__name__ == "ZarrArrayWrapper":
-            zarrs.check_is_current(backend.get_array())  # `Watched` has seen to the others.
-        if isinstance(kept, OnDriver):
-            kept.check_is_current(is_replaced)
-        elif is_index:
-            now = _elements_now(data, is_replaced)
-            if now is None or not _has_labels(variable, IndexVariable(name, now)):
-                raise StoreError(REPLACED.format(path or frame.f_locals["filename_or_obj"]))
+def last_in(dataset: Any) -> Any:
+    """The name of the last variable that we hear of: a scalar's only if there are no arrays."""
+    lazy = [(name, x) for name, x in reversed(list(dataset.variables.items())) if not x._in_memory]
+    return next((name for name, x in lazy if x.dims), lazy[0][0] if lazy else None)
+
+
+def _backend_among(variables: Iterable[Variable]) -> Any:
+    """That of any one that is still in a file, which strings of varying length are not."""
+    arrays = (innermost(x._data) for x in variables)
+    backends = (innermost(x.unguarded) if isinstance(x, OnDriver) else x for x in arrays)
+    return next((x for x in backends if type(x).__name__ in _FROM_FILES), None)
+
+
+class Opened:
+    """What xarray has read of a dataset, or of one group of a tree, as it was opening that."""
+
+    def __init__(self, frame: FrameType, chunked: Mapping[Any, Any]) -> None:
+        """`chunked` has what we have made of each variable's array."""
+        given = frame.f_locals
+        self._name, self._engine = str(given["filename_or_obj"]), given["engine"]
+        self._dataset = given["backend_ds"]
+        self._dropped = given["extra_tokens"].get("drop_variables")
+        self._node = given["extra_tokens"].get("node", ".")
+        self._groups, self._is_last = _before_indexing(frame)
+        lineage = (self._groups[str(x)] for x in _lineage(self._node)[::-1] if self._groups)
+        self._unindexed = {name: x for group in lineage for name, x in group.variables.items()}
+        self._lazy = list(self._lazy_variables(chunked))
+
+    def check(self, has_changed: bool = False) -> None:
+        """Raise unless the file still holds all that. If it is not known to have changed, one
+        that is older than the script is spared."""
+        by_file: dict[int, list[_Lazy]] = {}  # by the identities of xarray's managers of files
+        for lazy in self._lazy:
+            manager = getattr(getattr(innermost(lazy.data), "datastore", None), "_manager", None)
+            by_file.setdefault(id(manager), []).append(lazy)
+        for variables in by_file.values():
+            self._check_variables(variables, has_changed)
+        if self._engine == "zarr":
+            self._check_zarr_group()
+        elif self._engine in ("netcdf4", "h5netcdf", "scipy") and self._is_last:
+            self._check_netcdf_groups(has_changed)
+
+    def _lazy_variables(self, chunked: Mapping[Any, Any]) -> Iterator["_Lazy"]:
+        for name, variable in self._dataset.variables.items():
+            index = variable if isinstance(variable, IndexVariable) else None
+            # A tree shows a parent's index in place of a group's own, which may differ as stored.
+            own = variable if index is None else self._unindexed.get(name, variable)
+            kept = innermost(chunked.get(name, variable._data))
+            kept = kept if isinstance(kept, OnDriver) else None
+            data = _lazy_array_of(own) if kept is None else kept.unguarded
+            if type(innermost(data)).__name__ in _FROM_FILES:
+                yield _Lazy(own, data, index, kept)
+
+    def _check_variables(self, variables: list["_Lazy"], has_changed: bool) -> None:
+        """The packing, coordinates, scalars and dates of those that are in one file."""
+        first = innermost(variables[0].data)
+        if (change := _change_to(first, has_changed)) == "none":
+            return
+        is_replaced, elements = change == "replaced", {}
+        if path := path_behind(first):
+            held = (innermost(x.data) for x in variables if x.is_compared(is_replaced))
+            reader = rereading.reader_like(first, path)
+            elements = rereading.elements_now(reader, {_place_of(x): x.shape for x in held})
+        for own, data, index, kept in variables:
+            backend, error = innermost(data), StoreError(REPLACED.format(path or self._name))
+            stored = elements.get(_place_of(backend)) if path else None
+            if path:
+                is_alike = not _is_packed_otherwise(data, path, own)
+                if not is_alike or (is_replaced and not _has_units_of(own, backend, path)):
+                    raise error
+            elif index is not None and type(backend).__name__ == "ZarrArrayWrapper":
+                zarrs.check_is_current(backend.get_array())  # `Watched` has seen to the others.
+            if kept is not None:
+                kept.check_is_current(stored, is_replaced)
+            elif index is not None:
+                if is_replaced and stored is None:
+                    raise error
+                if not _has_labels(index, IndexVariable(index.dims, _decoded(data, stored))):
+                    raise error
+
+    def _check_zarr_group(self) -> None:
+        """What has no lazy array: attributes, and strings that xarray has already read."""
+        backend = _backend_among(self._dataset.variables.values())
+        if type(backend).__name__ != "ZarrArrayWrapper":
+            return
+        array, error = backend.get_array(), StoreError(REPLACED.format(self._name))
+        for name, held in _strings_among(self._unindexed):
+            # A coordinate may be inherited from a group further up.
+            places = (str(group / name) for group in Path(array.path).parents)
+            tries = (zarrs.elements_now(array, place, held.shape) for place in places)
+            now = next((x for x in tries if x is not None), None)
+            if now is not None and not _are_alike(held, now):
+                raise error
+        variables = self._dataset.variables.items()
+        own = {name: self._unindexed.get(name, x).attrs for name, x in variables}
+        attributes = own | {"": self._dataset.attrs}
+        # xarray's own append writes a group's attributes a moment before it makes anything grow.
+        for pause in 0, 0.1, 0.3, 1:
+            time.sleep(pause)
+            agrees = True  # if there is nothing to go by
+            for outline in zarrs.outlines_now(array, array.path.rpartition("/")[0]):
+                has_grown = _has_grown(self._dataset, self._dropped, outline)
+                if agrees := has_grown or _has_attributes(attributes, outline):
+                    break
+            if agrees:
+                return
+        raise error
+
+    def _check_netcdf_groups(self, has_changed: bool) -> None:
+        """The same, for all of a tree's groups at once, since some may have no lazy array."""
+        backends = {node: _backend_among(x.variables.values()) for node, x in self._groups.items()}
+        node, backend = next((x for x in backends.items() if x[1] is not None), ("", None))
+        if not (path := path_behind(backend)) or _change_to(backend, has_changed) == "none":
+            return
+        top = Path(_place_of(backend)).parents[len(Path(node).parts)]
+        groups = {"/".join((top / node).parts): x for node, x in self._groups.items()}
+        strings = {
+            str(Path(group, name)): held
+            for group, dataset in groups.items()
+            for name, held in _strings_among(dataset.variables)
+        }
+        reader = rereading.reader_like(backend, path)
+        shapes = {place: held.shape for place, held in strings.items()}
+        error = StoreError(REPLACED.format(self._name))
+        for place, now in rereading.elements_now(reader, shapes).items():
+            held = strings[place]  # It may instead be what a script's own coder has made.
+            if now.dtype.kind in "OU" and not _are_alike(held, now.astype(held.dtype.type)):
+                raise error
+        outlines = rereading.outlines_now(reader, groups)
+        grown = (
+            x for x, outline in outlines.items() if _has_grown(groups[x], self._dropped, outline)
+        )
+        # An append to a group may well lengthen the history of those above it.
+        appended = {"/".join(x.parts) for group in grown for x in _lineage(group)}
+        for group, outline in outlines.items():
+            if not _has_attributes(_attributes_of(groups[group], group in appended), outline):
+                raise error
+
+
+class _Lazy(NamedTuple):
+    """A variable that is still in its file, with whatever the driver has read of it."""
+
+    variable: Variable
+    data: Any
+    labels: Variable | None
+    kept: OnDriver | None
+
+    def is_compared(self, is_replaced: bool) -> bool:
+        if self.kept is None:
+            return self.labels is not None
+        return is_replaced or self.kept.is_comparable
+
+
+def _lineage(group: str) -> list[Path]:
+    return [Path(group), *Path(group).parents]
 
 
 def _has_labels(index: Variable, now: Variable) -> bool:
     return _are_alike(index.values, now.values) or index.equals(now)
 
 
-def _check_group(frame: FrameType, backend: Any) -> None:
-    """The same for what has no lazy array: attributes, and strings of varying length, which xarray
-    reads as it opens a file. `backend` is that of any variable in their group."""
-    engine, kind = frame.f_locals["engine"], type(backend).__name__
-    outlines: Callable[[str], Iterable[Outline]]
-    if engine == "zarr" and kind == "ZarrArrayWrapper":
-        array = backend.get_array()
-        place, read = array.path, partial(zarrs.elements_now, array)
-        outlines = partial(zarrs.outlines_now, array)
-    elif engine in ("netcdf4", "h5netcdf", "scipy") and _change_to(backend) == "replaced":
-        path = path_behind(backend) or ""
-        place, read = _place_of(backend), partial(netcdf.elements_now, path)
-        outlines = partial(netcdf.outlines_now, path)
-    else:
-        return
-    error = StoreError(REPLACED.format(frame.f_locals["filename_or_obj"]))
-    for name, variable in (unindexed := _before_indexing(frame)).items():
+def _strings_among(variables: Mapping[Any, Variable]) -> Iterator[tuple[str, np.ndarray]]:
+    """Those of varying length, which xarray reads as it opens a file."""
+    for name, variable in variables.items():
         *layers, held = _layers(variable._data)
         # Once xarray has cached a variable, it has dropped the layers, and holds what they decoded.
         is_as_stored = any(isinstance(x, indexing.CopyOnWriteArray) for x in layers)
         if is_as_stored and isinstance(held, np.ndarray) and held.dtype.kind in "OTU":
-            # A coordinate may be inherited from a group further up.
-            tries = (read(str(group / name), held.shape) for group in Path(place).parents)
-            now = next((x for x in tries if x is not None), None)
-            if now is not None and not _are_alike(held, now):
-                raise error
-    opened = frame.f_locals["backend_ds"]
-    own = {name: unindexed.get(name, x).attrs for name, x in opened.variables.items()}
-    attributes = own | {"": opened.attrs}
-    dropped = frame.f_locals["extra_tokens"].get("drop_variables")
-    # xarray's own append writes a Zarr group's attributes a moment before it makes anything grow.
-    for pause in (0, 0.1, 0.3, 1) if engine == "zarr" else (0,):
-        time.sleep(pause)
-        agrees = True  # if there is nothing to go by
-        for outline in outlines(place.rpartition("/")[0]):
-            agrees = _has_grown(opened, dropped, outline) or _has_attributes(attributes, outline)
-            if agrees:
-                break
-        if agrees:
-            return
-    raise error
+            yield name, held
+
+
+def _attributes_of(group: Dataset, has_grown: bool) -> dict[Any, Mapping[Any, Any]]:
+    """Those that must not have changed. Even an append keeps the units."""
+    if has_grown:
+        variables = group.variables.items()
+        return {name: {"units": x.attrs["units"]} for name, x in variables if "units" in x.attrs}
+    return {name: x.attrs for name, x in group.variables.items()} | {"": group.attrs}
 
 
 def _has_grown(opened: Dataset, dropped: Any, now: Outline) -> bool:
@@ -555,26 +676,39 @@ def _text_of(attribute: Any) -> str:
     return json.dumps(attribute, sort_keys=True, default=_listed)
 
 
-def _before_indexing(frame: FrameType) -> Mapping[Any, Variable]:
-    """The callers of `_chunk_ds` still have the lazy variables from which they made its indexes."""
+def _before_indexing(frame: FrameType) -> tuple[dict[str, Dataset], bool]:
+    """The callers of `_chunk_ds` still have the lazy variables from which they made its indexes.
+    This gives each group by its path in the tree, and whether none is left to be chunked."""
     for caller, _ in traceback.walk_stack(frame):
         if caller.f_code.co_name == "_dataset_from_backend_dataset":
-            return dict(caller.f_locals["backend_ds"].variables)
+            # It is copied, as a `preprocess` may yet change the attributes of its scalars.
+            return {".": caller.f_locals["backend_ds"].copy()}, True
         if caller.f_code.co_name == "_datatree_from_backend_datatree":
-            node = caller.f_locals["backend_tree"][frame.f_locals["extra_tokens"]["node"]]
-            lineage = *reversed(node.parents), node
-            return {name: x for group in lineage for name, x in group.variables.items()}
-    return {}
+            nodes = caller.f_locals["backend_tree"].subtree_with_keys
+            groups = {path: node.to_dataset(inherit=False) for path, node in nodes}
+            indexed = caller.f_locals["tree"].subtree_with_keys
+            lazy = [path for path, node in indexed if last_in(node) is not None]
+            return groups, frame.f_locals["extra_tokens"]["node"] == lazy[-1]
+    return {}, False
 
 
-def _change_to(backend: Any) -> _Change:
+def version_of(data: Any) -> int | None:
+    """A stamp that is quick to take, and changes if the file behind `data` is replaced. It is None
+    if there is no such stamp. That of a Zarr array is its first chunk's."""
+    if (kind := type(backend := innermost(data)).__name__) == "ZarrArrayWrapper":
+        return plain.file_of(backend.get_array()).stamp((0,) * len(backend.shape))
+    path = path_behind(backend) if kind in _HOLD_DESCRIPTORS else None
+    return stamp_of_path(path) if path else None
+
+
+def _change_to(backend: Any, has_changed: bool) -> _Change:
     if type(backend).__name__ == "ZarrArrayWrapper":
         return "possible"
     if not (path := path_behind(backend)) or backend.datastore._manager._kwargs.get("memory"):
         return "none"
     if _has_descriptor(backend) and _is_replaced(backend, path):
         return "replaced"
-    return "possible" if os.stat(path).st_ctime > _process_began() else "none"
+    return "possible" if has_changed or os.stat(path).st_ctime > _process_began() else "none"
 
 
 def _has_units_of(variable: Variable, backend: Any, path: str) -> bool:
@@ -584,17 +718,10 @@ def _has_units_of(variable: Variable, backend: Any, path: str) -> bool:
     return bool(now) and _listed(now[-1].get("units", units)) == _listed(units)
 
 
-def _elements_now(data: Any, is_replaced: bool) -> np.ndarray | None:
-    """What the layers of `data` make of what is stored now, or None if that cannot be read."""
-    backend = innermost(data)
-    # A handle may answer from its cache. But two libraries can read one file differently, so
-    # another engine's handle is asked unless it is known to be of an earlier file.
-    if is_replaced or type(backend).__name__ == "NetCDF4ArrayWrapper":
-        stored = netcdf.elements_now(path_behind(backend) or "", _place_of(backend), backend.shape)
-        if stored is not None:
-            data = _layers_over(indexing.NumpyIndexingAdapter(stored), data)
-        elif is_replaced:
-            return None
+def _decoded(data: Any, stored: np.ndarray | None) -> np.ndarray:
+    """What the layers of `data` make of these elements, or else of those that its handle gives."""
+    if stored is not None:
+        data = _layers_over(indexing.NumpyIndexingAdapter(stored), data)
     return np.asarray(_unscrambled(data))
 
 
@@ -631,7 +758,7 @@ def _has_descriptor(backend: Any) -> bool:
 def _is_packed_otherwise(data: Any, path: str, variable: Variable | None) -> bool:
     """Descriptors tell nothing of a file that was closed, or written over. But the layers that
     `open_dataset` made, which end with one that copies on writing, still decode as for the old."""
-    backend, *above = reversed(_layers(data))
+    backend = innermost(data)
     if backend.dtype.kind not in "iuf" or not (
         now := netcdf.described_now(path, _place_of(backend))
     ):
@@ -639,6 +766,21 @@ def _is_packed_otherwise(data: Any, path: str, variable: Variable | None) -> boo
     _, shape, dtype, _, attributes = now
     if netcdf.has_shrunk(backend.shape, shape) or not _is_described_as(backend.dtype, dtype):
         return True
+    if not _decodes_otherwise(data, path, variable, dtype, attributes):
+        return False
+    if type(backend).__name__ != "H5NetCDFArrayWrapper":
+        return True
+    # NetCDF's library leaves out an attribute that is a half float, so h5netcdf has the last word.
+    group, _, name = _place_of(backend).rpartition("/")
+    own = rereading.outlines_now(rereading.reader_like(backend, path), [group]).get(group, {})
+    return name not in own or _decodes_otherwise(data, path, variable, dtype, own[name][1])
+
+
+def _decodes_otherwise(
+    data: Any, path: str, variable: Variable | None, dtype: np.dtype, attributes: Mapping[str, Any]
+) -> bool:
+    """Whether the layers of `data` are not those for a variable that is now stored like this."""
+    backend, *above = reversed(_layers(data))
     first = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
     used = _keywords_of(first)
     times = (name for name in ("units", "calendar") if used.get(name) and name in attributes)
