@@ -258,6 +258,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
 - [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md)
+- [xarray's `equals` said False for an array whose function had raised](bug-equals-swallowed-an-error.md)
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
 - [A view's flags can be wrong just after its base has been deleted](bug-flags-of-a-lone-view.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
@@ -404,9 +405,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A load waits for a silent disk to time out, if the other copy's disk has just been slow](bug-load-waits-out-a-silent-disk.md). **Open.**
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
+- [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
+- [With two meshes open, `fillna` and `where` fail on the one that is not the default](bug-xarray-scalars-on-the-default-mesh.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
@@ -473,6 +476,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)
 - [A save failed at once if a server that it needed was being restarted](bug-restarting-server-fails-a-save.md)
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md)
+- [Only five of the driver's `AWS_*` variables reached the workers](bug-s3-variables-not-sent.md)
 - [A dataset of scalars in a writable Icechunk session was refused](bug-scalars-of-a-writable-session.md)
 - [`unique` of a small array held more than its dry run said](bug-scratch-of-a-short-sort.md)
 - [A cancelled Slurm job sometimes printed `Terminated` in the notebook](bug-shell-says-terminated.md)

@@ -109,3 +109,18 @@ def test_a_date_with_a_time_zone_equals_none_without_and_has_no_order_among_them
     with pytest.warns(UserWarning, match="timezones"):  # NumPy too stores it in UTC.
         dates[1] = moment
     assert dates[1] == dates[0]
+
+
+@pytest.mark.parametrize("kind", [TypeError, AttributeError])
+@pytest.mark.parametrize("method", ["equals", "identical", "broadcast_equals"])
+def test_xarray_does_not_take_a_functions_error_for_a_difference(kind, method):
+    def faulty(block):
+        if (block > 6).any():
+            raise kind("a slip")
+        return block
+
+    sound = xr.DataArray(sk.arange(8.0), dims="t").chunk(t=2)
+    failed = xr.apply_ufunc(faulty, sound, dask="parallelized", output_dtypes=[float])
+    for other in sound, sound.compute():
+        with pytest.raises(RuntimeError, match="a slip"):
+            getattr(failed, method)(other)

@@ -7,6 +7,7 @@ import importlib
 import operator
 import re
 import sys
+import traceback
 import warnings
 from collections.abc import Hashable, ItemsView, Iterator, KeysView, Sequence, ValuesView
 from types import FrameType, ModuleType
@@ -231,7 +232,11 @@ class Array(Handle, Methods):
             raise ValueError(
                 f"the truth value of {self.size} elements is ambiguous; use any() or all()"
             )
-        return bool(self.item())
+        try:
+            return bool(self.item())
+        except (TypeError, AttributeError) as error:
+            _keep_from_xarrays_comparisons(error)
+            raise
 
     def __int__(self) -> int:
         return int(self._scalar())
@@ -404,6 +409,14 @@ def _keep_from_numpys_comparisons(error: Exception) -> None:
     frame = caller()
     if frame.f_code.co_name in ("array_equal", "array_equiv") and is_called_by("numpy"):
         insist(error, [frame])
+
+
+def _keep_from_xarrays_comparisons(error: Exception) -> None:
+    """`equals` and its like answer False for these two kinds of error, at several levels."""
+    for frame, _ in traceback.walk_stack(caller()):
+        is_xarrays = frame.f_globals.get("__name__") == "xarray.core.variable"
+        if is_xarrays and frame.f_code.co_qualname == "Variable.equals":
+            raise RuntimeError(f"an array that was being compared has failed: {error!r}") from error
 
 
 def _refuse_numpys_shuffle() -> None:

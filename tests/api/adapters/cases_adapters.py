@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 sys.dont_write_bytecode = True  # or an edit within the same second could go unseen
@@ -445,6 +445,37 @@ def the_wrappers_can_be_enabled_where_dask_is_installed_and_xarray_is_not():
     script += "sys.modules['xarray'] = None\nsk.compat.enable()"
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert not done.returncode, done.stderr.splitlines()[-1]
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_data_array_on_another_mesh_than_the_default_can_be_filled():
+    """Cause: xarray makes an array of each scalar, and does not say on which mesh."""
+    import xarray as xr
+
+    import skerry as sk
+
+    with sk.Mesh(1) as first, sk.Mesh(1):
+        gappy = xr.DataArray(sk.asarray([1, float("nan")], device=first))
+        assert gappy.fillna(0).values.tolist() == [1, 0]
+
+
+@known_bug
+@case("promise", seconds=120)
+def a_random_chunked_function_can_be_persisted_though_its_result_spills():
+    """Cause: what is stored is the rearranged result, so the function itself is streamed."""
+    import numpy as np
+    import xarray as xr
+
+    import skerry as sk
+
+    def noisy(block):
+        return block + np.random.default_rng().random(block.shape)
+
+    with sk.Mesh((2, 2), memory_limit="40 MiB"):
+        x = xr.DataArray(sk.random.default_rng(0).random((4000, 6000))).chunk(500)
+        y = xr.apply_ufunc(noisy, x, dask="parallelized", output_dtypes=[float]).persist()
+        assert 0 <= y.min().item() < 2
 
 
 if __name__ == "__main__":

@@ -481,3 +481,15 @@ def test_a_missing_value_that_is_a_word_masks_nothing_as_in_xarray(mesh, tmp_pat
     xr.DataArray(DATA, name="u", attrs={"missing_value": "none"}).to_netcdf(tmp_path / "u.nc")
     with xr.open_dataset(tmp_path / "u.nc", chunks={}, chunked_array_type="skerry") as ds:
         assert_array_equal(ds.u.values, DATA)
+
+
+@pytest.mark.parametrize("options", [None, {"aws_region": "us-east-1"}])
+def test_workers_are_sent_each_of_the_usual_variables_for_s3(s3, monkeypatch, options):
+    """They start without any, as those of a cluster do."""
+    with sk.Mesh(2):
+        for name, value in s3.items():
+            monkeypatch.setenv(name, value)
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", s3["AWS_ENDPOINT_URL"])
+        monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+        sk.to_zarr(sk.ones(9), url := f"s3://ocean/spelt-{bool(options)}", storage_options=options)
+        assert sk.open_zarr(url, storage_options=options).sum() == 9

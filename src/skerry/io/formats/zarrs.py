@@ -433,18 +433,31 @@ def is_shared(store: Any) -> bool:
     return kind == "LocalStore"
 
 
+# Those that mean the same on any machine. Of two variables for one option, the later here counts.
+_S3_OPTIONS = (
+    *("access_key_id", "secret_access_key", "session_token", "skip_signature", "request_payer"),
+    *("region", "default_region", "endpoint", "virtual_hosted_style_request", "unsigned_payload"),
+    *("server_side_encryption", "sse_kms_key_id", "sse_customer_key_base64", "checksum_algorithm"),
+)
+_S3_SYNONYMS = {"endpoint_url": "endpoint", "endpoint_url_s3": "endpoint"}
+
+
 def _with_environment(url: str, options: Options) -> dict[str, Any]:
     """Workers on other machines do not have the analyst's environment."""
-    names = ("access_key_id", "secret_access_key", "session_token", "region", "endpoint_url")
-    given = dict(options or {})
-    if not url.startswith("s3://") or "config" in given:
-        return given
-    found = {name: os.environ.get(f"AWS_{name.upper()}") for name in names}
-    found["endpoint"] = found.pop("endpoint_url") or os.environ.get("AWS_ENDPOINT")
-    given = {name: value for name, value in found.items() if value} | given
+    if not url.startswith("s3://") or "config" in (options or {}):
+        return dict(options or {})
+    given = {_s3_option(name): value for name, value in (options or {}).items()}
+    variables = [f"AWS_{name.upper()}" for name in (*_S3_OPTIONS, *_S3_SYNONYMS)]
+    given = {_s3_option(x): os.environ[x] for x in variables if os.environ.get(x)} | given
     if given.get("endpoint", "").startswith("http://"):
         given["client_options"] = {"allow_http": True, **given.get("client_options", {})}
     return given
+
+
+def _s3_option(spelling: str) -> str:
+    """obstore takes an option under several names, but refuses to be given it twice."""
+    name = spelling.lower().removeprefix("aws_")
+    return _S3_SYNONYMS.get(name, name if name in _S3_OPTIONS else spelling)
 
 
 def _attributes(array: Any) -> dict[str, Any]:
