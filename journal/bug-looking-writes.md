@@ -153,13 +153,15 @@ A tenth reading [found that those fixes lost real data](reading-handles-and-buff
   A connection that another thread opens in the look is made shareable, or it would stay read-only.
 - A note was moved out of a new folder of input whose other files the block had read. Arrow wrote over a file that was named by `~` or `file://`. A real task could not print, if its pool's initialiser had pointed `sys.stdout` at an old file.
 
+An eleventh reading found that the guard on SQLite lost more than it saved, and it has been cut down:
+
+- **Waiting rows were lost** if the job closed their connection, or said `BEGIN` after a failed commit. The look's authoriser also replaced the user's, and could stay behind to ignore real rollbacks.
+  That authoriser is gone. `sk.explain` is refused before its job begins if a connection that it guards has changes that are not committed. A transaction that has only read is no obstacle.
+  A task in a pool's process is not refused so, and its own rollback would take any rows that an earlier task had left waiting there.
+- **A query whose rows were still being read** was aborted, since running `PRAGMA query_only` expires every statement. The pragma is now only compiled, by `EXPLAIN`, which sets it and expires nothing.
+
 Still open, each with what was tried and whether a fix is left to try:
 
-- **A query whose rows are still being read** is aborted by `sk.explain`, if it has another table to open, since setting `query_only` expires it. *A fix is left to try:* an authoriser in its place, which would replace the user's own.
-- **The user's own SQLite authoriser** is gone after `sk.explain`, if its connection was in a transaction. A connection has only one, and Python cannot ask for it. Nothing was tried.
-- **A job that turns `query_only` off** leaves the look's authoriser on such a connection, which is taken for another with the same `id`. The user's later rollbacks are ignored, with no error.
-  It was right at e6a87bc. *A fix is left to try:* know the connection by its authoriser, not by that setting.
-- **A job that says `BEGIN` after its commit has failed** loses the rows that were waiting, as the two are taken to have ended the real transaction. It was right at e6a87bc. Nothing was tried.
 - **A `tar` archive that is open as `"w|gz"`** gets an explanation's zeros. Its own compressor keeps them until the look has ended, so no write is refused. *A fix is left to try:* judge it at its top, as other compressors are.
 - **A block's new file of text that only a program reads** is moved away as a note, so a real run that remembers it fails. The filter does not see reads. Nothing was tried.
 - **Another writer that keeps state**, as those of PDF and zip files do, may be left unable to finish a file that was open before the explanation, if one of its writes is refused.
@@ -228,6 +230,7 @@ even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is wri
 
 While an old file is open for writing, `sk.explain` goes through the collector's objects, which took about 0.1 s with pandas and xarray loaded. What its job prints to such a file after a pretence is left out, with a line in the log.
 `past_reads` is refused while any old file is mapped for writing, even if the job only reads it. A job that writes to an old SQLite database raises under `sk.explain`.
+Any job is refused there, even one that never uses the database, while this thread has changes to one that are not committed.
 A new report of text that a block writes after a planned write is moved away, unless its own lines write it after `stats()`. An array on an `mmap` of an old file is read-only in a look.
 An old file that a pool's initialiser opens for writing is closed as that returns, unless it is text. A look that has something to remove starts one more small process, in about 20 ms.
 
@@ -240,10 +243,8 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
-`rows_outlast_an_explained_job_that_closes_their_connection`, `rows_outlast_an_explained_job_that_begins_again_after_its_commit_has_failed`,
-`a_real_rollback_works_after_an_explained_job_has_turned_query_only_off`, `the_users_own_authoriser_outlasts_an_explanation`,
 `a_streamed_tar_archive_that_was_open_before_an_explanation_gets_no_zeros`,
-`a_query_that_is_being_read_goes_on_after_an_explanation`, `a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run`,
+`a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run`,
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.
 In `tests/io/formats/cases_files.py`: `arrows_own_file_system_deletes_nothing_from_s3_in_a_look`.

@@ -467,10 +467,9 @@ def a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look():
     assert all(map(os.path.exists, "ab")), "the last output has gone"
 
 
-@known_bug
 @case("lost", seconds=60)
 def rows_outlast_an_explained_job_that_closes_their_connection():
-    """Cause: its row is refused, so it closes without its commit. Fix: none is known."""
+    """Cause: its row is refused, so it closes without its commit."""
 
     def job():
         with contextlib.closing(runs), runs:
@@ -480,7 +479,10 @@ def rows_outlast_an_explained_job_that_closes_their_connection():
     runs.executescript("CREATE TABLE years (year); BEGIN; INSERT INTO years VALUES (1998)")
     with sk.Mesh(1), contextlib.suppress(sqlite3.OperationalError):
         sk.explain(job, show=False, past_reads=True)
-    assert list(sqlite3.connect("runs.db").execute("SELECT * FROM years")), "the row has gone"
+    with contextlib.suppress(sqlite3.ProgrammingError):  # Only its owner may commit the row.
+        runs.commit()
+    rows = list(sqlite3.connect("runs.db").execute("SELECT * FROM years"))
+    assert rows == [(1998,)], f"the table holds {rows}"
 
 
 def database_with_a_waiting_row():
@@ -489,7 +491,6 @@ def database_with_a_waiting_row():
     return runs
 
 
-@known_bug
 @case("lost", seconds=60)
 def rows_outlast_an_explained_job_that_begins_again_after_its_commit_has_failed():
     """Cause: a `BEGIN` after a `COMMIT` is taken to end the transaction, though both may fail."""
@@ -506,7 +507,6 @@ def rows_outlast_an_explained_job_that_begins_again_after_its_commit_has_failed(
     assert list(runs.execute("SELECT * FROM years")), "the row has gone"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_real_rollback_works_after_an_explained_job_has_turned_query_only_off():
     """Cause: the connection is taken for another, so it keeps the look's authoriser."""
@@ -523,7 +523,6 @@ def a_real_rollback_works_after_an_explained_job_has_turned_query_only_off():
     assert not list(runs.execute("SELECT * FROM years")), "the rollback was ignored"
 
 
-@known_bug
 @case("lost", seconds=60)
 def the_users_own_authoriser_outlasts_an_explanation():
     """Cause: a connection has one authoriser, and the look's cannot ask for the one before it."""
@@ -593,10 +592,9 @@ def the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between():
         assert float(sk.load("result", device=mesh)[0, 0]) == 2.5, "the earlier save has won"
 
 
-@known_bug
 @case("crash", seconds=60)
 def a_query_that_is_being_read_goes_on_after_an_explanation():
-    """Cause: setting `query_only` expires SQLite's statements. Fix: perhaps an authoriser."""
+    """Cause: setting `query_only` expires SQLite's statements."""
     with contextlib.closing(sqlite3.connect("runs.db")) as runs, sk.Mesh(1):
         runs.executescript("CREATE TABLE years AS VALUES (1), (2), (3)")
         with contextlib.suppress(sqlite3.OperationalError):

@@ -205,9 +205,7 @@ def test_rows_that_are_yet_to_be_committed_are_not_rolled_back(mesh, database):
             database.execute("INSERT INTO totals VALUES (?)", [zero])
 
     database.execute("INSERT INTO totals VALUES (4)")
-    assert not explained(total).stopped
-    with pytest.raises(sqlite3.OperationalError):
-        explained(job)
+    assert "Commit them or roll them back" in str(explained(job))
     assert list(database.execute("SELECT * FROM totals")) == [(4,)]
     database.rollback()
     assert not list(database.execute("SELECT * FROM totals"))
@@ -218,9 +216,47 @@ def test_nor_after_a_commit_that_has_failed(mesh, database):
     database.execute("INSERT INTO totals VALUES (4)")
     with contextlib.closing(sqlite3.connect("old.db")) as reader:
         reader.executescript("BEGIN; SELECT * FROM totals")
-        with pytest.raises(sqlite3.OperationalError, match="locked"):
-            explained(database.commit)
+        assert explained(database.commit).refused
     assert list(database.execute("SELECT * FROM totals")) == [(4,)]
+
+
+@pytest.mark.parametrize("journal", ["delete", "wal", "memory"])
+@pytest.mark.parametrize(
+    "change",
+    ["CREATE TABLE more (x)", "CREATE TEMP TABLE more (x)", "CREATE TABLE other.more (x)"],
+)
+def test_no_job_begins_while_any_change_is_waiting(mesh, database, journal, change):
+    database.executescript(f"PRAGMA journal_mode = {journal}; ATTACH 'other.db' AS other")
+    database.executescript(f"BEGIN; {change}")
+    assert "old.db has changes that are not committed" in str(explained(database.close))
+    database.execute("INSERT INTO more VALUES (4)")
+    database.commit()
+    assert not explained(total).stopped
+
+
+@pytest.mark.parametrize("journal", ["delete", "wal"])
+def test_but_one_does_in_a_transaction_that_has_only_read(mesh, database, journal):
+    database.executescript(f"PRAGMA journal_mode = {journal}; INSERT INTO totals VALUES (4)")
+    database.executescript("BEGIN; SELECT * FROM totals")
+    database.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_DELETE))
+    assert not explained(total).stopped
+    with pytest.raises(sqlite3.OperationalError, match="readonly"):
+        explained(lambda: database.execute("UPDATE totals SET total = ?", [total()]))
+    assert database.in_transaction
+    with pytest.raises(sqlite3.DatabaseError, match="not authorized"):
+        database.execute("DELETE FROM totals")
+
+
+def test_a_query_goes_on_while_each_explanation_is_refused_its_write(mesh, database):
+    insert, rows = "INSERT INTO totals VALUES (?)", []
+    with database:
+        database.executemany(insert, [[1], [2], [3]])
+    for (row,) in database.execute("SELECT * FROM totals UNION ALL SELECT * FROM totals"):
+        with pytest.raises(sqlite3.OperationalError, match="readonly"):
+            explained(lambda: database.execute(insert, [total()]))
+        rows.append(row)
+    assert rows == [1, 2, 3] * 2
+    database.execute(insert, [4])
 
 
 def test_nor_are_a_real_threads_whose_connection_has_a_dropped_ones_id(mesh, database):

@@ -97,8 +97,9 @@ class Files:
         self.is_measured = False  # A block has asked for `stats()` since it last planned a write.
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
-        self.databases: set[int] = set()  # by `id`, the SQLite connections that it made read-only
-        self._uncommitted: dict[int, bool] = {}  # see `keep_transaction`
+        # By `id`, the SQLite connections that it made read-only, and if each had a transaction.
+        self.databases: dict[int, bool] = {}
+        self._uncommitted: list[str] = []  # the databases for which real changes were waiting
         self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
         self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
@@ -270,13 +271,21 @@ class Files:
         databases = {x for k, x in paths.items() if look_handles.begins_with(k, b"SQLite")}
         for connection, path in look_handles.databases().items() if databases else ():
             if path in databases:
-                self._guard_database(connection, connection.in_transaction)
+                self._guard_database(connection)
+                if connection.in_transaction and look_handles.has_uncommitted_changes(connection):
+                    self._uncommitted.append(path)
 
-    def _guard_database(self, connection: Any, has_real_rows: bool = False) -> None:
+    def _guard_database(self, connection: Any) -> None:
         if look_handles.forbid_changes(connection):
-            self.databases.add(id(connection))
-            if has_real_rows:
-                look_handles.keep_transaction(connection, self._uncommitted)
+            self.databases[id(connection)] = connection.in_transaction
+
+    def check_committed(self) -> None:
+        """Before the job begins. If its write were refused, it would roll back or close."""
+        if self._uncommitted:
+            raise PlanError(
+                f"a connection to {self._uncommitted[0]} has changes that are not committed, which "
+                f"the job could lose. Commit them or roll them back before sk.explain"
+            )
 
     def _open_already(self) -> dict[int, str]:
         """What is printed goes on reaching its file, as a log's lines do."""
@@ -367,7 +376,7 @@ class Files:
         with _unguarded():
             self._guards.close()
             if self.databases:
-                look_handles.allow_changes(self.databases, self._uncommitted)
+                look_handles.allow_changes(self.databases)
             self._close_handles(going)
             if self._folder and "h5py" in sys.modules:
                 _close_hdf5_parts(self._folder)

@@ -22,6 +22,7 @@ from typing import Any, Self
 from skerry.linux import has_writers
 
 _COMPRESSORS = {"gzip": "fileobj", "bz2": "_fp", "lzma": "_fp"}  # and what each calls its file
+_statement_numbers = itertools.count()
 
 
 def being_written() -> dict[int, str]:
@@ -143,7 +144,7 @@ def databases() -> dict[Any, str]:
         other.join()
     for connection in (x for x in connections if id(x) not in shared):
         with contextlib.suppress(sqlite.Error):
-            paths[connection] = os.fsdecode(_pragma(connection, "database_list")[2])
+            paths[connection] = os.fsdecode(_execute(connection, "PRAGMA database_list")[0][2])
     return paths
 
 
@@ -152,48 +153,53 @@ def _connections() -> list[Any]:
     return _instances_of(kind) if kind else []
 
 
-def _pragma(connection: Any, text: str) -> Any:
-    """A cursor that is made in this way gives plain rows, whatever the connection's factory."""
-    return sys.modules["sqlite3"].Cursor(connection).execute(f"PRAGMA {text}").fetchone()
+def _execute(connection: Any, statement: str) -> list[Any]:
+    """A cursor that is made in this way gives plain rows, whatever the connection's factory. The
+    number keeps Python from reusing the statement, since a pragma acts as it is compiled."""
+    cursor = sys.modules["sqlite3"].Cursor(connection)
+    return list(cursor.execute(f"{statement} -- {next(_statement_numbers)}"))
+
+
+def _set_query_only(connection: Any, is_on: bool) -> bool:
+    """Returns whether that has changed it. To run the pragma would abort any query whose rows are
+    still being read. `EXPLAIN` only compiles it, which is enough in each SQLite that was tried."""
+    has_changed = False
+    for prefix in "EXPLAIN ", "":
+        if _execute(connection, "PRAGMA query_only")[0][0] != is_on:
+            _execute(connection, f"{prefix}PRAGMA query_only = {is_on:d}")
+            has_changed = True
+    return has_changed
 
 
 def forbid_changes(connection: Any) -> bool:
     """Whether it could make any until now."""
     with contextlib.suppress(sys.modules["sqlite3"].Error):
-        if not _pragma(connection, "query_only")[0]:
-            _pragma(connection, "query_only = 1")
-            return True
+        return _set_query_only(connection, True)
     return False
 
 
-def keep_transaction(connection: Any, uncommitted: dict[int, bool]) -> None:
-    """A job that is refused rolls back, which would take the real rows that are waiting with it.
-    `uncommitted` says, by the connection's `id`, whether they still are."""
-    sqlite, identity, seen = sys.modules["sqlite3"], id(connection), set[str | None]()
+def has_uncommitted_changes(connection: Any) -> bool:
+    """A transaction may have only read, and with `autocommit=False` one is always open. Python
+    cannot ask which it is, but SQLite will not begin a backup from a connection that is writing."""
+    sqlite, statuses = sys.modules["sqlite3"], list[int]()
 
-    def authorise(action: int, statement: str | None, *_: object) -> Any:
-        if action == sqlite.SQLITE_TRANSACTION and uncommitted[identity]:
-            if statement == "ROLLBACK":
-                return sqlite.SQLITE_IGNORE
-            # A commit may fail, so only the next transaction shows that this one has ended.
-            uncommitted[identity] = not (statement == "BEGIN" and "COMMIT" in seen)
-            seen.add(statement)
-        return sqlite.SQLITE_OK
+    def stop(status: int, *_: int) -> None:
+        statuses.append(status)
+        raise StopIteration
 
-    uncommitted[identity] = True
-    connection.set_authorizer(authorise)
+    for _, name, _ in _execute(connection, "PRAGMA database_list"):
+        target = sqlite.Connection(":memory:")
+        with contextlib.closing(target), contextlib.suppress(StopIteration):
+            connection.backup(target, pages=1, progress=stop, name=os.fsdecode(name))
+    return not {sqlite.SQLITE_OK, sqlite.SQLITE_DONE}.issuperset(statuses)
 
 
-def allow_changes(identities: set[int], uncommitted: dict[int, bool]) -> None:
+def allow_changes(had_transaction: dict[int, bool]) -> None:
     """They are known by `id`, since a reference would keep open each that the job has dropped."""
-    for connection in (x for x in _connections() if id(x) in identities):
+    for connection in (x for x in _connections() if id(x) in had_transaction):
         with contextlib.suppress(sys.modules["sqlite3"].Error):  # It has been closed.
-            if not _pragma(connection, "query_only")[0]:  # It only has a dropped one's `id`.
-                continue
-            _pragma(connection, "query_only = 0")
-            if id(connection) in uncommitted:
-                connection.set_authorizer(None)
-            if not uncommitted.get(id(connection)):
+            # One that can write already may only have a dropped one's `id`.
+            if _set_query_only(connection, False) and not had_transaction[id(connection)]:
                 connection.rollback()  # A refused statement leaves an empty transaction open.
 
 

@@ -91,6 +91,8 @@ def _explain(
         hooks.intercepting(run.operation),
     ):
         try:
+            if run.look.owns_files:
+                run.look.files.check_committed()
             kept = fn(*run.twins.of_argument(arrays))
         except ValueRead as stop:
             kept = stop
