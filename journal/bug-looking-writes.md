@@ -160,9 +160,10 @@ An eleventh reading found that the guard on SQLite lost more than it saved, and 
   A task in a pool's process is not refused so, and its own rollback would take any rows that an earlier task had left waiting there.
 - **A query whose rows were still being read** was aborted, since running `PRAGMA query_only` expires every statement. The pragma is now only compiled, by `EXPLAIN`, which sets it and expires nothing.
 
+**A streamed `tar` archive**, such as `"w|gz"`, and an open member of a zip file got an explanation's zeros, since they kept them until the look had ended. They are now judged at their top, as other compressors are, and may write their endings.
+
 Still open, each with what was tried and whether a fix is left to try:
 
-- **A `tar` archive that is open as `"w|gz"`** gets an explanation's zeros. Its own compressor keeps them until the look has ended, so no write is refused. *A fix is left to try:* judge it at its top, as other compressors are.
 - **A block's new file of text that only a program reads** is moved away as a note, so a real run that remembers it fails. The filter does not see reads. Nothing was tried.
 - **Another writer that keeps state**, as those of PDF and zip files do, may be left unable to finish a file that was open before the explanation, if one of its writes is refused.
 - **Other C libraries in `sk.explain` and in a block**, and SQLite in a block or through a connection that threads share. A filter cannot be lifted, and would leave the user's process for ever without `sudo` and dependent on a judge.
@@ -228,7 +229,7 @@ A helper that a look starts, and that a real job goes on using, gets `EROFS` for
 A program that a look starts cannot gain privileges, as `sudo` does, and waits for the driver at each change of a file. A look refuses
 even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is writing it.
 
-While an old file is open for writing, `sk.explain` goes through the collector's objects, which took about 0.1 s with pandas and xarray loaded. What its job prints to such a file after a pretence is left out, with a line in the log.
+While an old file is open for writing, `sk.explain` goes twice through the collector's objects, which took about 0.1 s each time with pandas and xarray loaded. What its job prints to such a file after a pretence is left out, with a line in the log.
 `past_reads` is refused while any old file is mapped for writing, even if the job only reads it. A job that writes to an old SQLite database raises under `sk.explain`.
 Any job is refused there, even one that never uses the database, while this thread has changes to one that are not committed.
 A new report of text that a block writes after a planned write is moved away, unless its own lines write it after `stats()`. An array on an `mmap` of an old file is read-only in a look.
@@ -243,7 +244,6 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,
-`a_streamed_tar_archive_that_was_open_before_an_explanation_gets_no_zeros`,
 `a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run`,
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.

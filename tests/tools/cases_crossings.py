@@ -539,7 +539,6 @@ def the_users_own_authoriser_outlasts_an_explanation():
     assert list(runs.execute("SELECT * FROM years")), "the row could be deleted"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_streamed_tar_archive_that_was_open_before_an_explanation_gets_no_zeros():
     """Cause: its compressor keeps what it is given, and writes it after the look has ended."""

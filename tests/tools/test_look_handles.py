@@ -5,6 +5,7 @@ import contextlib
 import csv
 import gc
 import gzip
+import io
 import logging
 import lzma
 import mmap
@@ -13,6 +14,7 @@ import os
 import sqlite3
 import subprocess
 import sys
+import tarfile
 import textwrap
 import threading
 import time
@@ -131,6 +133,45 @@ def test_an_archive_that_the_job_closes_keeps_its_members(mesh):
     assert "would really change" in str(explained(job))
     with zipfile.ZipFile("totals.zip") as again:
         assert again.namelist() == ["real"]
+
+
+@pytest.mark.parametrize("closes", [False, True])
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("mode", ["w|", "w|gz", "w|xz"])
+def test_a_streamed_archive_gets_only_its_true_members(mesh, mode, is_named, closes):
+    def add(name, value):
+        (member := tarfile.TarInfo(name)).size = len(data := str(value).encode())
+        archive.addfile(member, io.BytesIO(data))
+
+    def job():
+        with contextlib.closing(archive) if closes else contextlib.nullcontext():
+            add("zero", total())
+
+    with contextlib.ExitStack() as stack:
+        file = None if is_named else stack.enter_context(open("totals", "wb"))
+        archive = stack.enter_context(tarfile.open("totals", mode, file))
+        add("real", 4)
+        assert "would really change" in str(explained(job))
+        if not closes:
+            add("later", 5)
+    with tarfile.open("totals") as again:
+        assert [again.extractfile(x).read() for x in again] == [b"4", b"5"][: 2 - closes]
+
+
+@pytest.mark.parametrize("is_text", [False, True])
+@pytest.mark.parametrize("method", [zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED])
+def test_an_open_member_of_a_zip_file_gets_no_zeros(mesh, method, is_text):
+    def job():
+        with member:
+            member.write(kind(total()))
+
+    kind = str if is_text else lambda x: str(x).encode()
+    with zipfile.ZipFile("totals.zip", "w", method) as archive:
+        member = archive.open("totals", "w")
+        (member := io.TextIOWrapper(member) if is_text else member).write(kind(4))
+        explained(job)
+    with zipfile.ZipFile("totals.zip") as again:
+        assert again.read("totals") == b"4"
 
 
 @pytest.mark.parametrize(("pretence", "count"), [(total, 1), (planned, 2)])

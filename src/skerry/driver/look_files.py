@@ -317,7 +317,8 @@ class Files:
         # NumPy's `tofile` writes to the descriptor.
         for method in ("write", "truncate") if is_table else ("write", "truncate", "fileno"):
             ask = functools.partial(may_call, is_table and method == "write")
-            self._guards.enter_context(look_handles.asking_first(file, method, ask))
+            if hasattr(file, method):
+                self._guards.enter_context(look_handles.asking_first(file, method, ask))
 
     def _is_callers(self) -> bool:
         return self.pretends and any(here() is self for here in _heres)

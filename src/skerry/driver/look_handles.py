@@ -14,6 +14,7 @@ import operator
 import os
 import stat
 import sys
+import tarfile
 import threading
 import traceback
 from collections.abc import Callable, Iterator
@@ -21,7 +22,9 @@ from typing import Any, Self
 
 from skerry.linux import has_writers
 
-_COMPRESSORS = {"gzip": "fileobj", "bz2": "_fp", "lzma": "_fp"}  # and what each calls its file
+# By module, each with what it calls its file.
+_COMPRESSORS = {"gzip": "fileobj", "bz2": "_fp", "lzma": "_fp", "tarfile": "fileobj"}
+_ENDINGS = "ZipFile._write_end_record", "_ZipWriteFile.close", "TarFile.close"
 _statement_numbers = itertools.count()
 
 
@@ -80,11 +83,23 @@ def file_objects(paths: dict[int, str]) -> dict[Any, int]:
     """Python's files on these descriptors, but for those beneath a buffer or a compressor.
     What reaches those has been judged already, and would be lost if it were refused there."""
     descriptors = {}
-    for file in _instances_of(io.IOBase.__base__):  # type: ignore[arg-type]
+    for file in (files := _instances_of(io.IOBase.__base__)):  # type: ignore[arg-type]
         with contextlib.suppress(Exception):
             # A spooled file would go to disk if it were asked for its descriptor.
             if type(file).__module__ != "tempfile" and file.fileno() in paths:
                 descriptors[file] = file.fileno()
+    # These write to an archive, and do not say through which descriptor.
+    for file in filter(lambda x: type(x).__name__ == "_ZipWriteFile", files):
+        with contextlib.suppress(Exception):
+            descriptors[file] = descriptors[file._fileobj]
+    for stream in _instances_of(tarfile._Stream):  # type: ignore[attr-defined]
+        with contextlib.suppress(Exception):
+            beneath = descriptors.get(stream.fileobj) or stream.fileobj.fd
+            if beneath in paths and not stream.closed:
+                descriptors[stream] = beneath
+    for text in filter(lambda x: type(x) is io.TextIOWrapper, files):
+        with contextlib.suppress(Exception):
+            descriptors[text] = descriptors[text.buffer]
     for file in list(descriptors):
         if type(file) in (io.BufferedWriter, io.BufferedRandom):
             descriptors.pop(file.raw, None)
@@ -96,7 +111,7 @@ def file_objects(paths: dict[int, str]) -> dict[Any, int]:
 def is_ending_an_archive() -> bool:
     """A zip file's list of members comes last, and without it none of them can be read."""
     frames = traceback.walk_stack(sys._getframe())
-    return any(frame.f_code.co_qualname == "ZipFile._write_end_record" for frame, _ in frames)
+    return any(frame.f_code.co_qualname in _ENDINGS for frame, _ in frames)
 
 
 @contextlib.contextmanager
