@@ -27,10 +27,16 @@ import h5py
 import numpy as np
 import pandas as pd
 import pyarrow.csv
+import pyarrow.dataset
 import pyarrow.feather
+import pyarrow.fs
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
+from fsspec.implementations.arrow import ArrowFSWrapper
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.implementations.memory import MemoryFileSystem
 from joblib.externals import loky
 from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.figure import Figure
@@ -381,6 +387,11 @@ ARROWS_WRITERS = {
     "table": lambda path: pyarrow.parquet.write_table(pyarrow.table(TABLE), path),
     "csv": lambda path: pyarrow.csv.write_csv(data=pyarrow.table(TABLE), output_file=path),
     "stream": lambda path: pyarrow.ipc.new_file(path, pyarrow.table(TABLE).schema).close(),
+    "new_stream": lambda path: pyarrow.ipc.new_stream(path, pyarrow.table(TABLE).schema).close(),
+    "CSVWriter": lambda path: pyarrow.csv.CSVWriter(path, pyarrow.table(TABLE).schema).close(),
+    "output_stream": lambda path: pyarrow.output_stream(source=path).write(b"new"),
+    "create_memory_map": lambda path: pyarrow.create_memory_map(path, 8).close(),
+    "copy_files": lambda path: pyarrow.fs.copy_files(__file__, os.path.abspath(path)),
 }
 
 
@@ -402,6 +413,56 @@ def test_by_whichever_name_arrow_is_given_it(monkeypatch, name):
     monkeypatch.setenv("HOME", os.getcwd())
     in_a_block(lambda: ARROWS_WRITERS["table"](name.format(os.getcwd())))
     assert OLD.read_bytes() == b"old"
+
+
+def subtree(folder):
+    return pyarrow.fs.SubTreeFileSystem(folder, pyarrow.fs.LocalFileSystem())
+
+
+ROOTED_AT = {
+    "subtree": subtree,
+    "twice": lambda folder: pyarrow.fs.SubTreeFileSystem("work", subtree(os.path.dirname(folder))),
+    "url": "file://{}".format,
+    "fsspec": lambda folder: DirFileSystem(folder, LocalFileSystem()),
+    "there and back": lambda folder: pyarrow.fs.PyFileSystem(
+        pyarrow.fs.FSSpecHandler(ArrowFSWrapper(subtree(folder)))
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", ROOTED_AT)
+def test_or_through_whichever_file_system(mesh, monkeypatch, kind):
+    def job():
+        for name in "old.txt", "new":
+            pyarrow.parquet.write_table(table, name, filesystem=system)
+            pyarrow.parquet.ParquetWriter(name, table.schema, system).close()
+            pyarrow.fs.copy_files(__file__, name, None, system)
+        for name in "made", "old":
+            anew = {"format": "csv", "existing_data_behavior": "delete_matching"}
+            pyarrow.dataset.write_dataset(table, name, filesystem=system, **anew)
+
+    work, table = Path.cwd(), pyarrow.table(TABLE)
+    system = ROOTED_AT[kind](str(work))
+    os.mkdir("old")
+    Path("old/part").touch()
+    monkeypatch.chdir("..")
+    with pytest.raises(sk.PlanError, match="work/old during"):
+        in_a_block(job)
+    assert (work / OLD).read_bytes() == b"old" and os.listdir(work / "old") == ["part"]
+    assert (work / "new").read_text() == Path(__file__).read_text() and os.listdir(work / "made")
+
+
+def test_but_arrow_may_write_to_memory(mesh):
+    def job():
+        pyarrow.parquet.write_table(table, "old.txt", filesystem=pyarrow.fs._MockFileSystem())
+        pyarrow.parquet.write_table(table, "/looked-at", filesystem=MemoryFileSystem())
+        MemoryFileSystem().rm("/looked-at")
+        with pyarrow.csv.CSVWriter(sink := pyarrow.BufferOutputStream(), table.schema) as writer:
+            assert isinstance(writer, pyarrow.csv.CSVWriter)
+        assert sink.getvalue() == b'"total"\n'
+
+    table = pyarrow.table(TABLE)
+    assert not explained(job).stopped
 
 
 def test_nor_does_arrow_add_to_an_old_dataset():

@@ -697,6 +697,17 @@ class Files:
             self._handles[handle] = path
         return handle
 
+    def open_by_arrow(self, original: Function, *args: Any, **kwargs: Any) -> Any:
+        """For what opens its first argument for writing, and takes no mode."""
+        names = [name for name in ("sink", "source", "path") if name in kwargs]
+        target, *rest = *map(kwargs.pop, names), *args
+        local = _as_arrow_reads(target)
+
+        def opened(file: Any, mode: str) -> Any:
+            return original(target if file is local else file, *rest, **kwargs)
+
+        return self.open_in_c(opened, local, "w")
+
     def open_database(self, original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
         """SQLite notices if the kernel gives it a copy, and will not write. So it is told. Outside
         `skerry explain` a real job may keep the connection, which must then have the real file."""
@@ -986,7 +997,7 @@ class Wrapper:
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         files = None if _is_ours.get() else self._here()
-        if files and (files.pretends or self._method is Files.open_in_c):
+        if files and (files.pretends or self._method in UNAUDITED):
             return self._method(files, self._original, *args, **kwargs)
         return self._original(*args, **kwargs)
 
@@ -1033,27 +1044,37 @@ def initialise(
 
 
 def write_by_arrow(
-    here: "_Here", name: str, original: Function, /, *args: Any, **kwargs: Any
-) -> Any:
-    """For a writer whose second parameter, called `name`, is its file or its folder."""
-    target, system = args[1] if len(args) > 1 else kwargs.get(name), kwargs.get("filesystem")
+    files: Files, system: Any, target: Any, call: Function, call_with: Function
+) -> None:
+    """For a writer of a file or a folder. `call_with` gives it another local file to write."""
+    system, target = beneath_arrows(system, target)
     is_local = system is None or type(system).__name__ == "LocalFileSystem"
-    files = here() if is_local and not _is_ours.get() else None
-    if not (files and (path := _resolved(local := _as_arrow_reads(target), follow=True))):
-        return original(*args, **kwargs)
-    if os.path.isdir(path) and os.listdir(path) and files.is_spared(path):
+    path = _resolved(local := _as_arrow_reads(target), follow=True)
+    if not (is_local and path) or _is_ours.get():
+        call()
+    elif os.path.isdir(path) and os.listdir(path) and files.is_spared(path):
         raise refusal(path)
+    else:
+        files.open_in_c(lambda file, _: call() if file is local else call_with(file), local, "w")
 
-    def write(file: Any, mode: str) -> Any:
-        file = target if file is local else file
-        if len(args) > 1:
-            original(args[0], file, *args[2:], **kwargs)
-        else:
-            original(*args, **kwargs | {name: file})
-        return args[0] if original.__name__ == "__init__" else None
 
-    files.open_in_c(write, local, "w")
-    return None
+def beneath_arrows(system: Any, place: Any, through_python: bool = True) -> tuple[Any, Any]:
+    """The file system to which one of Arrow's or fsspec's passes its work, and its name for
+    `place`. None leaves Arrow to choose one by that name."""
+    kind = type(system).__name__
+    if isinstance(system, str):  # a URL
+        return None, f"{_as_arrow_reads(system)}/{place}"
+    if getattr(system, "type_name", None) == "subtree":
+        system, place = system.base_fs, f"{system.base_path}{place}"
+    elif through_python and type(getattr(system, "handler", None)).__name__ == "FSSpecHandler":
+        system = system.handler.fs
+    elif kind == "DirFileSystem":
+        system, place = system.fs, f"{system.path}/{place}"
+    elif kind == "ArrowFSWrapper":
+        system = system.fs
+    else:
+        return system, place
+    return beneath_arrows(system, place, through_python)
 
 
 def _as_arrow_reads(target: Any) -> Any:
@@ -1091,6 +1112,7 @@ def find(here: "_Here", original: Function, path: Any, *args: Any, **kwargs: Any
 
 
 _Here = Callable[[], Files | None]
+UNAUDITED = Files.open_in_c, Files.open_by_arrow  # No audit event stands behind these guards.
 # By module and name. The last few of `open` are the copies that those modules have made of it.
 WRAPPED: list[tuple[str, str, Function]] = [
     ("builtins", "open", Files.open),
@@ -1100,7 +1122,9 @@ WRAPPED: list[tuple[str, str, Function]] = [
     ("IPython.core.interactiveshell", "io_open", Files.open),
     ("netCDF4", "Dataset", Files.open_in_c),
     ("h5py", "File", Files.open_in_c),
-    ("pyarrow", "OSFile", Files.open_in_c),
+    *(("pyarrow", name, Files.open_in_c) for name in ("OSFile", "memory_map")),
+    *(("pyarrow", name, Files.open_by_arrow) for name in ("output_stream", "create_memory_map")),
+    ("pyarrow.csv", "CSVWriter", Files.open_by_arrow),
     *((name, "connect", Files.open_database) for name in ("sqlite3", "sqlite3.dbapi2")),
     ("os", "mkdir", Files.mkdir),
     ("os", "symlink", Files.symlink),
@@ -1114,7 +1138,9 @@ ARROWS_WRITERS: list[tuple[str, str | None, str, str]] = [
     ("pyarrow.csv", None, "write_csv", "output_file"),
     ("pyarrow.dataset", None, "write_dataset", "base_dir"),
     ("pyarrow.feather", None, "write_feather", "dest"),
+    ("pyarrow.fs", None, "copy_files", "destination"),
     ("pyarrow.ipc", "RecordBatchFileWriter", "__init__", "sink"),
+    ("pyarrow.ipc", "RecordBatchStreamWriter", "__init__", "sink"),
     ("pyarrow.orc", "ORCWriter", "__init__", "where"),
     ("pyarrow.parquet", "ParquetWriter", "__init__", "where"),
 ]

@@ -1,11 +1,12 @@
 """A look may not write to remote storage through the usual clients, as that could not be undone."""
 
 import contextlib
+import re
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
-from skerry.driver.look_files import refusal
+from skerry.driver.look_files import beneath_arrows, refusal
 
 _NEAR = {"file", "local", "memory"}  # protocols
 _STORES_CHANGES = "set", "set_if_not_exists", "delete", "delete_dir", "clear"
@@ -23,7 +24,7 @@ BLOCKING_SYSTEMS = [
     ("fsspec.implementations.arrow", "ArrowFSWrapper"),
 ]
 _BLOCKING_CHANGES = "rm", "_rm", "rm_file", "rmdir", "mv", "copy", "cp_file", "put", "put_file"
-_ARROWS_REMOTE = "s3", "gs", "gcs", "abfs", "abfss", "hdfs", "viewfs"  # names and schemes
+_ARROWS_NEAR = "LocalFileSystem", "MemoryFileSystem", "_MockFileSystem"
 _is_allowed: ContextVar[bool] = ContextVar("is_allowed", default=False)
 
 
@@ -67,7 +68,7 @@ def _check_file(file: Any, fs: Any, path: Any, mode: str = "rb", *args: Any, **k
 def _check_blocking(system: Any, *args: Any, **kwargs: Any) -> None:
     place = args[0] if args else system
     if type(getattr(system, "fs", None)).__module__.startswith("pyarrow."):
-        check_arrow(place, system.fs)
+        check_arrow(system.fs, place)
     else:
         _check(system, place)
 
@@ -77,26 +78,17 @@ def _check_opening(system: Any, path: Any, mode: str = "rb", *args: Any, **kwarg
         _check_blocking(system, path)
 
 
-def check_arrow(place: object, /, *args: Any, **kwargs: Any) -> None:
-    """Arrow has clients of its own, in C++. One is named by a URL, or is among the arguments."""
-    if hasattr(system := kwargs.get("filesystem"), "protocol"):
-        _check_blocking(system, place)  # Arrow may call it on threads that belong to no look.
-    kinds = [x.partition("://")[0] for x in (place, system) if isinstance(x, str) and "://" in x]
-    for given in (*args, *kwargs.values()):
-        if type(given).__module__.startswith("pyarrow."):
-            kinds.append(getattr(getattr(given, "base_fs", given), "type_name", ""))
-    if any(kind in _ARROWS_REMOTE for kind in kinds) and not _is_allowed.get():
+def check_arrow(system: Any, place: object) -> None:
+    """Arrow has clients of its own, and calls Python's on threads that belong to no look. So it is
+    refused any file system but the plain local one, which `look_files` guards, or one in memory."""
+    system, beneath = beneath_arrows(system, place)
+    if system is None:
+        url = re.match(r"([\w+.-]+)://", beneath) if isinstance(beneath, str) else None
+        is_harmless = not url or url[1] in ("file", "memory", "fsspec+memory", "mock")
+    else:
+        is_harmless = type(system).__name__ in _ARROWS_NEAR
+    if not (is_harmless or _is_allowed.get()):
         raise refusal(str(place))
-
-
-def _check_arrows_copy(
-    source: Any,
-    destination: Any,
-    source_filesystem: Any = None,
-    destination_filesystem: Any = None,
-    **options: Any,
-) -> None:
-    check_arrow(destination, filesystem=destination_filesystem)
 
 
 def _check_obstore(store: Any, *args: Any, **kwargs: Any) -> None:
@@ -125,7 +117,6 @@ CHECKED: list[tuple[str, str | None, str, Callable[..., None]]] = [
     ("aiobotocore.client", "AioBaseClient", "_make_api_call", _check_boto),
     *((*kind, name, _check_blocking) for kind in BLOCKING_SYSTEMS for name in _BLOCKING_CHANGES),
     *((*kind, "_open", _check_opening) for kind in BLOCKING_SYSTEMS),
-    ("pyarrow.fs", None, "copy_files", _check_arrows_copy),
     ("fsspec.asyn", None, "sync", _check_call),
     ("fsspec.spec", "AbstractBufferedFile", "__init__", _check_file),
 ]

@@ -60,7 +60,7 @@ _LATECOMERS = (
     *("joblib", "loky", "netCDF4", "h5py", "sqlite3"),
     *("zarr", "fsspec", "fsspec.asyn", "obstore", "botocore.client", "aiobotocore.client"),
     *("icechunk", *(module for module, _ in look_remote.BLOCKING_SYSTEMS)),
-    *("pyarrow", "pyarrow.fs", *(module for module, *_ in look_files.ARROWS_WRITERS)),
+    *("pyarrow", *(module for module, *_ in look_files.ARROWS_WRITERS)),
 )
 
 
@@ -341,7 +341,7 @@ def _guard_files_and_programs() -> None:
                 continue
             _originals[owner, name] = getattr(owner, name)
             setattr(owner, name, look_files.Wrapper(owner, name, guard, _files_here))
-            if guard is look_files.Files.open_in_c:
+            if guard in look_files.UNAUDITED:
                 unaudited.append(vars(owner)[name])
     earlier = set(_originals)
     for module, kind, name, check in look_remote.CHECKED:
@@ -389,10 +389,25 @@ def _checking(check: Any, original: Callable[..., Any], /, *args: Any, **kwargs:
     return original(*args, **kwargs)
 
 
-def _write_by_arrow(target: str, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-    if _files_here():
-        look_remote.check_arrow(args[1] if len(args) > 1 else kwargs.get(target), *args, **kwargs)
-    return look_files.write_by_arrow(_files_here, target, original, *args, **kwargs)
+def _write_by_arrow(name: str, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """For a writer whose second parameter, called `name`, is its file or its folder."""
+    if not (files := _files_here()):
+        return original(*args, **kwargs)
+    keyword = "destination_filesystem" if name == "destination" else "filesystem"
+    # `copy_files` and `ParquetWriter` may also be given their file system as a fourth argument.
+    names = (None, name, None, keyword) if name in ("destination", "where") else (None, name)
+    given = dict(zip(names, args, strict=False)) | kwargs
+    target, system = given.get(name), given.get(keyword)
+
+    def call_with(file: str) -> Any:
+        new: dict[str | None, Any] = {name: file, keyword: None}
+        first = (new.get(key, value) for key, value in zip(names, args, strict=False))
+        original(*first, *args[len(names) :], **{k: new.get(k, x) for k, x in kwargs.items()})
+        return args[0] if original.__name__ == "__init__" else None  # to be closed with the look
+
+    look_remote.check_arrow(system, target)
+    call = functools.partial(original, *args, **kwargs)
+    return look_files.write_by_arrow(files, system, target, call, call_with)
 
 
 def _wrap_imported(wrappers: list[Any]) -> None:

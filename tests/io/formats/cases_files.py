@@ -619,7 +619,6 @@ def arrows_own_file_system_deletes_nothing_from_s3_in_a_look():
         assert bucket.list().collect(), "the last output has gone"
 
 
-@known_bug
 @case("lost", seconds=60)
 def arrow_deletes_nothing_from_s3_through_a_python_file_system_in_a_look():
     """Cause: we do not look inside a `PyFileSystem`, and Arrow calls it on threads of its own."""
@@ -640,7 +639,6 @@ def arrow_deletes_nothing_from_s3_through_a_python_file_system_in_a_look():
         assert left == ["old/sst"], f"the bucket now holds {left}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def arrow_spares_a_local_file_in_a_look_however_it_is_named():
     """Cause: only some writers are wrapped, and only `LocalFileSystem` is taken to be local."""
