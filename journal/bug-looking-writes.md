@@ -162,6 +162,10 @@ An eleventh reading found that the guard on SQLite lost more than it saved, and 
 
 **A streamed `tar` archive**, such as `"w|gz"`, and an open member of a zip file got an explanation's zeros, since they kept them until the look had ended. They are now judged at their top, as other compressors are, and may write their endings.
 
+**The methods of Arrow's own file systems**, such as `S3FileSystem.delete_dir`, really changed an object store in any look, and local files outside `skerry explain`. Their class is compiled and refuses `setattr`,
+so they are now wrapped in its dictionary, which also reaches the objects that were made before the look. They are refused any remote change, and any change to a local file that is not known to be the look's own,
+such as a single part that `write_dataset` has made.
+
 Still open, each with what was tried and whether a fix is left to try:
 
 - **A block's new file of text that only a program reads** is moved away as a note, so a real run that remembers it fails. The filter does not see reads. Nothing was tried.
@@ -171,8 +175,7 @@ Still open, each with what was tried and whether a fix is left to try:
   data all failed in it. Tracing the calling thread with `ptrace`, which can be lifted, was tried in a prototype. It stopped the case's `unlink`. But Arrow's `write_dataset` still replaced
   an old file, from threads that were already running and that real jobs share, and a `stat` took 35 times as long. It was left out.
   *A fix is left to try, in part:* that tracer, for libraries that write in the calling thread. None is known for a library's own threads, but to wrap each library.
-- **The methods of Arrow's own file systems**, such as `S3FileSystem.delete_dir`, really change an object store in any look, even `skerry explain`. Their classes are compiled and cannot be changed,
-  and the kernel sees only bytes that go to a server. *A fix is left to try, in part:* stand-ins for those classes, which would miss an object that was made before the look.
+- **A method of Arrow's file systems that was looked up before the look**, as by `remove = system.delete_dir`, is the bare one. So is any that compiled code calls. *No fix is known,* as the kernel sees only bytes that go to a server.
 - **A server that was already running.** All that the look does is send it bytes, and a job cannot be told from a question, such as a read of the job's input.
   Refusing all would stop every read of a remote archive. Taking each Python that starts beneath a process with an open look to be within it would refuse real jobs
   that run beside a notebook, and miss every server that is not our child. So only the usual clients are refused.
@@ -247,4 +250,3 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run`,
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.
-In `tests/io/formats/cases_files.py`: `arrows_own_file_system_deletes_nothing_from_s3_in_a_look`.

@@ -452,6 +452,44 @@ def test_or_through_whichever_file_system(mesh, monkeypatch, kind):
     assert (work / "new").read_text() == Path(__file__).read_text() and os.listdir(work / "made")
 
 
+ARROWS_CHANGES = {
+    "delete_file": lambda system: system.delete_file("old/part"),
+    "delete_dir": lambda system: system.delete_dir(path="old"),
+    "delete_dir_contents": lambda system: system.delete_dir_contents("old"),
+    "move": lambda system: system.move("old", "new"),
+    "copy_file": lambda system: system.copy_file("old.txt", dest="old/part"),
+    "open_output_stream": lambda system: system.open_output_stream("old/part").close(),
+    "open_append_stream": lambda system: system.open_append_stream("old/part").write(b"new"),
+}
+
+
+@pytest.mark.parametrize("method", ARROWS_CHANGES)
+def test_arrows_file_system_changes_an_old_file_only_after_the_look(mesh, method):
+    os.mkdir("old")
+    (part := Path("old/part")).write_text("part")
+    system, change = subtree(os.getcwd()), ARROWS_CHANGES[method]
+    assert explained(lambda: change(system)).refused
+    assert part.read_text() == "part"
+    change(system)
+    assert not (part.exists() and part.read_text() == "part")
+
+
+def test_but_it_may_change_the_looks_own(mesh):
+    def job():
+        system.create_dir(os.getcwd())
+        system.create_dir("new")
+        for _ in range(2):
+            with system.open_output_stream("new/draft") as draft:
+                draft.write(b"new")
+        system.move("new/draft", "new/part")
+        system.copy_file("old.txt", "new/part")
+        system.delete_file("new/part")
+        system.delete_dir("new")
+
+    system = pyarrow.fs.LocalFileSystem()
+    assert not explained(job).stopped and os.listdir() == ["old.txt"]
+
+
 def test_but_arrow_may_write_to_memory(mesh):
     def job():
         pyarrow.parquet.write_table(table, "old.txt", filesystem=pyarrow.fs._MockFileSystem())

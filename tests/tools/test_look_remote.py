@@ -130,6 +130,9 @@ url = "s3://a:a@ocean/{}?scheme=http&endpoint_override=" + endpoint.removeprefix
         "dataset.write_dataset(table, 'ocean/old', filesystem=ArrowFSWrapper(system), **anew)",
         "dataset.write_dataset(table, 'old', filesystem=url.format(''), **anew)",
         "fs.copy_files(__file__, url.format('old/a'))",
+        "system.delete_file('ocean/old/a')",
+        "fs.SubTreeFileSystem('ocean', system).move('old/a', 'old/b')",
+        "system.open_output_stream('ocean/old/a').close()",
         "fs.copy_files(__file__, 'ocean/old/a', destination_filesystem=system)",
     ],
 )

@@ -708,6 +708,18 @@ class Files:
 
         return self.open_in_c(opened, local, "w")
 
+    def check_arrows_change(self, method: str, file: Any) -> None:
+        """For a method of Arrow's local file system. In `skerry explain` the kernel stops it."""
+        opens = method.startswith(("open", "copy"))
+        if _vouchers or _is_ours.get() or not (path := self._resolved(file, follow=opens)):
+            return
+        if method == "create_dir" and os.path.lexists(path):
+            return
+        if not self._may_write(path) if opens else self.is_spared(path):
+            raise refusal(path)
+        if not method.startswith("delete"):
+            self.begin_change(path)
+
     def open_database(self, original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
         """SQLite notices if the kernel gives it a copy, and will not write. So it is told. Outside
         `skerry explain` a real job may keep the connection, which must then have the real file."""
@@ -1144,6 +1156,13 @@ ARROWS_WRITERS: list[tuple[str, str | None, str, str]] = [
     ("pyarrow.orc", "ORCWriter", "__init__", "where"),
     ("pyarrow.parquet", "ParquetWriter", "__init__", "where"),
 ]
+# The methods of Arrow's file systems that change something, each with its parameters that say what.
+ARROWS_CHANGES: dict[str, dict[int, str]] = {
+    **{name: {0: "path"} for name in ("open_output_stream", "open_append_stream", "create_dir")},
+    **{name: {0: "path"} for name in ("delete_file", "delete_dir", "delete_dir_contents")},
+    "copy_file": {1: "dest"},
+    "move": {0: "src", 1: "dest"},
+}
 
 
 @functools.cache

@@ -8,7 +8,9 @@ returns outside a look has really happened. Other packages' writers are left to 
 
 import atexit
 import contextlib
+import ctypes
 import functools
+import gc
 import inspect
 import io
 import logging
@@ -350,6 +352,8 @@ def _guard_files_and_programs() -> None:
         _wrap_if_loaded(module, kind, name, functools.partial(wrapper, _files_here))
     for module, kind, name, target in look_files.ARROWS_WRITERS:
         _wrap_if_loaded(module, kind, name, functools.partial(_write_by_arrow, target))
+    for name in look_files.ARROWS_CHANGES:
+        _wrap_if_loaded("pyarrow.fs", "FileSystem", name, _change_by_arrow)
     unaudited += (vars(x)[name] for x, name in _originals.keys() - earlier if type(x) is ModuleType)
     _wrap(subprocess.Popen, "__init__", _start_program)
     if (os, "system") not in _originals and os.system is not _system:
@@ -408,6 +412,19 @@ def _write_by_arrow(name: str, original: Callable[..., Any], /, *args: Any, **kw
     look_remote.check_arrow(system, target)
     call = functools.partial(original, *args, **kwargs)
     return look_files.write_by_arrow(files, system, target, call, call_with)
+
+
+def _change_by_arrow(original: Callable[..., Any], system: Any, /, *args: Any, **kw: Any) -> Any:
+    """A file system that is written in Python is called in this thread, and meets other guards."""
+    if files := _files_here():
+        for position, name in look_files.ARROWS_CHANGES[original.__name__].items():
+            given = args[position] if position < len(args) else kw.get(name)
+            beneath, place = look_files.beneath_arrows(system, given, through_python=False)
+            if beneath.type_name == "local":
+                files.check_arrows_change(original.__name__, place)
+            elif not beneath.type_name.startswith("py::"):
+                look_remote.check_arrow(beneath, place)
+    return original(system, *args, **kw)
 
 
 def _wrap_imported(wrappers: list[Any]) -> None:
@@ -497,7 +514,7 @@ def _unwrap_if_idle() -> None:
     while _originals:
         (owner, name), original = _originals.popitem()
         if getattr(vars(owner).get(name), "__wrapped__", None) is original:
-            setattr(owner, name, original)
+            _replace(owner, name, original)
 
 
 def _errand(run: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -524,7 +541,19 @@ def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
 
         if isinstance(owner, ModuleType):  # or it would not pickle
             wrapped.__module__ = owner.__name__
-        setattr(owner, name, wrapped)
+        _replace(owner, name, wrapped)
+
+
+def _replace(owner: Any, name: str, value: Any) -> None:
+    """A compiled class refuses `setattr`, and a stand-in would miss the objects that it has made
+    already. So its dictionary is changed, and Python is told to forget what it has cached."""
+    if not (isinstance(owner, type) and owner.__flags__ & _IMMUTABLE):
+        return setattr(owner, name, value)
+    (attributes,) = gc.get_referents(vars(owner))
+    previous, attributes[name] = attributes[name], value
+    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(owner)
+    del previous  # Until now the cache could use it, though it holds no reference.
+    return None
 
 
 def _tell_children(nothing: bool = False) -> None:

@@ -604,10 +604,9 @@ def another_client_of_s3_deletes_nothing_in_a_look():
         assert bucket.list().collect(), "the last output has gone"
 
 
-@known_bug
 @case("lost", seconds=60)
 def arrows_own_file_system_deletes_nothing_from_s3_in_a_look():
-    """Cause: its methods are compiled, and cannot be wrapped."""
+    """Cause: its methods are compiled, and `setattr` cannot wrap them."""
     with s3_server() as (_, url), sk.Mesh(1):
         from obstore.store import S3Store
         from pyarrow.fs import S3FileSystem
