@@ -159,6 +159,7 @@ An eleventh reading found that the guard on SQLite lost more than it saved, and 
   That authoriser is gone. `sk.explain` is refused before its job begins if a connection that it guards has changes that are not committed. A transaction that has only read is no obstacle.
   A task in a pool's process is not refused so, and its own rollback would take any rows that an earlier task had left waiting there.
 - **A query whose rows were still being read** was aborted, since running `PRAGMA query_only` expires every statement. The pragma is now only compiled, by `EXPLAIN`, which sets it and expires nothing.
+- **A job that connected by a `file:` URI, or by a `connect` that it had imported by name,** could change an old database until its first pretence. Those connections are now read-only too.
 
 **A streamed `tar` archive**, such as `"w|gz"`, and an open member of a zip file got an explanation's zeros, since they kept them until the look had ended. They are now judged at their top, as other compressors are, and may write their endings.
 

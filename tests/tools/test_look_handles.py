@@ -22,6 +22,7 @@ import zipfile
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from mmap import mmap as imported_by_name
 from pathlib import Path
+from sqlite3 import connect as connect_by_name
 
 import h5py
 import numpy as np
@@ -292,6 +293,26 @@ def test_but_one_does_in_a_transaction_that_has_only_read(mesh, database, journa
     assert database.in_transaction
     with pytest.raises(sqlite3.DatabaseError, match="not authorized"):
         database.execute("DELETE FROM totals")
+
+
+CONNECTING = {
+    "by a URI": lambda name: sqlite3.connect(f"file:{name}?mode=rwc", uri=True),
+    "by an imported name": lambda name: connect_by_name(name),
+}
+
+
+@pytest.mark.parametrize("how", CONNECTING)
+def test_a_database_is_spared_however_the_job_connects(mesh, database, how):
+    def job():
+        for name in "new.db", "new.db", "old.db":
+            with contextlib.closing(CONNECTING[how](name)) as connection:
+                connection.executescript("DROP TABLE IF EXISTS totals; CREATE TABLE totals (zero)")
+            finished.append(name)
+
+    finished = []
+    with pytest.raises(sqlite3.OperationalError, match="readonly"):
+        explained(job)
+    assert finished == ["new.db"] * 2 and not list(database.execute("SELECT total FROM totals"))
 
 
 def test_a_query_goes_on_while_each_explanation_is_refused_its_write(mesh, database):

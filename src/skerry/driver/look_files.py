@@ -723,7 +723,10 @@ class Files:
     def open_database(self, original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
         """SQLite notices if the kernel gives it a copy, and will not write. So it is told. Outside
         `skerry explain` a real job may keep the connection, which must then have the real file."""
-        path = self._resolved(database, follow=True) if _vouchers or self.explains else None
+        name = database
+        if isinstance(name, str) and name.startswith("file:") and not _vouchers:
+            name = urllib.parse.unquote(urllib.parse.urlsplit(name).path)
+        path = self._resolved(name, follow=True) if _vouchers or self.explains else None
         if not (path and os.path.isfile(path) and not self._may_write(path)):
             is_new = not _vouchers and path and not self.is_spared(path)
             connection = original(database, *args, **kwargs)

@@ -343,7 +343,7 @@ def _guard_files_and_programs() -> None:
                 continue
             _originals[owner, name] = getattr(owner, name)
             setattr(owner, name, look_files.Wrapper(owner, name, guard, _files_here))
-            if guard in look_files.UNAUDITED:
+            if guard in (*look_files.UNAUDITED, look_files.Files.open_database):
                 unaudited.append(vars(owner)[name])
     earlier = set(_originals)
     for module, kind, name, check in look_remote.CHECKED:
