@@ -15,7 +15,9 @@ A look finds a save's shapes through the same catalog as a load, and that [found
 
 ## What a fix needs
 
-No fix has been tried. A look could read the only disk's records without a roster, or refuse and name `skerry store repair`.
+Giving the look a roster that is only in memory was tried. With epoch 0 the store is taken for a new one, and the load says that nothing is saved. With epoch 1 the disk refuses to answer,
+as it must when it has not caught up. *A fix is left to try:* a read that needs no roster, which is a change to the store's protocol.
+A look could also refuse and name `skerry store repair`. That would stop explanations that are right today, to save a write that loses nothing, and so it was not done.
 
 ## Tests
 
