@@ -346,14 +346,7 @@ def _guard_files_and_programs() -> None:
             if guard in (*look_files.UNAUDITED, look_files.Files.open_database):
                 unaudited.append(vars(owner)[name])
     earlier = set(_originals)
-    for module, kind, name, check in look_remote.CHECKED:
-        _wrap_if_loaded(module, kind, name, functools.partial(_checking, check))
-    for module, kind, name, wrapper in look_icechunk.WRAPPED:
-        _wrap_if_loaded(module, kind, name, functools.partial(wrapper, _files_here))
-    for module, kind, name, target in look_files.ARROWS_WRITERS:
-        _wrap_if_loaded(module, kind, name, functools.partial(_write_by_arrow, target))
-    for name in look_files.ARROWS_CHANGES:
-        _wrap_if_loaded("pyarrow.fs", "FileSystem", name, _change_by_arrow)
+    _guard_clients()
     unaudited += (vars(x)[name] for x, name in _originals.keys() - earlier if type(x) is ModuleType)
     _wrap(subprocess.Popen, "__init__", _start_program)
     if (os, "system") not in _originals and os.system is not _system:
@@ -365,6 +358,17 @@ def _guard_files_and_programs() -> None:
         _wrap(os, name, _spawning)
     for name in ("spawnv", "spawnve", "spawnvp", "spawnvpe"):
         _wrap(os, name, _watching)
+
+
+def _guard_clients() -> None:
+    for module, kind, name, check in look_remote.CHECKED:
+        _wrap_if_loaded(module, kind, name, functools.partial(_checking, check))
+    for module, kind, name, wrapper in look_icechunk.WRAPPED:
+        _wrap_if_loaded(module, kind, name, functools.partial(wrapper, _files_here))
+    for module, kind, name, target in look_files.ARROWS_WRITERS:
+        _wrap_if_loaded(module, kind, name, functools.partial(_write_by_arrow, target))
+    for name in look_files.ARROWS_CHANGES:
+        _wrap_if_loaded("pyarrow.fs", "FileSystem", name, _change_by_arrow)
 
 
 def _wrap_if_loaded(module: str, kind: str | None, name: str, wrapper: Callable[..., Any]) -> None:
