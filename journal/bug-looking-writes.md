@@ -167,6 +167,9 @@ An eleventh reading found that the guard on SQLite lost more than it saved, and 
 so they are now wrapped in its dictionary, which also reaches the objects that were made before the look. They are refused any remote change, and any change to a local file that is not known to be the look's own,
 such as a single part that `write_dataset` has made.
 
+**The search for open files kept every object alive** until the next full collection, in a cycle through `itertools.tee`. The next search went through that too, so each took more time and memory than the last:
+a run of the tests reached 12 GB. It now uses a list, which it empties.
+
 Still open, each with what was tried and whether a fix is left to try:
 
 - **A block's new file of text that only a program reads** is moved away as a note, so a real run that remembers it fails. The filter does not see reads. Nothing was tried.
@@ -233,7 +236,7 @@ A helper that a look starts, and that a real job goes on using, gets `EROFS` for
 A program that a look starts cannot gain privileges, as `sudo` does, and waits for the driver at each change of a file. A look refuses
 even a new remote place to zarr, fsspec, obstore and boto3, unless xarray is writing it.
 
-While an old file is open for writing, `sk.explain` goes twice through the collector's objects, which took about 0.1 s each time with pandas and xarray loaded. What its job prints to such a file after a pretence is left out, with a line in the log.
+While an old file is open for writing, `sk.explain` goes twice through the collector's objects, which took about 0.05 s in all with pandas and xarray loaded. What its job prints to such a file after a pretence is left out, with a line in the log.
 `past_reads` is refused while any old file is mapped for writing, even if the job only reads it. A job that writes to an old SQLite database raises under `sk.explain`.
 Any job is refused there, even one that never uses the database, while this thread has changes to one that are not committed.
 A new report of text that a block writes after a planned write is moved away, unless its own lines write it after `stats()`. An array on an `mmap` of an old file is read-only in a look.

@@ -18,6 +18,7 @@ import tarfile
 import textwrap
 import threading
 import time
+import weakref
 import zipfile
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from mmap import mmap as imported_by_name
@@ -108,6 +109,17 @@ def test_other_writes_to_it_are_refused(mesh, writer):
     with open(OLD, mode) as file:
         assert "would really change" in str(explained(job_for(file)))
     assert OLD.read_text() == "old"
+
+
+def test_the_search_for_open_files_keeps_no_other_object_alive(mesh):
+    """What one search kept, the next would search too, and so each took longer than the last."""
+    reference = weakref.ref(dropped := threading.Event())
+    with open(OLD, "a"), contextlib.ExitStack() as stack:
+        stack.callback(gc.enable if gc.isenabled() else bool)
+        gc.disable()
+        explained(total)
+        del dropped
+        assert reference() is None
 
 
 def test_a_compressor_keeps_no_zeros_for_later(mesh):

@@ -72,11 +72,13 @@ def make_read_only(descriptor: int) -> None:
 
 def _instances_of(kind: type) -> list[Any]:
     """It runs no Python while it holds all objects. Another thread could then run, and would fail
-    if it was building a tuple. The padding pushes the last objects out of `tee`'s buffer."""
-    everything = itertools.chain.from_iterable(map(operator.call, [gc.get_objects]))
-    objects, same = itertools.tee(itertools.chain(everything, [None] * 256))
+    if it was building a tuple. So one call takes them all, picks some out and lets go again."""
+    objects: list[Any] = []
     is_wanted = functools.partial(type.__subclasscheck__, kind)
-    return list(itertools.compress(objects, map(is_wanted, map(type, same))))
+    take = map(objects.extend, map(operator.call, [gc.get_objects]))
+    pick = itertools.compress(objects, map(is_wanted, map(type, objects)))
+    let_go = map(operator.call, [objects.clear])
+    return list(itertools.chain(take, pick, let_go))[1:-1]
 
 
 def file_objects(paths: dict[int, str]) -> dict[Any, int]:
