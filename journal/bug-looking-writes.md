@@ -157,7 +157,7 @@ An eleventh reading found that the guard on SQLite lost more than it saved, and 
 
 - **Waiting rows were lost** if the job closed their connection, or said `BEGIN` after a failed commit. The look's authoriser also replaced the user's, and could stay behind to ignore real rollbacks.
   That authoriser is gone. `sk.explain` is refused before its job begins if a connection that it guards has changes that are not committed. A transaction that has only read is no obstacle.
-  A task in a pool's process is not refused so, and its own rollback would take any rows that an earlier task had left waiting there.
+  So is its task in a pool's process that has such a connection.
 - **A query whose rows were still being read** was aborted, since running `PRAGMA query_only` expires every statement. The pragma is now only compiled, by `EXPLAIN`, which sets it and expires nothing.
 - **A job that connected by a `file:` URI, or by a `connect` that it had imported by name,** could change an old database until its first pretence. Those connections are now read-only too.
 
@@ -254,3 +254,4 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run`,
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.
+In `tests/io/formats/cases_files.py`: `a_method_of_arrows_that_was_looked_up_before_a_look_deletes_nothing`.

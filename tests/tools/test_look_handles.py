@@ -307,6 +307,27 @@ def test_but_one_does_in_a_transaction_that_has_only_read(mesh, database, journa
         database.execute("DELETE FROM totals")
 
 
+WORKERS_CONNECTIONS = []
+
+
+def add_real_row():
+    WORKERS_CONNECTIONS.append(sqlite3.connect("old.db"))
+    WORKERS_CONNECTIONS[0].execute("INSERT INTO totals VALUES (4)")
+
+
+def close_connection(commits):
+    with contextlib.closing(WORKERS_CONNECTIONS[0]) as connection:
+        connection.commit() if commits else connection.rollback()
+
+
+def test_nor_does_a_task_begin_in_a_process_whose_rows_are_waiting(mesh, database):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        pool.submit(add_real_row).result()
+        assert explained(lambda: pool.submit(close_connection, commits=False).result()).refused
+        pool.submit(close_connection, commits=True).result()
+    assert list(database.execute("SELECT * FROM totals")) == [(4,)]
+
+
 CONNECTING = {
     "by a URI": lambda name: sqlite3.connect(f"file:{name}?mode=rwc", uri=True),
     "by an imported name": lambda name: connect_by_name(name),

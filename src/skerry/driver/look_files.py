@@ -99,7 +99,6 @@ class Files:
         self.has_input = False  # It has since read one of those.
         # By `id`, the SQLite connections that it made read-only, and if each had a transaction.
         self.databases: dict[int, bool] = {}
-        self._uncommitted: list[str] = []  # the databases for which real changes were waiting
         self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
         self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
@@ -268,12 +267,8 @@ class Files:
         for file, descriptor in files.items():
             with _unguarded(), contextlib.suppress(OSError, ValueError):  # It has just been closed.
                 self._guard(file, paths[descriptor], is_table=file in tables)
-        databases = {x for k, x in paths.items() if look_handles.begins_with(k, b"SQLite")}
-        for connection, path in look_handles.databases().items() if databases else ():
-            if path in databases:
-                self._guard_database(connection)
-                if connection.in_transaction and look_handles.has_uncommitted_changes(connection):
-                    self._uncommitted.append(path)
+        for connection in look_handles.databases(paths):
+            self._guard_database(connection)
 
     def _guard_database(self, connection: Any) -> None:
         if look_handles.forbid_changes(connection):
@@ -281,11 +276,12 @@ class Files:
 
     def check_committed(self) -> None:
         """Before the job begins. If its write were refused, it would roll back or close."""
-        if self._uncommitted:
-            raise PlanError(
-                f"a connection to {self._uncommitted[0]} has changes that are not committed, which "
-                f"the job could lose. Commit them or roll them back before sk.explain"
-            )
+        for connection, path in look_handles.databases(self._open_already()).items():
+            if connection.in_transaction and look_handles.has_uncommitted_changes(connection):
+                raise PlanError(
+                    f"a connection to {path} has changes that are not committed, which the job "
+                    f"could lose. Commit them or roll them back before sk.explain"
+                )
 
     def _open_already(self) -> dict[int, str]:
         """What is printed goes on reaching its file, as a log's lines do."""

@@ -145,9 +145,10 @@ def writing_through(text: io.TextIOWrapper) -> Iterator[None]:
             text.reconfigure(write_through=was_so)
 
 
-def databases() -> dict[Any, str]:
-    """The SQLite connections that only this thread may use, with their files."""
-    connections, shared, paths = _connections(), set[int](), {}
+def databases(files: dict[int, str]) -> dict[Any, str]:
+    """The SQLite connections to these open files that only this thread may use, with each path."""
+    wanted = {path for descriptor, path in files.items() if begins_with(descriptor, b"SQLite")}
+    connections, shared, paths = _connections() if wanted else [], set[int](), {}
 
     def find_shared() -> None:
         for connection in connections:
@@ -162,7 +163,7 @@ def databases() -> dict[Any, str]:
     for connection in (x for x in connections if id(x) not in shared):
         with contextlib.suppress(sqlite.Error):
             paths[connection] = os.fsdecode(_execute(connection, "PRAGMA database_list")[0][2])
-    return paths
+    return {connection: path for connection, path in paths.items() if path in wanted}
 
 
 def _connections() -> list[Any]:

@@ -786,6 +786,8 @@ def _run(
     token = _is_errand.set(True)
     try:
         with _within(look) if isinstance(look, Look) else explaining(look, keeps_files=True):
+            if look == "function" and (files := _files_here()):
+                files.check_committed()
             return _guarded(task)(*args, **kwargs)
     finally:
         _is_errand.reset(token)

@@ -661,6 +661,19 @@ def arrow_spares_a_local_file_in_a_look_however_it_is_named():
     assert not lost, f"these were written over: {lost}"
 
 
+@known_bug
+@case("lost", seconds=60)
+def a_method_of_arrows_that_was_looked_up_before_a_look_deletes_nothing():
+    """Cause: it is the compiled method itself, and not the look's wrapper. Fix: none is known."""
+    from pyarrow.fs import LocalFileSystem
+
+    Path("old").write_text("old")
+    remove = LocalFileSystem().delete_file
+    with sk.Mesh(1):
+        sk.explain(lambda: remove("old"), show=False)
+    assert os.path.exists("old"), "the last output has gone"
+
+
 EXPIRING_JOB = """
 import datetime, icechunk
 repository = icechunk.Repository.open(icechunk.local_filesystem_storage("ocean"))
