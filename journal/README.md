@@ -184,7 +184,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md). **Open.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
@@ -196,6 +195,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
+- [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md)
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
 - [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
 - [A released mesh loses its arrays with a checkpoint that was removed or damaged](bug-checkpoints-trusted.md)

@@ -5,6 +5,7 @@ import contextlib
 import csv
 import gc
 import gzip
+import io
 import logging
 import lzma
 import mmap
@@ -13,22 +14,31 @@ import os
 import sqlite3
 import subprocess
 import sys
+import tarfile
 import textwrap
 import threading
 import time
+import weakref
 import zipfile
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from mmap import mmap as imported_by_name
 from pathlib import Path
+from sqlite3 import connect as connect_by_name
 
 import h5py
 import numpy as np
 import pandas as pd
 import pyarrow.csv
+import pyarrow.dataset
 import pyarrow.feather
+import pyarrow.fs
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
+from fsspec.implementations.arrow import ArrowFSWrapper
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.implementations.memory import MemoryFileSystem
 from joblib.externals import loky
 from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.figure import Figure
@@ -101,6 +111,17 @@ def test_other_writes_to_it_are_refused(mesh, writer):
     assert OLD.read_text() == "old"
 
 
+def test_the_search_for_open_files_keeps_no_other_object_alive(mesh):
+    """What one search kept, the next would search too, and so each took longer than the last."""
+    reference = weakref.ref(dropped := threading.Event())
+    with open(OLD, "a"), contextlib.ExitStack() as stack:
+        stack.callback(gc.enable if gc.isenabled() else bool)
+        gc.disable()
+        explained(total)
+        del dropped
+        assert reference() is None
+
+
 def test_a_compressor_keeps_no_zeros_for_later(mesh):
     with gzip.open("totals.gz", "wt") as table:
         explained(lambda: print(total(), file=table))
@@ -131,6 +152,45 @@ def test_an_archive_that_the_job_closes_keeps_its_members(mesh):
     assert "would really change" in str(explained(job))
     with zipfile.ZipFile("totals.zip") as again:
         assert again.namelist() == ["real"]
+
+
+@pytest.mark.parametrize("closes", [False, True])
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("mode", ["w|", "w|gz", "w|xz"])
+def test_a_streamed_archive_gets_only_its_true_members(mesh, mode, is_named, closes):
+    def add(name, value):
+        (member := tarfile.TarInfo(name)).size = len(data := str(value).encode())
+        archive.addfile(member, io.BytesIO(data))
+
+    def job():
+        with contextlib.closing(archive) if closes else contextlib.nullcontext():
+            add("zero", total())
+
+    with contextlib.ExitStack() as stack:
+        file = None if is_named else stack.enter_context(open("totals", "wb"))
+        archive = stack.enter_context(tarfile.open("totals", mode, file))
+        add("real", 4)
+        assert "would really change" in str(explained(job))
+        if not closes:
+            add("later", 5)
+    with tarfile.open("totals") as again:
+        assert [again.extractfile(x).read() for x in again] == [b"4", b"5"][: 2 - closes]
+
+
+@pytest.mark.parametrize("is_text", [False, True])
+@pytest.mark.parametrize("method", [zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED])
+def test_an_open_member_of_a_zip_file_gets_no_zeros(mesh, method, is_text):
+    def job():
+        with member:
+            member.write(kind(total()))
+
+    kind = str if is_text else lambda x: str(x).encode()
+    with zipfile.ZipFile("totals.zip", "w", method) as archive:
+        member = archive.open("totals", "w")
+        (member := io.TextIOWrapper(member) if is_text else member).write(kind(4))
+        explained(job)
+    with zipfile.ZipFile("totals.zip") as again:
+        assert again.read("totals") == b"4"
 
 
 @pytest.mark.parametrize(("pretence", "count"), [(total, 1), (planned, 2)])
@@ -205,9 +265,7 @@ def test_rows_that_are_yet_to_be_committed_are_not_rolled_back(mesh, database):
             database.execute("INSERT INTO totals VALUES (?)", [zero])
 
     database.execute("INSERT INTO totals VALUES (4)")
-    assert not explained(total).stopped
-    with pytest.raises(sqlite3.OperationalError):
-        explained(job)
+    assert "Commit them or roll them back" in str(explained(job))
     assert list(database.execute("SELECT * FROM totals")) == [(4,)]
     database.rollback()
     assert not list(database.execute("SELECT * FROM totals"))
@@ -218,9 +276,88 @@ def test_nor_after_a_commit_that_has_failed(mesh, database):
     database.execute("INSERT INTO totals VALUES (4)")
     with contextlib.closing(sqlite3.connect("old.db")) as reader:
         reader.executescript("BEGIN; SELECT * FROM totals")
-        with pytest.raises(sqlite3.OperationalError, match="locked"):
-            explained(database.commit)
+        assert explained(database.commit).refused
     assert list(database.execute("SELECT * FROM totals")) == [(4,)]
+
+
+@pytest.mark.parametrize("journal", ["delete", "wal", "memory"])
+@pytest.mark.parametrize(
+    "change",
+    ["CREATE TABLE more (x)", "CREATE TEMP TABLE more (x)", "CREATE TABLE other.more (x)"],
+)
+def test_no_job_begins_while_any_change_is_waiting(mesh, database, journal, change):
+    database.executescript(f"PRAGMA journal_mode = {journal}; ATTACH 'other.db' AS other")
+    database.executescript(f"BEGIN; {change}")
+    assert "old.db has changes that are not committed" in str(explained(database.close))
+    database.execute("INSERT INTO more VALUES (4)")
+    database.commit()
+    assert not explained(total).stopped
+
+
+@pytest.mark.parametrize("journal", ["delete", "wal"])
+def test_but_one_does_in_a_transaction_that_has_only_read(mesh, database, journal):
+    database.executescript(f"PRAGMA journal_mode = {journal}; INSERT INTO totals VALUES (4)")
+    database.executescript("BEGIN; SELECT * FROM totals")
+    database.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_DELETE))
+    assert not explained(total).stopped
+    with pytest.raises(sqlite3.OperationalError, match="readonly"):
+        explained(lambda: database.execute("UPDATE totals SET total = ?", [total()]))
+    assert database.in_transaction
+    with pytest.raises(sqlite3.DatabaseError, match="not authorized"):
+        database.execute("DELETE FROM totals")
+
+
+WORKERS_CONNECTIONS = []
+
+
+def add_real_row():
+    WORKERS_CONNECTIONS.append(sqlite3.connect("old.db"))
+    WORKERS_CONNECTIONS[0].execute("INSERT INTO totals VALUES (4)")
+
+
+def close_connection(commits):
+    with contextlib.closing(WORKERS_CONNECTIONS[0]) as connection:
+        connection.commit() if commits else connection.rollback()
+
+
+def test_nor_does_a_task_begin_in_a_process_whose_rows_are_waiting(mesh, database):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        pool.submit(add_real_row).result()
+        assert explained(lambda: pool.submit(close_connection, commits=False).result()).refused
+        pool.submit(close_connection, commits=True).result()
+    assert list(database.execute("SELECT * FROM totals")) == [(4,)]
+
+
+CONNECTING = {
+    "by a URI": lambda name: sqlite3.connect(f"file:{name}?mode=rwc", uri=True),
+    "by an imported name": lambda name: connect_by_name(name),
+}
+
+
+@pytest.mark.parametrize("how", CONNECTING)
+def test_a_database_is_spared_however_the_job_connects(mesh, database, how):
+    def job():
+        for name in "new.db", "new.db", "old.db":
+            with contextlib.closing(CONNECTING[how](name)) as connection:
+                connection.executescript("DROP TABLE IF EXISTS totals; CREATE TABLE totals (zero)")
+            finished.append(name)
+
+    finished = []
+    with pytest.raises(sqlite3.OperationalError, match="readonly"):
+        explained(job)
+    assert finished == ["new.db"] * 2 and not list(database.execute("SELECT total FROM totals"))
+
+
+def test_a_query_goes_on_while_each_explanation_is_refused_its_write(mesh, database):
+    insert, rows = "INSERT INTO totals VALUES (?)", []
+    with database:
+        database.executemany(insert, [[1], [2], [3]])
+    for (row,) in database.execute("SELECT * FROM totals UNION ALL SELECT * FROM totals"):
+        with pytest.raises(sqlite3.OperationalError, match="readonly"):
+            explained(lambda: database.execute(insert, [total()]))
+        rows.append(row)
+    assert rows == [1, 2, 3] * 2
+    database.execute(insert, [4])
 
 
 def test_nor_are_a_real_threads_whose_connection_has_a_dropped_ones_id(mesh, database):
@@ -304,6 +441,11 @@ ARROWS_WRITERS = {
     "table": lambda path: pyarrow.parquet.write_table(pyarrow.table(TABLE), path),
     "csv": lambda path: pyarrow.csv.write_csv(data=pyarrow.table(TABLE), output_file=path),
     "stream": lambda path: pyarrow.ipc.new_file(path, pyarrow.table(TABLE).schema).close(),
+    "new_stream": lambda path: pyarrow.ipc.new_stream(path, pyarrow.table(TABLE).schema).close(),
+    "CSVWriter": lambda path: pyarrow.csv.CSVWriter(path, pyarrow.table(TABLE).schema).close(),
+    "output_stream": lambda path: pyarrow.output_stream(source=path).write(b"new"),
+    "create_memory_map": lambda path: pyarrow.create_memory_map(path, 8).close(),
+    "copy_files": lambda path: pyarrow.fs.copy_files(__file__, os.path.abspath(path)),
 }
 
 
@@ -325,6 +467,94 @@ def test_by_whichever_name_arrow_is_given_it(monkeypatch, name):
     monkeypatch.setenv("HOME", os.getcwd())
     in_a_block(lambda: ARROWS_WRITERS["table"](name.format(os.getcwd())))
     assert OLD.read_bytes() == b"old"
+
+
+def subtree(folder):
+    return pyarrow.fs.SubTreeFileSystem(folder, pyarrow.fs.LocalFileSystem())
+
+
+ROOTED_AT = {
+    "subtree": subtree,
+    "twice": lambda folder: pyarrow.fs.SubTreeFileSystem("work", subtree(os.path.dirname(folder))),
+    "url": "file://{}".format,
+    "fsspec": lambda folder: DirFileSystem(folder, LocalFileSystem()),
+    "there and back": lambda folder: pyarrow.fs.PyFileSystem(
+        pyarrow.fs.FSSpecHandler(ArrowFSWrapper(subtree(folder)))
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", ROOTED_AT)
+def test_or_through_whichever_file_system(mesh, monkeypatch, kind):
+    def job():
+        for name in "old.txt", "new":
+            pyarrow.parquet.write_table(table, name, filesystem=system)
+            pyarrow.parquet.ParquetWriter(name, table.schema, system).close()
+            pyarrow.fs.copy_files(__file__, name, None, system)
+        for name in "made", "old":
+            anew = {"format": "csv", "existing_data_behavior": "delete_matching"}
+            pyarrow.dataset.write_dataset(table, name, filesystem=system, **anew)
+
+    work, table = Path.cwd(), pyarrow.table(TABLE)
+    system = ROOTED_AT[kind](str(work))
+    os.mkdir("old")
+    Path("old/part").touch()
+    monkeypatch.chdir("..")
+    with pytest.raises(sk.PlanError, match="work/old during"):
+        in_a_block(job)
+    assert (work / OLD).read_bytes() == b"old" and os.listdir(work / "old") == ["part"]
+    assert (work / "new").read_text() == Path(__file__).read_text() and os.listdir(work / "made")
+
+
+ARROWS_CHANGES = {
+    "delete_file": lambda system: system.delete_file("old/part"),
+    "delete_dir": lambda system: system.delete_dir(path="old"),
+    "delete_dir_contents": lambda system: system.delete_dir_contents("old"),
+    "move": lambda system: system.move("old", "new"),
+    "copy_file": lambda system: system.copy_file("old.txt", dest="old/part"),
+    "open_output_stream": lambda system: system.open_output_stream("old/part").close(),
+    "open_append_stream": lambda system: system.open_append_stream("old/part").write(b"new"),
+}
+
+
+@pytest.mark.parametrize("method", ARROWS_CHANGES)
+def test_arrows_file_system_changes_an_old_file_only_after_the_look(mesh, method):
+    os.mkdir("old")
+    (part := Path("old/part")).write_text("part")
+    system, change = subtree(os.getcwd()), ARROWS_CHANGES[method]
+    assert explained(lambda: change(system)).refused
+    assert part.read_text() == "part"
+    change(system)
+    assert not (part.exists() and part.read_text() == "part")
+
+
+def test_but_it_may_change_the_looks_own(mesh):
+    def job():
+        system.create_dir(os.getcwd())
+        system.create_dir("new")
+        for _ in range(2):
+            with system.open_output_stream("new/draft") as draft:
+                draft.write(b"new")
+        system.move("new/draft", "new/part")
+        system.copy_file("old.txt", "new/part")
+        system.delete_file("new/part")
+        system.delete_dir("new")
+
+    system = pyarrow.fs.LocalFileSystem()
+    assert not explained(job).stopped and os.listdir() == ["old.txt"]
+
+
+def test_but_arrow_may_write_to_memory(mesh):
+    def job():
+        pyarrow.parquet.write_table(table, "old.txt", filesystem=pyarrow.fs._MockFileSystem())
+        pyarrow.parquet.write_table(table, "/looked-at", filesystem=MemoryFileSystem())
+        MemoryFileSystem().rm("/looked-at")
+        with pyarrow.csv.CSVWriter(sink := pyarrow.BufferOutputStream(), table.schema) as writer:
+            assert isinstance(writer, pyarrow.csv.CSVWriter)
+        assert sink.getvalue() == b'"total"\n'
+
+    table = pyarrow.table(TABLE)
+    assert not explained(job).stopped
 
 
 def test_nor_does_arrow_add_to_an_old_dataset():

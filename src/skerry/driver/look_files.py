@@ -97,8 +97,8 @@ class Files:
         self.is_measured = False  # A block has asked for `stats()` since it last planned a write.
         self._true: set[str] = set()  # files that it had finished by then
         self.has_input = False  # It has since read one of those.
-        self.databases: set[int] = set()  # by `id`, the SQLite connections that it made read-only
-        self._uncommitted: dict[int, bool] = {}  # see `keep_transaction`
+        # By `id`, the SQLite connections that it made read-only, and if each had a transaction.
+        self.databases: dict[int, bool] = {}
         self.blocks: list[FrameType] = []  # the code that has each dry run's `with`
         self.written: dict[str, Any] = {}  # imagined Zarr stores, by their `zarrs.location`
         self._late: set[str] = set()  # what it has made after it began to pretend
@@ -267,16 +267,21 @@ class Files:
         for file, descriptor in files.items():
             with _unguarded(), contextlib.suppress(OSError, ValueError):  # It has just been closed.
                 self._guard(file, paths[descriptor], is_table=file in tables)
-        databases = {x for k, x in paths.items() if look_handles.begins_with(k, b"SQLite")}
-        for connection, path in look_handles.databases().items() if databases else ():
-            if path in databases:
-                self._guard_database(connection, connection.in_transaction)
+        for connection in look_handles.databases(paths):
+            self._guard_database(connection)
 
-    def _guard_database(self, connection: Any, has_real_rows: bool = False) -> None:
+    def _guard_database(self, connection: Any) -> None:
         if look_handles.forbid_changes(connection):
-            self.databases.add(id(connection))
-            if has_real_rows:
-                look_handles.keep_transaction(connection, self._uncommitted)
+            self.databases[id(connection)] = connection.in_transaction
+
+    def check_committed(self) -> None:
+        """Before the job begins. If its write were refused, it would roll back or close."""
+        for connection, path in look_handles.databases(self._open_already()).items():
+            if connection.in_transaction and look_handles.has_uncommitted_changes(connection):
+                raise PlanError(
+                    f"a connection to {path} has changes that are not committed, which the job "
+                    f"could lose. Commit them or roll them back before sk.explain"
+                )
 
     def _open_already(self) -> dict[int, str]:
         """What is printed goes on reaching its file, as a log's lines do."""
@@ -308,7 +313,8 @@ class Files:
         # NumPy's `tofile` writes to the descriptor.
         for method in ("write", "truncate") if is_table else ("write", "truncate", "fileno"):
             ask = functools.partial(may_call, is_table and method == "write")
-            self._guards.enter_context(look_handles.asking_first(file, method, ask))
+            if hasattr(file, method):
+                self._guards.enter_context(look_handles.asking_first(file, method, ask))
 
     def _is_callers(self) -> bool:
         return self.pretends and any(here() is self for here in _heres)
@@ -367,7 +373,7 @@ class Files:
         with _unguarded():
             self._guards.close()
             if self.databases:
-                look_handles.allow_changes(self.databases, self._uncommitted)
+                look_handles.allow_changes(self.databases)
             self._close_handles(going)
             if self._folder and "h5py" in sys.modules:
                 _close_hdf5_parts(self._folder)
@@ -687,10 +693,36 @@ class Files:
             self._handles[handle] = path
         return handle
 
+    def open_by_arrow(self, original: Function, *args: Any, **kwargs: Any) -> Any:
+        """For what opens its first argument for writing, and takes no mode."""
+        names = [name for name in ("sink", "source", "path") if name in kwargs]
+        target, *rest = *map(kwargs.pop, names), *args
+        local = _as_arrow_reads(target)
+
+        def opened(file: Any, mode: str) -> Any:
+            return original(target if file is local else file, *rest, **kwargs)
+
+        return self.open_in_c(opened, local, "w")
+
+    def check_arrows_change(self, method: str, file: Any) -> None:
+        """For a method of Arrow's local file system. In `skerry explain` the kernel stops it."""
+        opens = method.startswith(("open", "copy"))
+        if _vouchers or _is_ours.get() or not (path := self._resolved(file, follow=opens)):
+            return
+        if method == "create_dir" and os.path.lexists(path):
+            return
+        if not self._may_write(path) if opens else self.is_spared(path):
+            raise refusal(path)
+        if not method.startswith("delete"):
+            self.begin_change(path)
+
     def open_database(self, original: Function, database: Any, *args: Any, **kwargs: Any) -> Any:
         """SQLite notices if the kernel gives it a copy, and will not write. So it is told. Outside
         `skerry explain` a real job may keep the connection, which must then have the real file."""
-        path = self._resolved(database, follow=True) if _vouchers or self.explains else None
+        name = database
+        if isinstance(name, str) and name.startswith("file:") and not _vouchers:
+            name = urllib.parse.unquote(urllib.parse.urlsplit(name).path)
+        path = self._resolved(name, follow=True) if _vouchers or self.explains else None
         if not (path and os.path.isfile(path) and not self._may_write(path)):
             is_new = not _vouchers and path and not self.is_spared(path)
             connection = original(database, *args, **kwargs)
@@ -976,7 +1008,7 @@ class Wrapper:
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         files = None if _is_ours.get() else self._here()
-        if files and (files.pretends or self._method is Files.open_in_c):
+        if files and (files.pretends or self._method in UNAUDITED):
             return self._method(files, self._original, *args, **kwargs)
         return self._original(*args, **kwargs)
 
@@ -1023,27 +1055,37 @@ def initialise(
 
 
 def write_by_arrow(
-    here: "_Here", name: str, original: Function, /, *args: Any, **kwargs: Any
-) -> Any:
-    """For a writer whose second parameter, called `name`, is its file or its folder."""
-    target, system = args[1] if len(args) > 1 else kwargs.get(name), kwargs.get("filesystem")
+    files: Files, system: Any, target: Any, call: Function, call_with: Function
+) -> None:
+    """For a writer of a file or a folder. `call_with` gives it another local file to write."""
+    system, target = beneath_arrows(system, target)
     is_local = system is None or type(system).__name__ == "LocalFileSystem"
-    files = here() if is_local and not _is_ours.get() else None
-    if not (files and (path := _resolved(local := _as_arrow_reads(target), follow=True))):
-        return original(*args, **kwargs)
-    if os.path.isdir(path) and os.listdir(path) and files.is_spared(path):
+    path = _resolved(local := _as_arrow_reads(target), follow=True)
+    if not (is_local and path) or _is_ours.get():
+        call()
+    elif os.path.isdir(path) and os.listdir(path) and files.is_spared(path):
         raise refusal(path)
+    else:
+        files.open_in_c(lambda file, _: call() if file is local else call_with(file), local, "w")
 
-    def write(file: Any, mode: str) -> Any:
-        file = target if file is local else file
-        if len(args) > 1:
-            original(args[0], file, *args[2:], **kwargs)
-        else:
-            original(*args, **kwargs | {name: file})
-        return args[0] if original.__name__ == "__init__" else None
 
-    files.open_in_c(write, local, "w")
-    return None
+def beneath_arrows(system: Any, place: Any, through_python: bool = True) -> tuple[Any, Any]:
+    """The file system to which one of Arrow's or fsspec's passes its work, and its name for
+    `place`. None leaves Arrow to choose one by that name."""
+    kind = type(system).__name__
+    if isinstance(system, str):  # a URL
+        return None, f"{_as_arrow_reads(system)}/{place}"
+    if getattr(system, "type_name", None) == "subtree":
+        system, place = system.base_fs, f"{system.base_path}{place}"
+    elif through_python and type(getattr(system, "handler", None)).__name__ == "FSSpecHandler":
+        system = system.handler.fs
+    elif kind == "DirFileSystem":
+        system, place = system.fs, f"{system.path}/{place}"
+    elif kind == "ArrowFSWrapper":
+        system = system.fs
+    else:
+        return system, place
+    return beneath_arrows(system, place, through_python)
 
 
 def _as_arrow_reads(target: Any) -> Any:
@@ -1081,6 +1123,7 @@ def find(here: "_Here", original: Function, path: Any, *args: Any, **kwargs: Any
 
 
 _Here = Callable[[], Files | None]
+UNAUDITED = Files.open_in_c, Files.open_by_arrow  # No audit event stands behind these guards.
 # By module and name. The last few of `open` are the copies that those modules have made of it.
 WRAPPED: list[tuple[str, str, Function]] = [
     ("builtins", "open", Files.open),
@@ -1090,7 +1133,9 @@ WRAPPED: list[tuple[str, str, Function]] = [
     ("IPython.core.interactiveshell", "io_open", Files.open),
     ("netCDF4", "Dataset", Files.open_in_c),
     ("h5py", "File", Files.open_in_c),
-    ("pyarrow", "OSFile", Files.open_in_c),
+    *(("pyarrow", name, Files.open_in_c) for name in ("OSFile", "memory_map")),
+    *(("pyarrow", name, Files.open_by_arrow) for name in ("output_stream", "create_memory_map")),
+    ("pyarrow.csv", "CSVWriter", Files.open_by_arrow),
     *((name, "connect", Files.open_database) for name in ("sqlite3", "sqlite3.dbapi2")),
     ("os", "mkdir", Files.mkdir),
     ("os", "symlink", Files.symlink),
@@ -1104,10 +1149,19 @@ ARROWS_WRITERS: list[tuple[str, str | None, str, str]] = [
     ("pyarrow.csv", None, "write_csv", "output_file"),
     ("pyarrow.dataset", None, "write_dataset", "base_dir"),
     ("pyarrow.feather", None, "write_feather", "dest"),
+    ("pyarrow.fs", None, "copy_files", "destination"),
     ("pyarrow.ipc", "RecordBatchFileWriter", "__init__", "sink"),
+    ("pyarrow.ipc", "RecordBatchStreamWriter", "__init__", "sink"),
     ("pyarrow.orc", "ORCWriter", "__init__", "where"),
     ("pyarrow.parquet", "ParquetWriter", "__init__", "where"),
 ]
+# The methods of Arrow's file systems that change something, each with its parameters that say what.
+ARROWS_CHANGES: dict[str, dict[int, str]] = {
+    **{name: {0: "path"} for name in ("open_output_stream", "open_append_stream", "create_dir")},
+    **{name: {0: "path"} for name in ("delete_file", "delete_dir", "delete_dir_contents")},
+    "copy_file": {1: "dest"},
+    "move": {0: "src", 1: "dest"},
+}
 
 
 @functools.cache

@@ -14,6 +14,7 @@ import operator
 import os
 import stat
 import sys
+import tarfile
 import threading
 import traceback
 from collections.abc import Callable, Iterator
@@ -21,7 +22,10 @@ from typing import Any, Self
 
 from skerry.linux import has_writers
 
-_COMPRESSORS = {"gzip": "fileobj", "bz2": "_fp", "lzma": "_fp"}  # and what each calls its file
+# By module, each with what it calls its file.
+_COMPRESSORS = {"gzip": "fileobj", "bz2": "_fp", "lzma": "_fp", "tarfile": "fileobj"}
+_ENDINGS = "ZipFile._write_end_record", "_ZipWriteFile.close", "TarFile.close"
+_statement_numbers = itertools.count()
 
 
 def being_written() -> dict[int, str]:
@@ -68,22 +72,36 @@ def make_read_only(descriptor: int) -> None:
 
 def _instances_of(kind: type) -> list[Any]:
     """It runs no Python while it holds all objects. Another thread could then run, and would fail
-    if it was building a tuple. The padding pushes the last objects out of `tee`'s buffer."""
-    everything = itertools.chain.from_iterable(map(operator.call, [gc.get_objects]))
-    objects, same = itertools.tee(itertools.chain(everything, [None] * 256))
+    if it was building a tuple. So one call takes them all, picks some out and lets go again."""
+    objects: list[Any] = []
     is_wanted = functools.partial(type.__subclasscheck__, kind)
-    return list(itertools.compress(objects, map(is_wanted, map(type, same))))
+    take = map(objects.extend, map(operator.call, [gc.get_objects]))
+    pick = itertools.compress(objects, map(is_wanted, map(type, objects)))
+    let_go = map(operator.call, [objects.clear])
+    return list(itertools.chain(take, pick, let_go))[1:-1]
 
 
 def file_objects(paths: dict[int, str]) -> dict[Any, int]:
     """Python's files on these descriptors, but for those beneath a buffer or a compressor.
     What reaches those has been judged already, and would be lost if it were refused there."""
     descriptors = {}
-    for file in _instances_of(io.IOBase.__base__):  # type: ignore[arg-type]
+    for file in (files := _instances_of(io.IOBase.__base__)):  # type: ignore[arg-type]
         with contextlib.suppress(Exception):
             # A spooled file would go to disk if it were asked for its descriptor.
             if type(file).__module__ != "tempfile" and file.fileno() in paths:
                 descriptors[file] = file.fileno()
+    # These write to an archive, and do not say through which descriptor.
+    for file in filter(lambda x: type(x).__name__ == "_ZipWriteFile", files):
+        with contextlib.suppress(Exception):
+            descriptors[file] = descriptors[file._fileobj]
+    for stream in _instances_of(tarfile._Stream):  # type: ignore[attr-defined]
+        with contextlib.suppress(Exception):
+            beneath = descriptors.get(stream.fileobj) or stream.fileobj.fd
+            if beneath in paths and not stream.closed:
+                descriptors[stream] = beneath
+    for text in filter(lambda x: type(x) is io.TextIOWrapper, files):
+        with contextlib.suppress(Exception):
+            descriptors[text] = descriptors[text.buffer]
     for file in list(descriptors):
         if type(file) in (io.BufferedWriter, io.BufferedRandom):
             descriptors.pop(file.raw, None)
@@ -95,7 +113,7 @@ def file_objects(paths: dict[int, str]) -> dict[Any, int]:
 def is_ending_an_archive() -> bool:
     """A zip file's list of members comes last, and without it none of them can be read."""
     frames = traceback.walk_stack(sys._getframe())
-    return any(frame.f_code.co_qualname == "ZipFile._write_end_record" for frame, _ in frames)
+    return any(frame.f_code.co_qualname in _ENDINGS for frame, _ in frames)
 
 
 @contextlib.contextmanager
@@ -127,9 +145,10 @@ def writing_through(text: io.TextIOWrapper) -> Iterator[None]:
             text.reconfigure(write_through=was_so)
 
 
-def databases() -> dict[Any, str]:
-    """The SQLite connections that only this thread may use, with their files."""
-    connections, shared, paths = _connections(), set[int](), {}
+def databases(files: dict[int, str]) -> dict[Any, str]:
+    """The SQLite connections to these open files that only this thread may use, with each path."""
+    wanted = {path for descriptor, path in files.items() if begins_with(descriptor, b"SQLite")}
+    connections, shared, paths = _connections() if wanted else [], set[int](), {}
 
     def find_shared() -> None:
         for connection in connections:
@@ -143,8 +162,8 @@ def databases() -> dict[Any, str]:
         other.join()
     for connection in (x for x in connections if id(x) not in shared):
         with contextlib.suppress(sqlite.Error):
-            paths[connection] = os.fsdecode(_pragma(connection, "database_list")[2])
-    return paths
+            paths[connection] = os.fsdecode(_execute(connection, "PRAGMA database_list")[0][2])
+    return {connection: path for connection, path in paths.items() if path in wanted}
 
 
 def _connections() -> list[Any]:
@@ -152,48 +171,53 @@ def _connections() -> list[Any]:
     return _instances_of(kind) if kind else []
 
 
-def _pragma(connection: Any, text: str) -> Any:
-    """A cursor that is made in this way gives plain rows, whatever the connection's factory."""
-    return sys.modules["sqlite3"].Cursor(connection).execute(f"PRAGMA {text}").fetchone()
+def _execute(connection: Any, statement: str) -> list[Any]:
+    """A cursor that is made in this way gives plain rows, whatever the connection's factory. The
+    number keeps Python from reusing the statement, since a pragma acts as it is compiled."""
+    cursor = sys.modules["sqlite3"].Cursor(connection)
+    return list(cursor.execute(f"{statement} -- {next(_statement_numbers)}"))
+
+
+def _set_query_only(connection: Any, is_on: bool) -> bool:
+    """Returns whether that has changed it. To run the pragma would abort any query whose rows are
+    still being read. `EXPLAIN` only compiles it, which is enough in each SQLite that was tried."""
+    has_changed = False
+    for prefix in "EXPLAIN ", "":
+        if _execute(connection, "PRAGMA query_only")[0][0] != is_on:
+            _execute(connection, f"{prefix}PRAGMA query_only = {is_on:d}")
+            has_changed = True
+    return has_changed
 
 
 def forbid_changes(connection: Any) -> bool:
     """Whether it could make any until now."""
     with contextlib.suppress(sys.modules["sqlite3"].Error):
-        if not _pragma(connection, "query_only")[0]:
-            _pragma(connection, "query_only = 1")
-            return True
+        return _set_query_only(connection, True)
     return False
 
 
-def keep_transaction(connection: Any, uncommitted: dict[int, bool]) -> None:
-    """A job that is refused rolls back, which would take the real rows that are waiting with it.
-    `uncommitted` says, by the connection's `id`, whether they still are."""
-    sqlite, identity, seen = sys.modules["sqlite3"], id(connection), set[str | None]()
+def has_uncommitted_changes(connection: Any) -> bool:
+    """A transaction may have only read, and with `autocommit=False` one is always open. Python
+    cannot ask which it is, but SQLite will not begin a backup from a connection that is writing."""
+    sqlite, statuses = sys.modules["sqlite3"], list[int]()
 
-    def authorise(action: int, statement: str | None, *_: object) -> Any:
-        if action == sqlite.SQLITE_TRANSACTION and uncommitted[identity]:
-            if statement == "ROLLBACK":
-                return sqlite.SQLITE_IGNORE
-            # A commit may fail, so only the next transaction shows that this one has ended.
-            uncommitted[identity] = not (statement == "BEGIN" and "COMMIT" in seen)
-            seen.add(statement)
-        return sqlite.SQLITE_OK
+    def stop(status: int, *_: int) -> None:
+        statuses.append(status)
+        raise StopIteration
 
-    uncommitted[identity] = True
-    connection.set_authorizer(authorise)
+    for _, name, _ in _execute(connection, "PRAGMA database_list"):
+        target = sqlite.Connection(":memory:")
+        with contextlib.closing(target), contextlib.suppress(StopIteration):
+            connection.backup(target, pages=1, progress=stop, name=os.fsdecode(name))
+    return not {sqlite.SQLITE_OK, sqlite.SQLITE_DONE}.issuperset(statuses)
 
 
-def allow_changes(identities: set[int], uncommitted: dict[int, bool]) -> None:
+def allow_changes(had_transaction: dict[int, bool]) -> None:
     """They are known by `id`, since a reference would keep open each that the job has dropped."""
-    for connection in (x for x in _connections() if id(x) in identities):
+    for connection in (x for x in _connections() if id(x) in had_transaction):
         with contextlib.suppress(sys.modules["sqlite3"].Error):  # It has been closed.
-            if not _pragma(connection, "query_only")[0]:  # It only has a dropped one's `id`.
-                continue
-            _pragma(connection, "query_only = 0")
-            if id(connection) in uncommitted:
-                connection.set_authorizer(None)
-            if not uncommitted.get(id(connection)):
+            # One that can write already may only have a dropped one's `id`.
+            if _set_query_only(connection, False) and not had_transaction[id(connection)]:
                 connection.rollback()  # A refused statement leaves an empty transaction open.
 
 

@@ -8,7 +8,9 @@ returns outside a look has really happened. Other packages' writers are left to 
 
 import atexit
 import contextlib
+import ctypes
 import functools
+import gc
 import inspect
 import io
 import logging
@@ -60,7 +62,7 @@ _LATECOMERS = (
     *("joblib", "loky", "netCDF4", "h5py", "sqlite3"),
     *("zarr", "fsspec", "fsspec.asyn", "obstore", "botocore.client", "aiobotocore.client"),
     *("icechunk", *(module for module, _ in look_remote.BLOCKING_SYSTEMS)),
-    *("pyarrow", "pyarrow.fs", *(module for module, *_ in look_files.ARROWS_WRITERS)),
+    *("pyarrow", *(module for module, *_ in look_files.ARROWS_WRITERS)),
 )
 
 
@@ -341,15 +343,10 @@ def _guard_files_and_programs() -> None:
                 continue
             _originals[owner, name] = getattr(owner, name)
             setattr(owner, name, look_files.Wrapper(owner, name, guard, _files_here))
-            if guard is look_files.Files.open_in_c:
+            if guard in (*look_files.UNAUDITED, look_files.Files.open_database):
                 unaudited.append(vars(owner)[name])
     earlier = set(_originals)
-    for module, kind, name, check in look_remote.CHECKED:
-        _wrap_if_loaded(module, kind, name, functools.partial(_checking, check))
-    for module, kind, name, wrapper in look_icechunk.WRAPPED:
-        _wrap_if_loaded(module, kind, name, functools.partial(wrapper, _files_here))
-    for module, kind, name, target in look_files.ARROWS_WRITERS:
-        _wrap_if_loaded(module, kind, name, functools.partial(_write_by_arrow, target))
+    _guard_clients()
     unaudited += (vars(x)[name] for x, name in _originals.keys() - earlier if type(x) is ModuleType)
     _wrap(subprocess.Popen, "__init__", _start_program)
     if (os, "system") not in _originals and os.system is not _system:
@@ -361,6 +358,17 @@ def _guard_files_and_programs() -> None:
         _wrap(os, name, _spawning)
     for name in ("spawnv", "spawnve", "spawnvp", "spawnvpe"):
         _wrap(os, name, _watching)
+
+
+def _guard_clients() -> None:
+    for module, kind, name, check in look_remote.CHECKED:
+        _wrap_if_loaded(module, kind, name, functools.partial(_checking, check))
+    for module, kind, name, wrapper in look_icechunk.WRAPPED:
+        _wrap_if_loaded(module, kind, name, functools.partial(wrapper, _files_here))
+    for module, kind, name, target in look_files.ARROWS_WRITERS:
+        _wrap_if_loaded(module, kind, name, functools.partial(_write_by_arrow, target))
+    for name in look_files.ARROWS_CHANGES:
+        _wrap_if_loaded("pyarrow.fs", "FileSystem", name, _change_by_arrow)
 
 
 def _wrap_if_loaded(module: str, kind: str | None, name: str, wrapper: Callable[..., Any]) -> None:
@@ -389,10 +397,38 @@ def _checking(check: Any, original: Callable[..., Any], /, *args: Any, **kwargs:
     return original(*args, **kwargs)
 
 
-def _write_by_arrow(target: str, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-    if _files_here():
-        look_remote.check_arrow(args[1] if len(args) > 1 else kwargs.get(target), *args, **kwargs)
-    return look_files.write_by_arrow(_files_here, target, original, *args, **kwargs)
+def _write_by_arrow(name: str, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """For a writer whose second parameter, called `name`, is its file or its folder."""
+    if not (files := _files_here()):
+        return original(*args, **kwargs)
+    keyword = "destination_filesystem" if name == "destination" else "filesystem"
+    # `copy_files` and `ParquetWriter` may also be given their file system as a fourth argument.
+    names = (None, name, None, keyword) if name in ("destination", "where") else (None, name)
+    given = dict(zip(names, args, strict=False)) | kwargs
+    target, system = given.get(name), given.get(keyword)
+
+    def call_with(file: str) -> Any:
+        new: dict[str | None, Any] = {name: file, keyword: None}
+        first = (new.get(key, value) for key, value in zip(names, args, strict=False))
+        original(*first, *args[len(names) :], **{k: new.get(k, x) for k, x in kwargs.items()})
+        return args[0] if original.__name__ == "__init__" else None  # to be closed with the look
+
+    look_remote.check_arrow(system, target)
+    call = functools.partial(original, *args, **kwargs)
+    return look_files.write_by_arrow(files, system, target, call, call_with)
+
+
+def _change_by_arrow(original: Callable[..., Any], system: Any, /, *args: Any, **kw: Any) -> Any:
+    """A file system that is written in Python is called in this thread, and meets other guards."""
+    if files := _files_here():
+        for position, name in look_files.ARROWS_CHANGES[original.__name__].items():
+            given = args[position] if position < len(args) else kw.get(name)
+            beneath, place = look_files.beneath_arrows(system, given, through_python=False)
+            if beneath.type_name == "local":
+                files.check_arrows_change(original.__name__, place)
+            elif not beneath.type_name.startswith("py::"):
+                look_remote.check_arrow(beneath, place)
+    return original(system, *args, **kw)
 
 
 def _wrap_imported(wrappers: list[Any]) -> None:
@@ -482,7 +518,7 @@ def _unwrap_if_idle() -> None:
     while _originals:
         (owner, name), original = _originals.popitem()
         if getattr(vars(owner).get(name), "__wrapped__", None) is original:
-            setattr(owner, name, original)
+            _replace(owner, name, original)
 
 
 def _errand(run: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -509,7 +545,19 @@ def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
 
         if isinstance(owner, ModuleType):  # or it would not pickle
             wrapped.__module__ = owner.__name__
-        setattr(owner, name, wrapped)
+        _replace(owner, name, wrapped)
+
+
+def _replace(owner: Any, name: str, value: Any) -> None:
+    """A compiled class refuses `setattr`, and a stand-in would miss the objects that it has made
+    already. So its dictionary is changed, and Python is told to forget what it has cached."""
+    if not (isinstance(owner, type) and owner.__flags__ & _IMMUTABLE):
+        return setattr(owner, name, value)
+    (attributes,) = gc.get_referents(vars(owner))
+    previous, attributes[name] = attributes[name], value
+    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(owner)
+    del previous  # Until now the cache could use it, though it holds no reference.
+    return None
 
 
 def _tell_children(nothing: bool = False) -> None:
@@ -738,6 +786,8 @@ def _run(
     token = _is_errand.set(True)
     try:
         with _within(look) if isinstance(look, Look) else explaining(look, keeps_files=True):
+            if look == "function" and (files := _files_here()):
+                files.check_committed()
             return _guarded(task)(*args, **kwargs)
     finally:
         _is_errand.reset(token)

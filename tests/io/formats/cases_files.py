@@ -604,10 +604,9 @@ def another_client_of_s3_deletes_nothing_in_a_look():
         assert bucket.list().collect(), "the last output has gone"
 
 
-@known_bug
 @case("lost", seconds=60)
 def arrows_own_file_system_deletes_nothing_from_s3_in_a_look():
-    """Cause: its methods are compiled, and cannot be wrapped."""
+    """Cause: its methods are compiled, and `setattr` cannot wrap them."""
     with s3_server() as (_, url), sk.Mesh(1):
         from obstore.store import S3Store
         from pyarrow.fs import S3FileSystem
@@ -619,7 +618,6 @@ def arrows_own_file_system_deletes_nothing_from_s3_in_a_look():
         assert bucket.list().collect(), "the last output has gone"
 
 
-@known_bug
 @case("lost", seconds=60)
 def arrow_deletes_nothing_from_s3_through_a_python_file_system_in_a_look():
     """Cause: we do not look inside a `PyFileSystem`, and Arrow calls it on threads of its own."""
@@ -640,7 +638,6 @@ def arrow_deletes_nothing_from_s3_through_a_python_file_system_in_a_look():
         assert left == ["old/sst"], f"the bucket now holds {left}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def arrow_spares_a_local_file_in_a_look_however_it_is_named():
     """Cause: only some writers are wrapped, and only `LocalFileSystem` is taken to be local."""
@@ -662,6 +659,19 @@ def arrow_spares_a_local_file_in_a_look_however_it_is_named():
             sk.explain(job, show=False)
     lost = [name for name in jobs if Path(name).read_bytes() != b"old"]
     assert not lost, f"these were written over: {lost}"
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_method_of_arrows_that_was_looked_up_before_a_look_deletes_nothing():
+    """Cause: it is the compiled method itself, and not the look's wrapper. Fix: none is known."""
+    from pyarrow.fs import LocalFileSystem
+
+    Path("old").write_text("old")
+    remove = LocalFileSystem().delete_file
+    with sk.Mesh(1):
+        sk.explain(lambda: remove("old"), show=False)
+    assert os.path.exists("old"), "the last output has gone"
 
 
 EXPIRING_JOB = """
