@@ -1,6 +1,6 @@
 # A save that waited for its workers replaced one that began later
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by the tester who checked the promises.
 
@@ -14,15 +14,19 @@ A save took its stamp only as it reached the store, after all such waits.
 
 ## Fix
 
-A save that has not reached the store within a quarter of a second reserves a stamp in the background, and later takes the very next one, as a second attempt does.
+A save reserves a stamp in the background as soon as it is called, and later takes the very next one, as a second attempt does.
+The first fix did so only after a quarter of a second, and a save that began in that time was still replaced.
 
-A later check showed that the first quarter of a second is still open: a save that begins then, and returns, is replaced. *A fix is left to try:* reserve at once, and spare the second round of requests by reusing that stamp.
+Two saves that begin within one exchange with the store are ordered by whose request arrives first. Only the drivers' clocks could order them otherwise,
+and if those were trusted, a save from a machine with a slow clock would lose to one that had already returned.
 
 ## Cost
 
-A thread for each save, and one more round of requests for a save that waits. Two saves that begin within that quarter of a second, or while the store is in trouble, are still ordered by when they reach it.
+Each save has one more thread, finds the disks and reads its record once more, and makes one more synced write on each voter.
+It waits up to half a second for that, and then goes on meanwhile, so that two waits for a silent disk do not add up.
+A save that is refused for its dtype or its keys may now have made an empty store. A save that cannot reach the store as it begins is ordered by when it does.
 
 ## Tests
 
 `tests/io/store/test_one_store.py`: `test_a_save_keeps_its_place_while_it_waits_for_the_workers`.
-Expected to fail, in `tests/io/store/cases_store.py`: `save_that_began_a_moment_later_wins_though_the_earlier_one_waits`.
+`tests/io/store/cases_store.py`: `save_that_began_a_moment_later_wins_though_the_earlier_one_waits`.

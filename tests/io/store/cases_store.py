@@ -963,10 +963,9 @@ def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
     assert not timeouts, "it waited for the silent disk to time out"
 
 
-@known_bug
-@case("promise", seconds=90)
+@case("promise", seconds=90, measured=True)
 def save_that_began_a_moment_later_wins_though_the_earlier_one_waits():
-    """The earlier one takes its place only once it has waited for a quarter of a second."""
+    """The earlier one took its place only once it had waited for a quarter of a second."""
     hold, store = Path("hold").absolute(), f"file://{Path('store').absolute()}"
 
     def slow(block):

@@ -154,6 +154,25 @@ def test_a_save_keeps_its_place_while_it_waits_for_the_workers(tmp_path, wait):
         assert sk.load("result", device=later).shape == (3,)
 
 
+def test_taking_a_place_does_not_blank_a_damaged_record(tmp_path):
+    with contextlib.closing(open_store(tmp_path)) as store:
+        save(store, 1)
+        (record,) = (x for x in (tmp_path / ".skerry/records").iterdir() if x.name != "roster")
+        record.write_bytes(damaged := record.read_bytes()[:-1])
+        assert not store.take_place("x")
+        assert record.read_bytes() == damaged
+        with pytest.raises(sk.StoreError, match="its record is damaged"):
+            load(store)
+
+
+def test_a_save_on_a_closed_mesh_makes_no_store(tmp_path):
+    with sk.Mesh(1, store=f"file://{tmp_path}/store"):
+        x = sk.zeros(3)
+    with pytest.raises(sk.MeshError, match="closed"):
+        sk.save(x, "x")
+    assert not (tmp_path / "store").exists()
+
+
 def test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers(tmp_path):
     hold, reached = tmp_path / "hold", tmp_path / "reached"
 

@@ -41,7 +41,7 @@ from skerry.worker.shards import CHECK
 Choose = Callable[[Label, tuple[int, ...], np.dtype], Layout]  # where a saved array is to lie
 
 WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as workers do to start
-_UNNOTICED = 0.25  # seconds that a save may wait for its workers before it takes its place in line
+_FOR_A_PLACE = 0.5  # seconds that a save waits for its place in line, before it goes on meanwhile
 _MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into slabs
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
@@ -78,23 +78,30 @@ class Place:
     for hours before it reaches the store, and one that begins meanwhile must still win."""
 
     def __init__(self) -> None:
-        self._stamp = ""
-        self._is_settled = queue.SimpleQueue[bool]()  # Ctrl-C could leave an event's lock held.
+        self._stamp, self._is_pending = "", False
+        self._ended = queue.SimpleQueue[bool]()  # Ctrl-C could leave an event's lock held.
 
     def keep(self, program: Program, name: str) -> None:
-        """Take one in the background, unless the save soon reaches the store by itself."""
+        """Take one at once, in the background."""
 
         def take(store: Store) -> None:
-            try:
-                self._is_settled.get(timeout=_UNNOTICED)
-            except queue.Empty:
-                self._stamp = store.take_place(name)
+            self._stamp = store.take_place(name)
+            self._ended.put(True)
 
-        if program.checkpoints and not looks.here() and (store := program.owner._store):
+        is_real = program.checkpoints and not program.closed and not looks.here()
+        if is_real and (store := program.owner._store):
             in_background(take, store)
+            self._is_pending = True
 
-    def settle(self) -> str:
-        self._is_settled.put(True)
+    def settle(self) -> None:
+        """Let that end, but wait only briefly, or the waits for a silent disk would add up."""
+        if self._is_pending:
+            self._is_pending = False
+            with contextlib.suppress(queue.Empty):
+                self._ended.get(timeout=_FOR_A_PLACE)
+
+    def stamp(self) -> str:
+        """It is empty until the store has answered."""
         return self._stamp
 
 
@@ -122,7 +129,8 @@ def save(program: Program, name: str, values: Mapping[Label, Value], place: Plac
     stamps: list[str] = []
 
     def attempt(pinned: bool) -> list[Source]:
-        version = _commit(program, name, values, stamps, place.settle())
+        place.settle()
+        version = _commit(program, name, values, stamps, place.stamp)
         pin = _pin_if_current(program, version) if pinned else None
         fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
         return [Source(fetch, name=name, pin=pin) for fetch in fetches]
@@ -175,7 +183,7 @@ def _commit(
     name: str,
     values: Mapping[Label, Value],
     stamps: list[str] | None = None,
-    place: str = "",
+    place: Callable[[], str] = str,
 ) -> Version:
     def write(labels: list[Label], order: Order) -> Iterator[chunks.Written]:
         job.stage(sum(values[label].spec.nbytes for label in labels))

@@ -113,7 +113,7 @@ class Catalog:
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
         self.unreadable: dict[str, str] = {}  # the keys that `versions` passed over, and why
         self.stamps: list[str] = []  # those of the attempts so far at the save that this is part of
-        self.place = ""  # the stamp that it took before the first, if it had to wait
+        self.place: Callable[[], str] = str  # gives the stamp that it took as it began, if any
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self.collects = True  # a commit removes the version that it replaces before it returns
         self.pin_lapses = PIN_LAPSES
@@ -418,13 +418,11 @@ class Catalog:
     def saving(self, name: str) -> Iterator[Version]:
         """A new version for the block to fill. It is committed if the block ends well."""
         doing, target = f"save {name!r}", self.person.parse(name)
-        self.persist(doing, self.ready)
-        self.store.check_privacy(self)  # only now, or another could still make its folder
-        latest, sharing = self._claim(doing, target), self._sharing(doing, target)
-        is_new = latest["arrays"] is None
+        latest, sharing = self._admit(doing, target)
+        is_new, place = latest["arrays"] is None, self.place()
         # A removal while this save waited was meant for the old version, and must not outrank it.
-        if self.place and not self.stamps and not (is_new and latest["version"] > self.place):
-            self.stamps.append(self.place)
+        if place and not self.stamps and not (is_new and latest["version"] > place):
+            self.stamps.append(place)
         if is_new and sharing and sharing.record.get("readers"):
             # The name was shared and then removed, and what is saved now begins as private.
             self.persist(doing, lambda: self._set_readers(self.ready(), target, []))
@@ -451,7 +449,15 @@ class Catalog:
     def take_place(self, name: str) -> str:
         """Reserve a first stamp for a save that cannot be written yet."""
         doing, target = f"save {name!r}", self.person.parse(name)
-        return self._reserve(doing, target, self._sharing(doing, target))
+        _, sharing = self._admit(doing, target)
+        return self._reserve(doing, target, sharing)
+
+    def _admit(self, doing: str, name: Name) -> tuple[Document, Found | None]:
+        """A name's record and its readers', if it may be saved. This must come before any stamp is
+        reserved, since that puts a blank record in place of a damaged one."""
+        self.persist(doing, self.ready)
+        self.store.check_privacy(self)  # only now, or another could still make its folder
+        return self._claim(doing, name), self._sharing(doing, name)
 
     def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:
         """Remove those versions of one name that can never be current again, unless pinned."""

@@ -173,12 +173,12 @@ class Store:
         write: "Write",
         check: Check = bool,
         stamps: list[str] | None = None,
-        place: str = "",
+        place: Callable[[], str] = str,
     ) -> Version:
         """Save arrays that have no partials. If a disk is lost, `write` may be asked again.
 
         Whoever may start the save again passes one list of `stamps` each time, and so the save
-        keeps its place among others of that name. `place` is what `take_place` gave, if anything.
+        keeps its place among others of that name. `place` returns what `take_place` has given.
         """
         from skerry.io.store import saving
 
