@@ -1,6 +1,6 @@
 # Removing the old version lost a save that was waiting for its workers
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a tester of the fixes to the store, to cancelling and to comparisons.
 
@@ -14,15 +14,22 @@ A script was in `sk.save`, waiting for a small diagnostic. The name's old versio
 
 ## Fix
 
-A save that has written nothing yet gives up its place if the name has since been removed, and takes a new stamp.
+At first, such a save took a new stamp. It then replaced a save that had begun later and was waiting too.
+
+Now a removal takes a stamp just above the name's record and the versions that are being written (`records.reserve_removal`).
+That is below the places of waiting saves, which so keep their order.
+
+A removal may still outrank a place: if it removes a save that began later, or comes from an earlier release. The waiting save then moves to just above the removal,
+and stays below any save that began after that.
 
 ## Cost
 
-With its new stamp it outranks a save that began after the removal and has not yet committed, which at e6a87bc any waiting save did. A stamp just above the removal's would mend that, but two waiting saves must not get the same one. That was not tried.
+A removal lists the store's versions, and reads its record, once more. No format or message has changed.
 
-A removal that comes once the save has reached the store still counts as coming after it, and removes it too.
+A removal that comes once the save has begun to write still counts as coming after it, and removes it too.
+If two waiting saves have both lost their places, as above, either may win.
 
 ## Tests
 
-`tests/io/store/test_one_store.py`: `test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers`.
-Expected to fail, in `tests/tools/cases_crossings.py`: `the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between`.
+`tests/io/store/test_one_store.py`: the three tests of a removal.
+`tests/tools/cases_crossings.py`: `the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between`.

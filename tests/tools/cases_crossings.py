@@ -558,10 +558,9 @@ def a_streamed_tar_archive_that_was_open_before_an_explanation_gets_no_zeros():
         assert not (names := archive.getnames()), f"it has {archive.extractfile(names[0]).read()}"
 
 
-@known_bug
 @case("lost", seconds=90)
 def the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between():
-    """Cause: the earlier takes a new stamp. Fix: one just above the removal's."""
+    """The earlier one used to take a new stamp."""
     folder = Path.cwd()
 
     def save(value):

@@ -84,7 +84,7 @@ def worker() -> Worker:
     return Worker(0, (1,), memoryview(bytearray(256)).cast("q"))
 
 
-def save(store: Store, number: int, between=lambda: None) -> None:
+def save(store: Store, number: int, between=lambda: None, **options) -> None:
     """What `sk.save` does with a dict of two arrays, but all in this process."""
 
     def write(labels, order):
@@ -92,7 +92,7 @@ def save(store: Store, number: int, between=lambda: None) -> None:
         between()
         return [rank.reply]
 
-    store.save("x", dict.fromkeys("ab", Spec(LAYOUT, np.dtype(int))), {}, write)
+    store.save("x", dict.fromkeys("ab", Spec(LAYOUT, np.dtype(int))), {}, write, **options)
 
 
 def load(store: Store, name: str = "x") -> int | None:

@@ -7,6 +7,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -15,7 +16,7 @@ from skerry.io.store import repair
 from skerry.io.store.places import open_store
 from skerry.io.store.standalone import Standalone
 from tests.io.store.support import eventually, field, is_whole, same_bits
-from tests.io.store.test_crashes import load, save
+from tests.io.store.test_crashes import load, save, store_at
 from tests.io.store.test_standalone import servers  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
@@ -197,3 +198,30 @@ def test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers(tm
             hold.unlink()
         waiting.result()
         assert sk.load("result").shape == (1000, 1000)
+
+
+@pytest.mark.parametrize("disks", ["A", "ABC"])
+@pytest.mark.parametrize("arrivals", [(1, 2), (2, 1)])
+@pytest.mark.parametrize("events", ["1 remove 2", "1 2 remove", "1 save remove 2"])
+def test_a_removal_leaves_waiting_saves_in_their_order(tmp_path, disks, arrivals, events):
+    save(store := store_at(tmp_path, disks), 0)
+    places = {}
+    for event in events.split():
+        if event == "remove":
+            store.remove("x")
+        elif event == "save":
+            save(store, 3)
+        else:
+            places[int(event)] = store.take_place("x")
+    for number in arrivals:
+        save(store, number, place=partial(places.get, number))
+    assert load(store) == 2
+
+
+@pytest.mark.parametrize("disks", ["A", "ABC"])
+def test_a_removal_still_takes_a_save_that_is_being_written(tmp_path, disks):
+    save(store := store_at(tmp_path, disks), 0)
+    save(store, 1, between=lambda: store_at(tmp_path, disks).remove("x"))
+    assert load(store) is None
+    save(store, 2)
+    assert load(store) == 2

@@ -29,7 +29,7 @@ from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Record, name_in_header
 from skerry.io.store.owners import VARIABLE, Name, Person, readers_in_force
-from skerry.io.store.protocol import joining, membership, records
+from skerry.io.store.protocol import joining, membership, records, terms
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import (
@@ -374,7 +374,14 @@ class Catalog:
                 return
         target, _ = self._resolve(doing, name)
         self._claim(doing, target)
-        self._commit(doing, target, {"version": self._reserve(doing, target), "arrays": None})
+
+        def reserve() -> str:
+            roster, held = self.ready(), self.fleet.ask(self.answering(), "versions")
+            versions = (split_version(folder) for folders in held.values() for folder in folders)
+            begun = [stamp for key, stamp in versions if key == target.key]
+            return self.fleet.run(records.reserve_removal(roster, target.key, begun))
+
+        self._commit(doing, target, {"version": self.persist(doing, reserve), "arrays": None})
 
     def _write_off(self, doing: str, key: str) -> None:
         """Remove a save whose record cannot be read, and so may be known only by its key."""
@@ -420,8 +427,10 @@ class Catalog:
         doing, target = f"save {name!r}", self.person.parse(name)
         latest, sharing = self._admit(doing, target)
         is_new, place = latest["arrays"] is None, self.place()
-        # A removal while this save waited was meant for the old version, and must not outrank it.
-        if place and not self.stamps and not (is_new and latest["version"] > place):
+        if place and is_new and latest["version"] > place:
+            # A removal while this save waited was not meant for it, so it moves just above that.
+            place = terms.stamp(counter_of(latest["version"]) + 1, nonce())
+        if place and not self.stamps:
             self.stamps.append(place)
         if is_new and sharing and sharing.record.get("readers"):
             # The name was shared and then removed, and what is saved now begins as private.

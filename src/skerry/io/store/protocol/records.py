@@ -5,6 +5,7 @@ is *settled*, on a majority, no version with a lower stamp can ever be current, 
 """
 
 import contextlib
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from skerry.io.store.protocol.terms import (
@@ -70,6 +71,19 @@ def reserve_again(roster: Roster, key: str, earlier: str, clock: int, nonce: str
         if is_replaced or max(known["promised"], known["stamp"]) < taken:
             return taken
     return (yield from reserve(roster, key, clock, nonce))
+
+
+def reserve_removal(roster: Roster, key: str, begun: Iterable[str]) -> Procedure[str]:
+    """The first stamp of the next counter above the record and the versions that have been `begun`.
+
+    So a save that has only reserved its place is not outranked, and keeps its order among others.
+    Two removals may take the same stamp, but they have no chunks to mix up.
+    """
+    known = merged((yield from _read(roster, key)).values())
+    taken = stamp(counter_of(max(known["promised"], known["stamp"], *begun)) + 1, "0" * 8)
+    replies = yield from ask(roster.members, "reserve", roster, key, taken)
+    _need(len(replies), roster.to_write, roster)
+    return taken
 
 
 def commit(roster: Roster, key: str, record: Document) -> Procedure[Found]:
