@@ -888,7 +888,6 @@ def store_that_is_opened_while_unmounted_is_not_called_empty():
     assert is_refused(load, "x", "scratch/ann/saves")
 
 
-@known_bug
 @case("lost")
 def store_of_several_disks_outlives_every_roster():
     """Every record and every chunk is still there, so the save could be found."""

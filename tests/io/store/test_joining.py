@@ -66,6 +66,54 @@ def test_a_name_that_both_have_saved_keeps_both_saves(tmp_path, capsys, caplog):
     assert saves_in(store) == {"x": 3} and len(version_folders(tmp_path)) == 1
 
 
+def lose_rosters(root):
+    for roster in root.glob("*/records/roster"):
+        roster.unlink()
+
+
+def salvage(store):
+    with store.catalog() as catalog:
+        catalog.salvages = True
+        repair.repair(catalog, deep=True, abandoned_after=0.0)
+
+
+def test_a_joined_store_that_has_lost_every_roster_keeps_both_saves(tmp_path):
+    two_stores(tmp_path)
+    mend(cluster(tmp_path, "ABC"))
+    lose_rosters(tmp_path)
+    with pytest.raises(sk.StoreError, match="skerry store repair"):
+        load(cluster(tmp_path, "ABC"))
+    salvage(store := cluster(tmp_path, "ABC"))
+    save(store, 3)
+    mend(store)
+    assert saves_in(store) == {"x": 3, "kept": 1}
+
+
+def test_a_salvage_brings_the_newest_record_to_a_disk_that_missed_it(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "BC"), 2)
+    lose_rosters(tmp_path)
+    with cluster(tmp_path, "ABC").catalog() as catalog:
+        catalog.salvages = True
+        catalog.answering()
+    (name,) = {x.name for x in tmp_path.glob("*/records/*")} - {"roster"}
+    assert len({(tmp_path / disk / "records" / name).read_bytes() for disk in "ABC"}) == 1
+    assert load(cluster(tmp_path, "AB")) == 2
+
+
+def test_a_salvage_is_refused_if_disks_have_lost_their_records_too(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "AB"), 2)
+    lose_rosters(tmp_path)
+    for disk in "AB":
+        shutil.rmtree(tmp_path / disk / "records")
+    held = version_folders(tmp_path)
+    for action in salvage, salvage, load:
+        with pytest.raises(sk.StoreError, match="a sound roster"):
+            action(cluster(tmp_path, "ABC"))
+    assert version_folders(tmp_path) == held
+
+
 def test_a_removal_in_one_store_does_not_hide_a_save_in_the_other(tmp_path):
     two_stores(tmp_path)
     cluster(tmp_path, "AB").remove("x")

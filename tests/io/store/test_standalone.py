@@ -80,6 +80,23 @@ def servers(tmp_path, monkeypatch):
     found.stop(*found.processes)
 
 
+def test_a_repair_makes_every_roster_again(servers):
+    servers.start(0, 1, 2)
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(field(0)), "x")
+    servers.stop(0, 1, 2)
+    for roster in servers.root.glob("disks/*/records/roster"):
+        roster.unlink()
+    servers.start(0, 1, 2)
+    assert main(["store", "repair", servers.url]) == 1  # A guest may not.
+    servers.become(None)
+    assert main(["store", "repair", servers.url]) == 0
+    with servers.mesh("ann"):
+        assert same_bits(sk.load("x"), field(0))
+        sk.save(sk.asarray(field(1)), "x")
+        assert same_bits(sk.load("x"), field(1))
+
+
 def test_names_belong_to_their_owners_who_may_share_them(servers, capsys):
     servers.start(0, 1, 2)
     with servers.mesh("bob") as bob, servers.mesh("ann") as ann:

@@ -119,6 +119,7 @@ class Catalog:
         self.pin_lapses = PIN_LAPSES
         self.patience = 0.0  # seconds of silence to bear from a disk that cannot be done without
         self.dead: Sequence[str] = ()  # disks that someone has sworn will never return
+        self.salvages = False  # a person has asked for a repair, so lost rosters may be made again
         self._view: View | None = None
 
     def view(self) -> View:
@@ -133,12 +134,27 @@ class Catalog:
         return self._view
 
     def _restore_roster(self, view: View) -> View:
-        """An only disk has every record, so it can be founded again, which keeps them."""
-        if self.copies > 1:
+        """Found the store again, which keeps its records. An only disk has them all, but only a
+        person can know that none of several disks has been left out."""
+        if self.copies == 1:
+            self._restore_only_roster(view)
+        elif self.salvages:
+            members = view.wanted(machine_of=self.fleet.machine_of)
+            self.fleet.run(membership.salvage(view, members, nonce()))
+        else:
             raise NoQuorum(
-                "its disks hold chunks, but none has a sound roster. Restore each disk's "
-                "records/roster from a backup. To begin again, move their folders away"
+                "its disks hold chunks, but none has a sound roster. See that all its disks are "
+                "there, and run `skerry store repair STORE`. To begin again, move them away"
             )
+        _log.warning(
+            "skerry: the store's roster was missing or damaged, and has been made again. If old "
+            "files are purged there, run `skerry store verify` to see what else has gone"
+        )
+        if not (view := self._survey()).roster.epoch:
+            raise Busy("the roster is being changed")
+        return view
+
+    def _restore_only_roster(self, view: View) -> None:
         refusal = NoQuorum(
             "it has no sound roster. `skerry store repair STORE` makes one, if whoever runs that "
             "may write there"
@@ -151,13 +167,6 @@ class Catalog:
             raise
         except NoQuorum:
             raise refusal from None
-        _log.warning(
-            "skerry: the store's roster was missing or damaged, and has been made again. If old "
-            "files are purged there, run `skerry store verify` to see what else has gone"
-        )
-        if not (view := self._survey()).roster.epoch:
-            raise Busy("the roster is being changed")
-        return view
 
     def _survey(self) -> View:
         fleet = self.fleet

@@ -126,7 +126,7 @@ def mend(
         raise ValueError("the servers repair this store by themselves; only their account may ask")
     if unpin_after is not None:
         catalog.pin_lapses = 60 * unpin_after
-    catalog.dead = forget
+    catalog.dead, catalog.salvages = forget, True
     catalog.answering()
     catalog.await_silent()  # A disk that only pauses keeps its vote and its chunks.
     view = catalog.persist("repair the store", catalog.view)
