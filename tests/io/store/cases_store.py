@@ -937,10 +937,9 @@ def a_bucket_that_falls_silent_just_after_a_commit_is_waited_for_only_once():
     assert waited < 30, f"the save returned {waited:.0f} s after its bucket fell silent"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
-    """Cause: both are then asked last, in their usual order, and no third request is hedged."""
+    """Both were then asked last, in their usual order, and no third request is hedged."""
     from skerry.io.store.disks.courier import HEDGES, courier_for
     from skerry.io.store.disks.link import DiskAddress
 

@@ -125,15 +125,18 @@ class Courier:
         self._hung |= dict.fromkeys(self.links, (time.monotonic(), operation))
 
     def _quick_first(self, disks: Iterator[str], absent: frozenset[str]) -> Iterator[str]:
+        def is_overdue(disk: str) -> bool:
+            with self._lock:
+                return any(call.disk == disk for call in self._overdue)
+
         later = []
         for disk in itertools.islice(disks, _NEAREST):
-            with self._lock:
-                is_slow = any(call.disk == disk for call in self._overdue)
-            if is_slow or disk in absent or time.monotonic() < self._avoided_until.get(disk, 0):
+            is_avoided = time.monotonic() < self._avoided_until.get(disk, 0)
+            if is_overdue(disk) or disk in absent or is_avoided:
                 later.append(disk)
             else:
                 yield disk
-        yield from sorted(later, key=lambda disk: disk in absent or disk in self._hung)
+        yield from sorted(later, key=lambda x: (x in absent or x in self._hung, is_overdue(x)))
         yield from disks
 
     def _patience(self, disk: str) -> float:
