@@ -151,6 +151,14 @@ def test_a_plain_folder_outlives_its_roster(tmp_path, harm, caplog):
     assert load(store) == 2 and main(["store", "verify", str(tmp_path)]) == 0
 
 
+def test_verify_fails_for_a_url_that_has_no_store(tmp_path, capsys):
+    url = (tmp_path / "my saves").as_uri()
+    assert main(["store", "verify", url]) == 1
+    assert "there is no store at" in capsys.readouterr().err
+    save(open_store(url), 1)
+    assert main(["store", "verify", url]) == 0
+
+
 def test_an_open_mesh_does_not_write_into_a_store_that_is_being_deleted(tmp_path):
     save(store := open_store(tmp_path), 1)
     shutil.rmtree(records := tmp_path / ".skerry/records")

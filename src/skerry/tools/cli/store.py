@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
+from urllib.parse import unquote
 
 import click
 
@@ -21,6 +22,7 @@ from skerry.io.store.catalog import Catalog, Version
 from skerry.io.store.cluster import ClusterStore, store_at
 from skerry.io.store.disks.keys import is_owned_by, split_version
 from skerry.io.store.disks.link import disk_secret
+from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.places import Store
 from skerry.node.config import claim_all, lasting_name
 from skerry.tools.cli import _options
@@ -72,6 +74,10 @@ def _on_a_store(action: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _open(where: str | None) -> Store:
+    if where and where.startswith("file://"):
+        path = os.path.expanduser(where.removeprefix("file://"))
+        if not unless_hung(lambda: os.path.isdir(path) or os.path.isdir(unquote(path))):
+            raise FileNotFoundError(f"there is no store at {where}")
     if where and ("://" in where or os.path.isdir(where)):
         return store_at(where)
     if where and "/" in where:
