@@ -24,8 +24,9 @@ None is possible while a new cluster begins its store by itself. Such machines h
 really is new, where "nothing is saved" is the right answer. [The entry on two stores](bug-every-head-blank.md) has the argument, and what was done:
 a node remembers the store outside `--data`, and stores that meet are joined.
 
-Two ways remain, and neither was tried. The drivers could remember the store too, which would help only those that had used it and have kept their files.
-Or a store could begin only when a person says so, with a command that is given once. That would close it, but no script that starts a new cluster today would work any more.
+Nor would it be closed if the drivers remembered the store too. A driver that has never used it has nothing to remember, and its load must still get the same answer in both runs.
+One that has used it sees the same as when the old machines have been scrapped, where the job is right to begin again.
+So the only cure is that a store begins when a person says so, and then no script that starts a new cluster today would work any more. Neither was built.
 
 ## Cost
 

@@ -30,6 +30,9 @@ A process that first opens the store while it is unmounted still takes it for ne
 possible while a first save makes its own store. Its saves stay under the mount point, and it is refused once the mount is back. The same goes for a store that is moved to another folder altogether, which
 cannot be told from one that was deleted.
 
+A note of the store in the home folder would not close this. A colleague's first job would have no note. And one who has a note sees the same if the file system is gone for good,
+or is mounted only in a container or on another machine with that home folder, where a new store is right and is made today.
+
 ## Cost
 
 After a store has been renamed on purpose, or every disk of a `disks://` store has been emptied, a mesh that had used it must be opened again. A save to a folder reads its record once more.
