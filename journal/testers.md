@@ -45,7 +45,7 @@ None of these has been repeated or traced, so none has a test.
 - `to_netcdf(mode="a")` over an `int32` variable of durations wraps in silence, as it does with Dask. An HDF5 virtual dataset whose source has gone reads as the fill value.
 - Writes through `simplecache::` and `filecache::` raise. One dry run gave 106 MB read against a real 90.
 - `np.insert` of many values and `np.unique(axis=)` of long slices take an operation for each element, and look hung. `bfill` and `cumprod` took over a minute on 223 MiB that spilled.
-- `verify` of a `file://` URL with no store exits with 0. It passes over stale removals and stale lists of readers. A server of 212931b does not repair saves of unevenly cut arrays.
+- `verify` passes over stale removals and stale lists of readers. A server of 212931b does not repair saves of unevenly cut arrays.
 - The checkpoint before a time limit is tried only once. A repeated `--job prologue=` keeps only the last.
 - Twice a driver that had been stopped with SIGSTOP in the background died, for no known reason.
 
