@@ -23,6 +23,7 @@ and if those were trusted, a save from a machine with a slow clock would lose to
 ## Cost
 
 Each save has one more thread, finds the disks and reads its record once more, and makes one more synced write on each voter.
+In one trial on a busy machine, a tiny save to three stand-in disks went from 100 ms to about 120 ms.
 It waits up to half a second for that, and then goes on meanwhile, so that two waits for a silent disk do not add up.
 A save that is refused for its dtype or its keys may now have made an empty store. A save that cannot reach the store as it begins is ordered by when it does.
 
