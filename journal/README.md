@@ -191,8 +191,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
-- [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md). **Partly fixed.**
-- [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md)
@@ -215,7 +213,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
 - [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
+- [A save that waited put a blank record in place of a damaged one](bug-place-blanked-a-damaged-record.md)
+- [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
+- [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [A running save began a renamed store again](bug-save-began-a-renamed-store-again.md)
@@ -402,7 +403,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
-- [A load waits for a silent disk to time out, if the other copy's disk has just been slow](bug-load-waits-out-a-silent-disk.md). **Open.**
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
@@ -417,7 +417,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
-- [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md). **Partly fixed.**
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
@@ -453,6 +452,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A recovery late in a job made the next job seem futile](bug-late-recovery-taken-for-futile.md)
 - [An array that was loaded before machines were added never asked them](bug-load-never-asks-new-machines.md)
 - [A job that is saved and run again has other bits](bug-load-recuts.md)
+- [A load waits for a silent disk to time out, if the other copy's disk has just been slow](bug-load-waits-out-a-silent-disk.md)
 - [`verify` passed a save that had lost a `zarr.json`](bug-lost-zarr-json-unnoticed.md)
 - [On hundreds of workers, small shards passed the memory bound](bug-memory-for-each-link.md)
 - [More room could miss the schedule that fits](bug-more-room-missed-the-lean-schedule.md)
@@ -494,7 +494,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Among hundreds of workers, a move sent twice the bytes that it must](bug-two-hops-send-more.md)
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
 - [Nothing could be loaded from a bucket that took no writes](bug-unwritable-bucket-could-not-be-loaded.md)
+- [`skerry store verify` passed a `file://` URL that had no store](bug-verify-passes-a-missing-url.md)
 - [`skerry store` took a head's pause for a missing store](bug-verify-took-a-pause-for-no-store.md)
+- [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md)
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
 - [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)
 - [A write in other chunks held a second copy](bug-write-in-other-chunks.md)

@@ -888,7 +888,6 @@ def store_that_is_opened_while_unmounted_is_not_called_empty():
     assert is_refused(load, "x", "scratch/ann/saves")
 
 
-@known_bug
 @case("lost")
 def store_of_several_disks_outlives_every_roster():
     """Every record and every chunk is still there, so the save could be found."""
@@ -938,10 +937,9 @@ def a_bucket_that_falls_silent_just_after_a_commit_is_waited_for_only_once():
     assert waited < 30, f"the save returned {waited:.0f} s after its bucket fell silent"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
-    """Cause: both are then asked last, in their usual order, and no third request is hedged."""
+    """Both were then asked last, in their usual order, and no third request is hedged."""
     from skerry.io.store.disks.courier import HEDGES, courier_for
     from skerry.io.store.disks.link import DiskAddress
 
@@ -963,10 +961,9 @@ def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
     assert not timeouts, "it waited for the silent disk to time out"
 
 
-@known_bug
-@case("promise", seconds=90)
+@case("promise", seconds=90, measured=True)
 def save_that_began_a_moment_later_wins_though_the_earlier_one_waits():
-    """The earlier one takes its place only once it has waited for a quarter of a second."""
+    """The earlier one took its place only once it had waited for a quarter of a second."""
     hold, store = Path("hold").absolute(), f"file://{Path('store').absolute()}"
 
     def slow(block):

@@ -7,6 +7,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -15,7 +16,7 @@ from skerry.io.store import repair
 from skerry.io.store.places import open_store
 from skerry.io.store.standalone import Standalone
 from tests.io.store.support import eventually, field, is_whole, same_bits
-from tests.io.store.test_crashes import load, save
+from tests.io.store.test_crashes import load, save, store_at
 from tests.io.store.test_standalone import servers  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
@@ -154,6 +155,25 @@ def test_a_save_keeps_its_place_while_it_waits_for_the_workers(tmp_path, wait):
         assert sk.load("result", device=later).shape == (3,)
 
 
+def test_taking_a_place_does_not_blank_a_damaged_record(tmp_path):
+    with contextlib.closing(open_store(tmp_path)) as store:
+        save(store, 1)
+        (record,) = (x for x in (tmp_path / ".skerry/records").iterdir() if x.name != "roster")
+        record.write_bytes(damaged := record.read_bytes()[:-1])
+        assert not store.take_place("x")
+        assert record.read_bytes() == damaged
+        with pytest.raises(sk.StoreError, match="its record is damaged"):
+            load(store)
+
+
+def test_a_save_on_a_closed_mesh_makes_no_store(tmp_path):
+    with sk.Mesh(1, store=f"file://{tmp_path}/store"):
+        x = sk.zeros(3)
+    with pytest.raises(sk.MeshError, match="closed"):
+        sk.save(x, "x")
+    assert not (tmp_path / "store").exists()
+
+
 def test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers(tmp_path):
     hold, reached = tmp_path / "hold", tmp_path / "reached"
 
@@ -178,3 +198,30 @@ def test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers(tm
             hold.unlink()
         waiting.result()
         assert sk.load("result").shape == (1000, 1000)
+
+
+@pytest.mark.parametrize("disks", ["A", "ABC"])
+@pytest.mark.parametrize("arrivals", [(1, 2), (2, 1)])
+@pytest.mark.parametrize("events", ["1 remove 2", "1 2 remove", "1 save remove 2"])
+def test_a_removal_leaves_waiting_saves_in_their_order(tmp_path, disks, arrivals, events):
+    save(store := store_at(tmp_path, disks), 0)
+    places = {}
+    for event in events.split():
+        if event == "remove":
+            store.remove("x")
+        elif event == "save":
+            save(store, 3)
+        else:
+            places[int(event)] = store.take_place("x")
+    for number in arrivals:
+        save(store, number, place=partial(places.get, number))
+    assert load(store) == 2
+
+
+@pytest.mark.parametrize("disks", ["A", "ABC"])
+def test_a_removal_still_takes_a_save_that_is_being_written(tmp_path, disks):
+    save(store := store_at(tmp_path, disks), 0)
+    save(store, 1, between=lambda: store_at(tmp_path, disks).remove("x"))
+    assert load(store) is None
+    save(store, 2)
+    assert load(store) == 2

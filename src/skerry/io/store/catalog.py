@@ -29,7 +29,7 @@ from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Record, name_in_header
 from skerry.io.store.owners import VARIABLE, Name, Person, readers_in_force
-from skerry.io.store.protocol import joining, membership, records
+from skerry.io.store.protocol import joining, membership, records, terms
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import (
@@ -113,12 +113,13 @@ class Catalog:
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
         self.unreadable: dict[str, str] = {}  # the keys that `versions` passed over, and why
         self.stamps: list[str] = []  # those of the attempts so far at the save that this is part of
-        self.place = ""  # the stamp that it took before the first, if it had to wait
+        self.place: Callable[[], str] = str  # gives the stamp that it took as it began, if any
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self.collects = True  # a commit removes the version that it replaces before it returns
         self.pin_lapses = PIN_LAPSES
         self.patience = 0.0  # seconds of silence to bear from a disk that cannot be done without
         self.dead: Sequence[str] = ()  # disks that someone has sworn will never return
+        self.salvages = False  # a person has asked for a repair, so lost rosters may be made again
         self._view: View | None = None
 
     def view(self) -> View:
@@ -133,12 +134,27 @@ class Catalog:
         return self._view
 
     def _restore_roster(self, view: View) -> View:
-        """An only disk has every record, so it can be founded again, which keeps them."""
-        if self.copies > 1:
+        """Found the store again, which keeps its records. An only disk has them all, but only a
+        person can know that none of several disks has been left out."""
+        if self.copies == 1:
+            self._restore_only_roster(view)
+        elif self.salvages:
+            members = view.wanted(machine_of=self.fleet.machine_of)
+            self.fleet.run(membership.salvage(view, members, nonce()))
+        else:
             raise NoQuorum(
-                "its disks hold chunks, but none has a sound roster. Restore each disk's "
-                "records/roster from a backup. To begin again, move their folders away"
+                "its disks hold chunks, but none has a sound roster. See that all its disks are "
+                "there, and run `skerry store repair STORE`. To begin again, move them away"
             )
+        _log.warning(
+            "skerry: the store's roster was missing or damaged, and has been made again. If old "
+            "files are purged there, run `skerry store verify` to see what else has gone"
+        )
+        if not (view := self._survey()).roster.epoch:
+            raise Busy("the roster is being changed")
+        return view
+
+    def _restore_only_roster(self, view: View) -> None:
         refusal = NoQuorum(
             "it has no sound roster. `skerry store repair STORE` makes one, if whoever runs that "
             "may write there"
@@ -151,13 +167,6 @@ class Catalog:
             raise
         except NoQuorum:
             raise refusal from None
-        _log.warning(
-            "skerry: the store's roster was missing or damaged, and has been made again. If old "
-            "files are purged there, run `skerry store verify` to see what else has gone"
-        )
-        if not (view := self._survey()).roster.epoch:
-            raise Busy("the roster is being changed")
-        return view
 
     def _survey(self) -> View:
         fleet = self.fleet
@@ -374,7 +383,14 @@ class Catalog:
                 return
         target, _ = self._resolve(doing, name)
         self._claim(doing, target)
-        self._commit(doing, target, {"version": self._reserve(doing, target), "arrays": None})
+
+        def reserve() -> str:
+            roster, held = self.ready(), self.fleet.ask(self.answering(), "versions")
+            versions = (split_version(folder) for folders in held.values() for folder in folders)
+            begun = [stamp for key, stamp in versions if key == target.key]
+            return self.fleet.run(records.reserve_removal(roster, target.key, begun))
+
+        self._commit(doing, target, {"version": self.persist(doing, reserve), "arrays": None})
 
     def _write_off(self, doing: str, key: str) -> None:
         """Remove a save whose record cannot be read, and so may be known only by its key."""
@@ -418,13 +434,13 @@ class Catalog:
     def saving(self, name: str) -> Iterator[Version]:
         """A new version for the block to fill. It is committed if the block ends well."""
         doing, target = f"save {name!r}", self.person.parse(name)
-        self.persist(doing, self.ready)
-        self.store.check_privacy(self)  # only now, or another could still make its folder
-        latest, sharing = self._claim(doing, target), self._sharing(doing, target)
-        is_new = latest["arrays"] is None
-        # A removal while this save waited was meant for the old version, and must not outrank it.
-        if self.place and not self.stamps and not (is_new and latest["version"] > self.place):
-            self.stamps.append(self.place)
+        latest, sharing = self._admit(doing, target)
+        is_new, place = latest["arrays"] is None, self.place()
+        if place and is_new and latest["version"] > place:
+            # A removal while this save waited was not meant for it, so it moves just above that.
+            place = terms.stamp(counter_of(latest["version"]) + 1, nonce())
+        if place and not self.stamps:
+            self.stamps.append(place)
         if is_new and sharing and sharing.record.get("readers"):
             # The name was shared and then removed, and what is saved now begins as private.
             self.persist(doing, lambda: self._set_readers(self.ready(), target, []))
@@ -451,7 +467,15 @@ class Catalog:
     def take_place(self, name: str) -> str:
         """Reserve a first stamp for a save that cannot be written yet."""
         doing, target = f"save {name!r}", self.person.parse(name)
-        return self._reserve(doing, target, self._sharing(doing, target))
+        _, sharing = self._admit(doing, target)
+        return self._reserve(doing, target, sharing)
+
+    def _admit(self, doing: str, name: Name) -> tuple[Document, Found | None]:
+        """A name's record and its readers', if it may be saved. This must come before any stamp is
+        reserved, since that puts a blank record in place of a damaged one."""
+        self.persist(doing, self.ready)
+        self.store.check_privacy(self)  # only now, or another could still make its folder
+        return self._claim(doing, name), self._sharing(doing, name)
 
     def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:
         """Remove those versions of one name that can never be current again, unless pinned."""
