@@ -461,6 +461,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The sign of a rolling sum's or a transform's NaN depended on fusion](bug-nan-signs-by-tile.md)
 - [`where` gave NaNs of another sign the second time](bug-nan-signs-of-where.md)
 - [A nested function that uses Dask is refused](bug-nested-function-that-uses-dask-is-refused.md)
+- [Jobs could neither load nor save while two machines were being added](bug-old-list-hides-added-disks.md)
 - [One missed call ends the start of a machine that is only slow](bug-one-missed-call-ends-a-slow-start.md)
 - [One changed file keeps a whole mesh from recovering](bug-one-source-costs-every-array.md)
 - [An open mesh could not save after machines were added to the store](bug-open-mesh-misses-added-disks.md)
@@ -494,6 +495,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Among hundreds of workers, a move sent twice the bytes that it must](bug-two-hops-send-more.md)
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
 - [Nothing could be loaded from a bucket that took no writes](bug-unwritable-bucket-could-not-be-loaded.md)
+- [`verify` exited with 0 for another person's lost save](bug-verify-passed-others-saves-unread.md)
 - [`skerry store verify` passed a `file://` URL that had no store](bug-verify-passes-a-missing-url.md)
 - [`skerry store` took a head's pause for a missing store](bug-verify-took-a-pause-for-no-store.md)
 - [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md)

@@ -43,11 +43,20 @@ class Servers:
         (secret := root / "secret").touch(0o600)
         secret.write_text(SECRET)
         monkeypatch.setenv("SKERRY_SECRET_FILE", str(secret))
+        self.ports = []
+        self.add(3)
+        self.url = self.url_of(0, 1)
+
+    def add(self, count):
+        """Lengthen the list of the servers that are started from now on."""
         with contextlib.ExitStack() as stack:
-            socks = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
-            self.ports = [sock.getsockname()[1] for sock in socks]
+            for _ in range(count):
+                sock = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+                self.ports.append(sock.getsockname()[1])
         self._entries = [f"machine-{k}=127.0.0.1:{port}" for k, port in enumerate(self.ports)]
-        self.url = "disks://" + ",".join(self._entries[:2])
+
+    def url_of(self, *which):
+        return "disks://" + ",".join(self._entries[k] for k in which)
 
     def start(self, *which, more=lambda k: ()):
         for k in which:
@@ -677,3 +686,32 @@ def test_an_array_that_was_loaded_before_servers_moved_is_read_where_they_are_no
         sk.save(sk.ones(3), "y")  # or else the next renewal of its pins tells it of the move
         servers.stop(0)
         assert same_bits(x, data)
+
+
+def test_verify_does_not_pass_what_it_has_not_looked_at(servers):
+    servers.start(0, 1, 2)
+    with servers.mesh("ann"):
+        sk.save(sk.asarray(field(0)), "x")
+        sk.share("x", "olga")
+    servers.become("olga")
+    as_operator = ["store", "verify", servers.url, f"--secret-file={servers.root}/secret"]
+    assert main(as_operator) == 0
+    for path in chunk_files(servers.root / "disks"):
+        path.unlink()
+    assert main(as_operator) == 1
+    assert main(["store", "verify", servers.url, "~ann/x"]) == 1
+
+
+def test_servers_with_the_old_list_lead_to_those_that_have_been_added(servers):
+    """Two machines join, and the two servers that the URL names are yet to be restarted."""
+    servers.start(0, 1, 2)
+    with servers.mesh(None):
+        sk.save(sk.asarray(field(0)), "x")
+    servers.add(2)
+    servers.start(3, 4)
+    servers.stop(0)
+    servers.start(0)
+    assert main(["store", "repair", servers.url_of(0)]) == 0
+    with sk.Mesh(2, store=servers.url_of(1, 2)):
+        assert same_bits(sk.load("x"), field(0))
+        sk.save(sk.ones(3), "y")

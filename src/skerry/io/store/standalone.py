@@ -101,14 +101,15 @@ class Listed(Served):
 class Standalone(Listed):
     """The store at a disks:// URL, which names one or more of its servers. They know the rest."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, *, by_secret: bool = False) -> None:
+        """`by_secret` is for an operator, who may also have a person's credentials."""
         super().__init__(parse_places(url.removeprefix(SCHEME).rstrip("/")), b"")
         self._url = url
         self._seen = ""  # the store that was found there, as its roster calls it
-        if (path := credentials_file()).exists():
+        if (path := credentials_file()).exists() and not by_secret:
             name, self._key = _parse_credentials(secret.read(path).decode(), str(path))
             self.person = Person(name, has_namespace=True, is_guest=True)
-        elif secret.location().exists():
+        elif by_secret or secret.location().exists():
             self._key = disk_secret(secret.read(secret.location()))
         else:
             raise StoreError(f"there are no credentials in {path}. {_ASK}")
@@ -122,8 +123,15 @@ class Standalone(Listed):
                 hint = f"\nSpell each host as the servers' list does. {_ASK}" * is_refused
                 raise StoreError(f"no disk of {self._url} answers{fleet.troubles()}{hint}")
             time.sleep(_RETURNING)
-        self._places = list({x[0]: Place(*x) for listed in lists for x in listed}.values())
-        fleet.relist(self._listed())
+        # Those that were asked may be yet to be restarted with a longer list, which others have.
+        asked, found = set(fleet.addresses.values()), dict[str, Place]()
+        while lists:
+            found = {x[0]: Place(*x) for listed in lists for x in listed} | found
+            self._places = list(found.values())
+            fleet.relist(self._listed())
+            unasked = [name for name, x in fleet.addresses.items() if x not in asked]
+            asked.update(fleet.addresses.values())
+            lists = fleet.ask(unasked, "disks").values()
 
     def recognise(self, fleet: Fleet, view: View) -> None:
         if self._seen not in ("", view.roster.store):

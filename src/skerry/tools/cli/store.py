@@ -12,6 +12,7 @@ from typing import Any
 from urllib.parse import unquote
 
 import click
+from click.core import ParameterSource
 
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import AUTO, Finder
@@ -74,6 +75,9 @@ def _on_a_store(action: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _open(where: str | None) -> Store:
+    source = click.get_current_context().get_parameter_source("secret_file")
+    if where and where.startswith(standalone.SCHEME):
+        return standalone.Standalone(where, by_secret=source is ParameterSource.COMMANDLINE)
     if where and where.startswith("file://"):
         path = os.path.expanduser(where.removeprefix("file://"))
         if not unless_hung(lambda: os.path.isdir(path) or os.path.isdir(unquote(path))):
@@ -215,6 +219,9 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
     for version in versions:
         if store.person.is_guest and store.person.parse(version.name).space != store.person.name:
             print(_line(version, "shared with you", None))  # only its owner may look at its copies
+            if deep and names:
+                print(f"only its owner or an operator can verify {version.name}", file=sys.stderr)
+                states.append(_UNHEARD)
             continue
         with contextlib.suppress(NotSavedError):  # it was removed meanwhile
             version, state = _look_at(catalog, version, deep)
