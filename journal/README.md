@@ -374,6 +374,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A full temporary folder ended a node, and its disk's server with it](bug-full-temporary-folder-ends-a-node.md)
 - [A function's `np.seterr` or `MemoryError` ends the mesh](bug-function-ends-the-mesh.md)
 - [A function with two results ends the mesh](bug-function-with-two-results.md)
+- [A group-by of all dimensions took four times the array on the driver](bug-group-by-spreads-labels-on-the-driver.md)
 - [A head that woke alone ended the meshes of the cluster that had replaced it](bug-head-wakes-alone.md)
 - [The last task of a job array could not open a mesh](bug-last-task-of-a-job-array.md)
 - [A long collective in `local_map` is taken for a stuck mesh](bug-long-collective-was-a-false-alarm.md)

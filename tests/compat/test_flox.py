@@ -1,10 +1,13 @@
 """The kinds of call in flox's documentation, and every statistic."""
 
+import tracemalloc
+
 import flox
 import flox.xarray
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 from xarray.groupers import BinGrouper
 
 import skerry as sk
@@ -120,3 +123,25 @@ def test_every_statistic(mesh, downloads, func, dtype):
         return [own[0] for own in found]
 
     check(example, downloads, rtol=1e-4, atol=1e-5)
+
+
+@pytest.mark.parametrize("statistic", ["mean", "max", "std", "count"])
+def test_a_group_by_of_all_dimensions_repeats_its_labels_on_the_mesh(statistic):
+    """On the driver they would take four times as much as the array."""
+    values = np.random.default_rng(0).random((400, 110, 100))
+    values[:31], values[values > 0.9] = np.nan, np.nan
+    days = {"time": np.datetime64("2001-01-01", "ns") + np.arange(400).astype("m8[D]")}
+    plain = xr.DataArray(values, days, ("time", "lat", "lon"))
+    basins = xr.DataArray(np.arange(11000).reshape(110, 100) // 1900, dims=("lat", "lon"), name="b")
+    ways = lambda x: x.groupby("time.month"), lambda x: x.groupby_bins(basins, [-1, 1, 9])
+    with sk.Mesh((2, 2)):
+        ours = plain.copy(data=sk.asarray(values)).persist()
+        for grouped in ways:
+            found, want = (getattr(grouped(x), statistic)(...) for x in (ours, plain))
+            xr.testing.assert_allclose(found.compute(), want)
+            tracemalloc.start()  # only now, when all that it needs has been imported
+            try:
+                getattr(grouped(ours), statistic)(...)
+                assert tracemalloc.get_traced_memory()[1] < values.nbytes / 2
+            finally:
+                tracemalloc.stop()

@@ -24,6 +24,7 @@ from skerry.ops.grouping import ends_of_groups
 from skerry.ops.quantiles import Quantiles
 
 _WORKSPACE = 32  # bytes for each element of a line, for sorting it into its groups
+_MOST_SPREAD = 2**22  # labels that the driver may repeat along other dimensions, at 16 bytes each
 
 
 @wraps("flox.core:groupby_reduce")
@@ -49,7 +50,10 @@ def _reduce(
     codes, groups = _factorized(by, expected_groups, isbin, sort)
     if any(n not in (1, m) for n, m in zip(codes.shape, x.shape[-codes.ndim :], strict=True)):
         raise ValueError(f"`array` and `by` must be 'aligned'; got {x.shape} and {codes.shape}")
-    codes = np.broadcast_to(codes, x.shape[-codes.ndim :])
+    spanned = x.shape[-codes.ndim :]
+    if codes.shape != spanned and math.prod(spanned) > _MOST_SPREAD:
+        codes = sk.asarray(codes, device=x.mesh)
+    codes = np.broadcast_to(codes, spanned)
     shape, first = tuple(map(len, groups)), x.ndim - codes.ndim
     axes = range(first, x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim)
     if len(axes) < codes.ndim:
