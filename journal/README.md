@@ -353,6 +353,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save noticed no dead worker while DNS was silent](bug-silent-dns-hides-a-dead-worker.md)
 - [A worker that dumps core, or sticks while idle, counts as alive](bug-stuck-worker-looked-alive.md)
 - [`svd` or `pinv` of a matrix with an infinity never ends](bug-svd-of-an-infinity.md)
+- [Under `uv run`, a mesh on Ray never started, and its holder read the whole machine](bug-uv-run-uploads-the-root.md)
 - [`skerry store verify` never ended beside a job that saved often](bug-verify-never-ended.md)
 - [A large mesh took 41 to 52 s to hear that its store was silent](bug-waits-for-disks-add-up.md)
 - [A write that waits for another writer does not tell of a dead worker](bug-write-waits-past-a-dead-worker.md)
@@ -403,6 +404,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md). **Open.**
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
+- [xarray's `interp` takes about 200 MiB a worker that no plan counts](bug-interp-imports-are-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**

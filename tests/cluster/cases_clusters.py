@@ -935,27 +935,47 @@ def machine_behind_a_firewall_that_rejects_is_left_out():
         assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
 
 
-@case("crash", seconds=180)
-@isolated
-def mesh_queues_on_ray_beside_a_group_that_has_no_cores():
-    """Somebody else holds the cluster's GPU, and for a while its cores."""
+def plain_ray():
+    """A cluster of Ray's own making, with two cores and a GPU. Returns its address."""
     if not find_spec("ray"):
         raise Skipped("it needs Ray")
     os.environ.update(RAY_AUTH_MODE="token", RAY_AUTH_TOKEN=os.urandom(16).hex())
     os.environ.update(RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER="0", RAY_TMPDIR="/dev/shm")
+    words = "start --head --port=6390 --node-ip-address=127.0.0.1 --num-cpus=2 --num-gpus=1"
+    words += " --include-dashboard=false --object-store-memory=80000000 --disable-usage-stats"
+    subprocess.run([sys.executable, "-m", "ray.scripts.scripts", *words.split()], check=True)
+    return "127.0.0.1:6390"
+
+
+@case("crash", seconds=180)
+@isolated
+def mesh_queues_on_ray_beside_a_group_that_has_no_cores():
+    """Somebody else holds the cluster's GPU, and for a while its cores."""
+    address = plain_ray()
     import ray
 
     import skerry as sk
 
-    words = "start --head --port=6390 --node-ip-address=127.0.0.1 --num-cpus=2 --num-gpus=1"
-    words += " --include-dashboard=false --object-store-memory=80000000 --disable-usage-stats"
-    subprocess.run([sys.executable, "-m", "ray.scripts.scripts", *words.split()], check=True)
-    ray.init("127.0.0.1:6390", logging_level="ERROR")
+    ray.init(address, logging_level="ERROR")
     groups = [ray.util.placement_group([bundle]) for bundle in ({"GPU": 1}, {"CPU": 2})]
     assert all(group.wait(60) for group in groups)
     threading.Timer(15, ray.util.remove_placement_group, groups[1:]).start()
-    with sk.Mesh(1, cluster="127.0.0.1:6390"):
+    with sk.Mesh(1, cluster=address):
         assert float(sk.ones(9).sum()) == 9
+
+
+@case("hang", seconds=180)
+@isolated
+def script_that_uv_runs_opens_a_mesh_on_ray():
+    """A shell stands in for `uv`. The script works beside the library, where its holder stays,
+    since Ray would otherwise read every file of this machine if the test failed."""
+    job = f"""
+        os.chdir(os.path.dirname(sk.__path__[0]))
+        with sk.Mesh(1, cluster={plain_ray()!r}):
+            assert float(sk.ones(9).sum()) == 9
+    """
+    Path("run").write_text(f"{script('job.py', job)}\nexit $?\n")
+    subprocess.run(["uv", "run", "job.py"], executable="/bin/sh", check=True, timeout=120)
 
 
 if __name__ == "__main__":

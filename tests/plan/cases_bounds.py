@@ -630,5 +630,19 @@ def a_product_computes_a_formula_of_maps_with_long_rows_about_once():
     check_product_of_flattened_maps((37, 6, 20000))
 
 
+@known_bug
+@case("promise", seconds=180, measured=True)
+def interpolation_by_scipy_keeps_to_the_limit():
+    """Cause: each worker imports xarray, pandas and SciPy, which no plan counts."""
+    import xarray as xr
+
+    def work():
+        x = noise((365, 180, 100), ROWS[:1]).persist()
+        field = xr.DataArray(x, {"lat": np.arange(180.0)}, ("time", "lat", "lon"))
+        field.interp(lat=np.arange(0, 179, 0.7), method="nearest").persist().sum().item()
+
+    assert_within_limit(work)
+
+
 if __name__ == "__main__":
     main()

@@ -15,6 +15,7 @@ import skerry
 from skerry.booting import python_command
 from skerry.cluster import numerics
 from skerry.cluster.remote import probes, secret
+from skerry.cluster.remote.holder import WITHOUT_UV
 from skerry.cluster.remote.placement import software_label
 from skerry.cluster.remote.protocol import GATEWAY, NODE_VARIABLE, Place, connect
 from skerry.linux import end_with_parent
@@ -121,7 +122,7 @@ class Membership:
             str(Path(skerry.__file__).parents[1]),
             *os.getenv("PYTHONPATH", "").split(os.pathsep),
         ]
-        environment = _RAY_SETTINGS | dict(os.environ)
+        environment = _RAY_SETTINGS | dict(os.environ) | WITHOUT_UV
         for name in ("RAY_AUTH_TOKEN", "RAY_ADDRESS"):  # they would be another cluster's
             environment.pop(name, None)
         if config.address == _LOOPBACK:

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 from collections.abc import Callable
 from typing import Protocol
 
@@ -23,6 +24,8 @@ from skerry.net.threads import in_background
 from skerry.net.watchdog import Watchdog
 
 PATIENCE = 20.0  # seconds for a message to be read or written
+# Under `uv run`, Ray would otherwise upload the current folder, which for a holder is the root.
+WITHOUT_UV = {"RAY_ENABLE_UV_RUN_RUNTIME_ENV": "0"}
 _CUT_OFF = 120.0  # seconds for which a driver's machine may be out of reach
 _ASK_QUEUE = 2.0  # seconds between looks at the queue, once a lease has run out
 _SOON = 0.03  # seconds between looks at an allocation that has not started
@@ -95,7 +98,7 @@ def _follow(driver: Channel, allocation: Allocation, patience: float) -> Ended:
 
 def start_process(module: str, *arguments: str) -> Channel:
     """Run a holder beside the driver. Its own session keeps Ctrl-C and Ctrl-Z from it."""
-    helper = Helper(module, *arguments, start_new_session=True)
+    helper = Helper(module, *arguments, start_new_session=True, env=os.environ | WITHOUT_UV)
     try:
         helper.first_word(Starting)  # Its imports may take longer than a holder may be silent.
     except OSError as error:
