@@ -19,7 +19,7 @@ and the method also multiplied by 2. Nor did it ask whether a worker would ever 
 Three mends tried to read the default from the code, and each left a hole. With `setup(retries=3, *, order=1)`, `setup(order=None, retries=3)`, or a guarded `setup(3)` for `retries`,
 a script's `setup(order=3)` still gave workers order 1, as it did at 212931b. So did a second file that comes with the package, as paths into an installation were never sent.
 
-Now a worker checks the outcome (`ops/shipping/openings.py`). It is sent the attribute, like any other setting, so the function's own code sees the script's value. The attribute is emptied only while
+Now a worker checks the outcome (`ops/shipping/openings.py`). It is sent the attribute, like any other setting. The attribute is [empty at least while](bug-note-shown-before-opening.md)
 the code that tests it runs, so that this makes its lock or its connection. Then the attribute must have the script's value again, and so must all the plain values beside it that the opening assigns to.
 If not, the function is refused, and the worker is left with nothing open. A value that the function itself has asked for, as by `load(other)`, is let pass.
 
@@ -33,7 +33,7 @@ and a packaged file whose path is also read or compared in other ways, so that i
 
 Such a function is refused where it used to be wrong. Until a worker has opened, the package's testing function is wrapped.
 A function is refused needlessly if the package changes one of those values again straight after opening, or if it asks that code for another path, which the package then rewrites.
-A function that itself tests the attribute to see whether to open is shown the script's value, and so raises if it then uses the connection before the package's own test has run.
+A function that itself tests the attribute, and names no setter that opens, is shown the script's value. It then fails if it uses the connection before the package's own test has run.
 
 ## Tests
 

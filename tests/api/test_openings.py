@@ -161,6 +161,48 @@ def test_the_functions_own_code_sees_the_option_before_anything_is_open(answer, 
     assert answer(lambda: 10 * (filters.filter.order or 0) + filters.filter.gain()) == 11
 
 
+# A worker that has opened nothing has no locks, and so counts none without an error.
+COUNTING = {
+    "start": "self.locks = []",
+    "more": "self.locks = [self.lock]",
+    "use": "pass",
+    "rest": "def count(): return len(filter.locks)",
+}
+TESTING = "if filters.filter.order is None: filters.filter.gain()"
+
+
+def test_a_function_that_tests_the_note_itself_finds_nothing_open(answer, install):
+    filters = install(**COUNTING)
+
+    def count():
+        if filters.filter.order is None:
+            filters.filter.gain()
+        return filters.count()
+
+    assert count() == 1
+    assert answer(count) == 1
+
+
+def test_another_module_that_tests_the_note_finds_nothing_open(answer, install, tmp_path):
+    name = install(**COUNTING).__name__
+    text = f"import {name} as filters\ndef count():\n {TESTING}\n return filters.count()"
+    (tmp_path / "site-packages" / f"{name}_front.py").write_text(text)
+    importlib.invalidate_caches()
+    front = importlib.import_module(f"{name}_front")
+    try:
+        assert front.count() == 1
+        assert answer(lambda: front.count()) == 1
+    finally:
+        del sys.modules[front.__name__]
+
+
+def test_a_package_does_not_close_what_a_worker_has_not_opened(answer, install):
+    closing = "if self.order is not None: self.lock.locked()", "self.order = self.lock = None"
+    filters = install(decorator="\n        ".join(["def close(self):", *closing]))
+    filters.filter.gain()
+    assert answer(lambda: filters.filter.close() or filters.filter.gain()) == 1
+
+
 @pytest.mark.parametrize(
     "lines",
     [

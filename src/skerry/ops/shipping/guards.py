@@ -53,6 +53,7 @@ class Opening(NamedTuple):
     written: frozenset[str]  # the note, and whatever else the opening assigns to
     lost: frozenset[str]  # those of them that cannot be sent
     is_default: bool  # The script seems to have what a guard would open.
+    is_shown: bool  # Until then a worker has the script's note, and not an empty one.
 
 
 class Notes:
@@ -167,7 +168,11 @@ def _opening(
     indirect = (_assigned_with(x, opener, name, functions, read) for x in guards)
     written = _writes_of(opener.__code__).names.union(*indirect)
     named = {full_name_of(x): _may_reopen(x, opener, name) for x in guards}
-    return Opening(opener.__globals__["__name__"], named, written, frozenset(made), is_default)
+    # Code that is no guard may test the note too, and would take the script's for "open".
+    calls = (x.__name__ for x in (opener, *guards) if _writes_of(x.__code__).is_setter)
+    is_shown = not is_default or (name in read and not any(x in read for x in calls))
+    module = opener.__globals__["__name__"]
+    return Opening(module, named, written, frozenset(made), is_default, is_shown)
 
 
 def _joined(first: Opening | None, second: Opening | None) -> Opening | None:

@@ -1,8 +1,8 @@
 """Letting a worker open what a package opens when first needed, and checking what it has opened.
 
 A *guard* is code like `if self.path is None: self.open(DEFAULT)`, and `path` is its *note*. A
-worker is sent the note, but not the connection. So the note is emptied while a guard runs, and the
-function is refused unless the guard comes to the script's values.
+worker is sent the note, but not the connection. So the note is empty, at least while a guard runs,
+and the function is refused unless the guard comes to the script's values.
 """
 
 import contextlib
@@ -57,6 +57,7 @@ class Unopened(Change):
                 Change(self._holder, self._key, self._value).make(undo)
             return
         self._unopened = {x: get_part(self._holder, x) for x in (self._key, *self._opening.lost)}
+        self._shown = self._value if self._opening.is_shown else ours
         undo.callback(self._leave)
         self._fill()
         for guard in self._guards:
@@ -66,7 +67,7 @@ class Unopened(Change):
             _waiting.setdefault(guard, []).append(self)
 
     def _fill(self) -> None:
-        put_part(self._holder, self._key, self._value)
+        put_part(self._holder, self._key, self._shown)
         self._is_pending, self._has_opened = True, False
 
     def _leave(self) -> None:
@@ -78,7 +79,7 @@ class Unopened(Change):
     def is_pending(self) -> bool:
         """Not once the function has opened, closed or set it for itself."""
         if self._is_pending:
-            expected = self._unopened | {self._key: self._value}
+            expected = self._unopened | {self._key: self._shown}
             self._is_pending = all(get_part(self._holder, k) is x for k, x in expected.items())
         return self._is_pending
 
