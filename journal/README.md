@@ -181,6 +181,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the mends to looks, waiting saves and comparisons](reading-mends-of-mends.md)
 - [A reading of the mends to opening files and to looks](reading-mends-to-opening-and-looks.md)
 - [A reading of the fixes to a formula's tiles, SciPy's scalars and renamed stores](reading-tiles-scalars-and-sites.md)
+- [Reading the check of openings, comparisons with zones and objects, and spill's buffers](reading-openings-and-buffers.md)
 
 ### Data was lost
 
@@ -237,6 +238,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
 - [A file that is copied over as it is opened keeps its old units, names and dates](bug-copied-over-while-opening.md). **Open.**
 - [A file that ends with strings keeps its old names if it is replaced as it is opened](bug-last-variable-of-strings.md). **Open.**
+- [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md). **Open.**
+- [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -271,6 +274,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`<store>/<name>` led to an older version](bug-link-to-an-old-version.md)
 - [`map_blocks` drops what its function does to coordinates](bug-map-blocks-coordinates.md)
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
+- [A worker took a package's files for open, and added up none of them](bug-note-shown-before-opening.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
@@ -401,10 +405,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A new HDF5 file whose scale is a half float is taken to have been replaced](bug-half-float-scale-refused.md). **Open.**
+- [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [A load waits for a silent disk to time out, if the other copy's disk has just been slow](bug-load-waits-out-a-silent-disk.md). **Open.**
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
+- [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
+- [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A dataset of scalars in a writable Icechunk session is refused](bug-scalars-of-a-writable-session.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**

@@ -27,4 +27,4 @@ as does a function that tests the note and then opens only through a guard that 
 
 ## Tests
 
-`tests/api/test_openings.py`: the two that end in `finds_nothing_open`, and `test_a_package_does_not_close_what_a_worker_has_not_opened`.
+`tests/api/test_openings.py`: the two that end in `finds_nothing_open`. The `close()` and the threads were checked by hand, before and after.

@@ -867,5 +867,53 @@ def packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker():
     assert answer_of_workers(lambda: recent.value()) == 3
 
 
+def installed(text):
+    (folder := Path("site-packages").absolute()).mkdir()
+    (folder / "tables.py").write_text(text)
+    sys.path.insert(0, str(folder))
+    return importlib.import_module("tables")
+
+
+@known_bug
+@case("wrong")
+def loading_a_packaged_file_on_a_worker_does_not_undo_another_option():
+    """Cause: of all that such an opening writes, only the path is checked."""
+    tables = installed(
+        "class Table:\n def __init__(s): s.path, s.scale = None, 1\n"
+        " def load(s, path=__file__):\n  s.path = path\n  s.scale = 1\n"
+        " def gain(s):\n  if s.path is None: s.load()\n  return s.scale\ntable = Table()"
+    )
+    tables.table.gain()
+    tables.table.scale = 3
+    assert answer_of_workers(lambda: tables.table.gain()) in (3, None)
+
+
+@known_bug
+@case("promise")
+def package_that_notes_when_it_opened_runs_on_a_worker():
+    """Cause: the time is compared with the script's, as an option would be."""
+    tables = installed(
+        "import sqlite3, time\nclass Table:\n def __init__(s): s.path = s.db = s.since = None\n"
+        " def open(s, path):\n  s.db = sqlite3.connect(path)\n  s.path = path\n"
+        " def is_old(s): return time.time() - s.since > 9000\n"
+        " def gain(s):\n  if s.path is None:\n   s.open(':memory:')\n   s.since = time.time()\n"
+        "  return s.db.execute('select 4').fetchone()[0] + s.is_old()\ntable = Table()"
+    )
+    assert tables.table.gain() == 4
+    assert answer_of_workers(lambda: tables.table.gain()) == 4
+
+
+@known_bug
+@case("promise")
+def function_may_hold_the_value_of_an_option_that_is_named_in_capitals():
+    """Cause: a name in capitals on the left of `is` is taken for a constant."""
+    tables = installed(
+        "_unset = object()\nLEVELS = _unset\n"
+        "def depth(): return 0 if LEVELS is _unset else sum(LEVELS)"
+    )
+    levels = tables.LEVELS = [1.0, 2.0]
+    assert answer_of_workers(lambda: tables.depth() + levels[0]) == 4
+
+
 if __name__ == "__main__":
     main()

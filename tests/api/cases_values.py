@@ -17,7 +17,7 @@ import pandas as pd
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -498,6 +498,16 @@ def large_integers_that_are_held_as_objects_equal_their_own_values():
     assert flags.equals(flags.astype(object))
     with sk.Mesh(1), refused_or():
         assert on_mesh(flags).equals(flags.astype(object)), "they are said to differ"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def dates_in_nanoseconds_equal_the_same_dates_in_pandas():
+    """Cause: pandas asks for them as objects, and NumPy makes integers of nanoseconds."""
+    index = pd.date_range("2000", periods=2, unit="ns")
+    with sk.Mesh(1), refused_or():
+        dates = sk.asarray(index.to_numpy())
+        assert np.all(dates == index) and np.all(index == dates), "they are said to differ"
 
 
 if __name__ == "__main__":

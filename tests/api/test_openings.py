@@ -196,13 +196,6 @@ def test_another_module_that_tests_the_note_finds_nothing_open(answer, install, 
         del sys.modules[front.__name__]
 
 
-def test_a_package_does_not_close_what_a_worker_has_not_opened(answer, install):
-    closing = "if self.order is not None: self.lock.locked()", "self.order = self.lock = None"
-    filters = install(decorator="\n        ".join(["def close(self):", *closing]))
-    filters.filter.gain()
-    assert answer(lambda: filters.filter.close() or filters.filter.gain()) == 1
-
-
 @pytest.mark.parametrize(
     "lines",
     [

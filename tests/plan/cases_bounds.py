@@ -425,6 +425,22 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
         assert float(sk.open_zarr("maps").max()) == 1
 
 
+@known_bug
+@case("promise", seconds=90, measured=True)
+def huge_chunks_in_fortran_order_stay_within_the_limit():
+    """Cause: plans count two copies of a chunk that is read to spill, and this takes four."""
+    shape = 1, 10 * MiB  # 80 MiB
+    maps = zarr.create_array(
+        "maps", shape=(3, shape[1]), chunks=shape, dtype="f8", zarr_format=2, order="F"
+    )
+    for k in range(3):
+        maps[k] = np.random.default_rng(k).random(shape[1])
+    with sk.Mesh(1, memory_limit=(limit := 150 * MiB)) as mesh, contextlib.suppress(sk.PlanError):
+        base = idle(mesh)
+        float(sk.open_zarr("maps").persist().max())
+        assert (peak := grown(mesh, base)) <= limit + MARGIN, f"it grew by {peak // MiB} MiB"
+
+
 @case("promise", seconds=90)
 def a_mesh_that_recovers_without_its_spill_disk_never_spills_again():
     """docs/memory.md: "Memory limits how fast a program runs, and not whether it can". A file in
