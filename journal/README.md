@@ -181,6 +181,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the mends to looks, waiting saves and comparisons](reading-mends-of-mends.md)
 - [A reading of the mends to opening files and to looks](reading-mends-to-opening-and-looks.md)
 - [A reading of the fixes to a formula's tiles, SciPy's scalars and renamed stores](reading-tiles-scalars-and-sites.md)
+- [Reading the check of openings, comparisons with zones and objects, and spill's buffers](reading-openings-and-buffers.md)
 
 ### Data was lost
 
@@ -236,6 +237,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md). **Open.**
+- [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -273,6 +276,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`<store>/<name>` led to an older version](bug-link-to-an-old-version.md)
 - [`map_blocks` drops what its function does to coordinates](bug-map-blocks-coordinates.md)
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
+- [A worker took a package's files for open, and added up none of them](bug-note-shown-before-opening.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
@@ -404,10 +408,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md). **Open.**
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
+- [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bug-interp-imports-are-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
+- [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
+- [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
