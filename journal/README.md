@@ -237,8 +237,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
-- [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md). **Open.**
-- [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
@@ -276,10 +274,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`<store>/<name>` led to an older version](bug-link-to-an-old-version.md)
 - [`map_blocks` drops what its function does to coordinates](bug-map-blocks-coordinates.md)
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
+- [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md)
 - [A worker took a package's files for open, and added up none of them](bug-note-shown-before-opening.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
+- [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)
@@ -458,6 +458,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A plain redistribution took up to 1.87 shards](bug-huge-pages-in-a-redistribution.md)
 - [A time series of spilled maps passed the limit by hundreds of MiB](bug-huge-pages-in-spill.md)
 - [`interp` copied both of its tables](bug-interp-copies-its-tables.md)
+- [After `.chunk(time=-1)`, `interp` put the whole array on one worker](bug-interp-gathers-one-chunk.md)
 - [A join of files is refused for a chunk of our own choosing](bug-join-refused-for-its-chunk.md)
 - [A recovery late in a job made the next job seem futile](bug-late-recovery-taken-for-futile.md)
 - [An array that was loaded before machines were added never asked them](bug-load-never-asks-new-machines.md)

@@ -1,6 +1,6 @@
 # Dates in nanoseconds equal none of pandas's
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-openings-and-buffers.md).
 
@@ -15,7 +15,7 @@ The comparison is left to pandas, which asks for any array that is not NumPy's a
 
 ## Fix
 
-None yet. Two lines in `Array._read_unasked` were tried, which give pandas NumPy's own scalars when it asks for times as objects. All of those then gave NumPy's answers.
+`Array._read_unasked` gives pandas NumPy's own scalars when it asks for times as objects.
 
 ## Cost
 
@@ -23,4 +23,4 @@ None.
 
 ## Tests
 
-`tests/api/cases_values.py`: `dates_in_nanoseconds_equal_the_same_dates_in_pandas`, which is expected to fail.
+`tests/api/cases_values.py`: `dates_in_nanoseconds_equal_the_same_dates_in_pandas`.

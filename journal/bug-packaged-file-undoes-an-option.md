@@ -1,6 +1,6 @@
 # A worker that loads a package's own file undoes the script's option
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-openings-and-buffers.md).
 
@@ -14,7 +14,8 @@ A path into an installation is never sent, so the worker loads again. [The check
 
 ## Fix
 
-None was tried. Comparing the other values too would refuse this function, but also [any loader that notes the time](bug-opening-refused-needlessly.md).
+Whatever the loader sets to a constant, and no other code that the function reaches writes to, is compared too. So this function is refused.
+Values that the loader works out are not, as that would refuse [any loader that notes the time](bug-opening-refused-needlessly.md). They fall under [the bug of options](bug-options-set-at-import.md).
 
 ## Cost
 
@@ -22,4 +23,4 @@ None.
 
 ## Tests
 
-`tests/api/cases_shipping.py`: `loading_a_packaged_file_on_a_worker_does_not_undo_another_option`, which is expected to fail.
+`tests/api/cases_shipping.py`: `loading_a_packaged_file_on_a_worker_does_not_undo_another_option`.

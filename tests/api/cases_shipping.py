@@ -874,7 +874,6 @@ def installed(text):
     return importlib.import_module("tables")
 
 
-@known_bug
 @case("wrong")
 def loading_a_packaged_file_on_a_worker_does_not_undo_another_option():
     """Cause: of all that such an opening writes, only the path is checked."""

@@ -17,7 +17,7 @@ import pandas as pd
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 
@@ -500,7 +500,6 @@ def large_integers_that_are_held_as_objects_equal_their_own_values():
         assert on_mesh(flags).equals(flags.astype(object)), "they are said to differ"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def dates_in_nanoseconds_equal_the_same_dates_in_pandas():
     """Cause: pandas asks for them as objects, and NumPy makes integers of nanoseconds."""

@@ -149,6 +149,8 @@ class Array(Handle, Methods):
             )
         if dtype is not None and self._is_scalar and _is_assigning(caller()):
             refuse_overflow(self, np.dtype(dtype))
+        if self.dtype.kind in "mM" and np.dtype(dtype).kind == "O" and is_called_by("pandas"):
+            return np.array([*self.to_numpy().flat], object).reshape(self.shape)  # not integers
         # scikit-learn promises to write only to NumPy's arrays, and its Cython needs them writable.
         return self._as_numpy(dtype, copy or is_called_by("sklearn"))
 

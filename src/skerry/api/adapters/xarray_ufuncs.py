@@ -113,7 +113,11 @@ def _ignores_chunks(func: Any, kwargs: Any, signature: str, x: Any) -> bool:
     """They mean nothing to an interpolation either, and one that spans the archive may not fit."""
     if sees_one_place(functools.partial(func, **kwargs), signature):
         return True
-    return _is_interpolation(func) and isinstance(x, Array) and is_split(x, -1)
+    if not (_is_interpolation(func) and isinstance(x, Array)):
+        return False
+    # One NaN spoils all of a block for SciPy's splines, so those keep Dask's blocks if they can.
+    method = unwrap(func).keywords["interp_kwargs"].get("method")
+    return method in ("nearest", "linear") or is_split(x, -1)
 
 
 def _interpolated_dtype(func: Any, x: Any, *coordinates: Any) -> np.dtype:

@@ -361,7 +361,8 @@ class Survey:
 def _compared(note: str, opening: guards.Opening, states: dict[str, Any]) -> dict[str, Any]:
     """The states by which a worker checks an opening. If it is no default, they must be all."""
     if type(states.get(note)) is _Packaged:
-        return {note: states[note]} if opening.is_default else {}
+        reset = {k: x for k in opening.reset if type(x := states.get(k)) is _Value}
+        return reset | {note: states[note]} if opening.is_default else {}
     written = {x: states[x] for x in opening.written if x in states}
     values = {k: x for k, x in written.items() if type(x) is _Value and not x.is_users}
     others = (x for k, x in written.items() if k not in values)
@@ -673,7 +674,7 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
 
 def _of_note(holder: Any, key: Any, ours: Any, note: _Note, path: str) -> Iterator[Change]:
     def is_same(x: Any, drivers: Any) -> bool:
-        if type(note.states[key]) is _Packaged:
+        if type(note.states[key]) is _Packaged and drivers is note.states[key].path:
             return str(x).rpartition("-packages/")[2] == drivers.rpartition("-packages/")[2]
         return _is_same(x, drivers)
 

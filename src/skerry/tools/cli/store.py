@@ -218,10 +218,7 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
         print("nothing is saved in this store", file=sys.stderr)
     for version in versions:
         if store.person.is_guest and store.person.parse(version.name).space != store.person.name:
-            print(_line(version, "shared with you", None))  # only its owner may look at its copies
-            if deep and names:
-                print(f"only its owner or an operator can verify {version.name}", file=sys.stderr)
-                states.append(_UNHEARD)
+            states.append(_show_shared(version, deep, is_named=bool(names)))
             continue
         with contextlib.suppress(NotSavedError):  # it was removed meanwhile
             version, state = _look_at(catalog, version, deep)
@@ -242,6 +239,14 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
     if unsafe := [state for state in states if state != _SAFE]:
         _advise(catalog, unsafe)
     return int(bool(unsafe))
+
+
+def _show_shared(version: Version, deep: bool, is_named: bool) -> str:
+    """Only its owner may look at its copies. That is a failure if it was to be verified."""
+    print(_line(version, "shared with you", None))
+    if deep and is_named:
+        print(f"only its owner or an operator can verify {version.name}", file=sys.stderr)
+    return _UNHEARD if deep and is_named else _SAFE
 
 
 def _advise(catalog: Catalog, states: Sequence[str]) -> None:
