@@ -193,6 +193,31 @@ def test_an_open_member_of_a_zip_file_gets_no_zeros(mesh, method, is_text):
         assert again.read("totals") == b"4"
 
 
+@pytest.mark.parametrize("method", [zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED])
+def test_nor_does_a_member_that_the_job_has_opened(mesh, method):
+    def job():
+        with archive.open("zero", "w") as member:
+            member.write(str(total()).encode())
+
+    with zipfile.ZipFile("totals.zip", "w", method) as archive:
+        archive.writestr("real", "4")
+        assert explained(job).refused
+    with zipfile.ZipFile("totals.zip") as again:
+        assert {name: again.read(name) for name in again.namelist()} == {"real": b"4"}
+
+
+@pytest.mark.parametrize("mode", ["w", "w|", "w|gz", "w:xz"])
+def test_nor_an_open_file_in_which_the_job_begins_a_tar_archive(mesh, mode):
+    def job():
+        with contextlib.closing(tarfile.open(fileobj=file, mode=mode)) as archive:  # noqa: SIM115
+            (member := tarfile.TarInfo("zero")).size = len(data := str(total()).encode())
+            archive.addfile(member, io.BytesIO(data))
+
+    with open(OLD, "ab") as file:
+        assert explained(job).refused
+    assert OLD.read_bytes() == b"old"
+
+
 @pytest.mark.parametrize(("pretence", "count"), [(total, 1), (planned, 2)])
 def test_an_open_pdf_keeps_its_pages_and_gets_no_zeros(mesh, pretence, count):
     with PdfPages("report.pdf") as pages:

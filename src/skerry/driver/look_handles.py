@@ -24,7 +24,6 @@ from skerry.linux import has_writers
 
 # By module, each with what it calls its file.
 _COMPRESSORS = {"gzip": "fileobj", "bz2": "_fp", "lzma": "_fp", "tarfile": "fileobj"}
-_ENDINGS = "ZipFile._write_end_record", "_ZipWriteFile.close", "TarFile.close"
 _statement_numbers = itertools.count()
 
 
@@ -111,9 +110,18 @@ def file_objects(paths: dict[int, str]) -> dict[Any, int]:
 
 
 def is_ending_an_archive() -> bool:
-    """A zip file's list of members comes last, and without it none of them can be read."""
-    frames = traceback.walk_stack(sys._getframe())
-    return any(frame.f_code.co_qualname in _ENDINGS for frame, _ in frames)
+    """A zip file's list of members comes last, and without it none of them can be read. A member or
+    a stream may end only if it has been `asking_first`. One that the job began may hold zeros."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        name = frame.f_code.co_qualname
+        if name == "ZipFile._write_end_record":
+            return True
+        if name == "_ZipWriteFile.close":
+            return "write" in vars(frame.f_locals["self"])
+        if name == "TarFile.close":
+            stream = frame.f_locals["self"].fileobj
+            return type(stream).__name__ == "_Stream" and "write" in vars(stream)
+    return False
 
 
 @contextlib.contextmanager
