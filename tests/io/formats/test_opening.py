@@ -479,3 +479,32 @@ def test_a_file_of_half_floats_is_not_refused_unless_it_is_replaced(
     meanwhile(lambda: write(3.0))
     with pytest.raises(sk.StoreError, match=REPLACED):
         xr.open_dataset(tmp_path / "ocean.h5", **options)
+
+
+def write_without_fills(path, first=0):
+    """A grid mapping is there for its attributes alone, and is seldom given a value."""
+    with netCDF4.Dataset(path, "w") as file:
+        file.set_fill_off()
+        for name, size in {"t": 4, "x": 5, "letter": 8000}.items():
+            file.createDimension(name, size)
+        when = file.createVariable("when", "i4", ("t",), chunksizes=(4,), compression="zlib")
+        when[:], when.units = first + np.arange(4), "days since 2000-01-01"
+        for kind in "f8", "f4", "i8", "i4", "S1":
+            file.createVariable(f"crs_{kind}", kind).grid_mapping_name = "latitude_longitude"
+        file.createVariable("note", "S1", ("t", "letter"), chunksizes=(1, 8000))[0] = b"a"
+        file.createVariable("sst", "f8", ("t", "x"))[...] = 10
+
+
+def test_a_new_file_may_have_variables_that_were_neither_written_nor_filled(mesh, tmp_path):
+    """NetCDF's library gives whatever was in memory for those, so no two readings agree."""
+    write_without_fills(tmp_path / "ocean.nc")
+    with xr.open_dataset(tmp_path / "ocean.nc", **SKERRY) as ds:
+        assert ds.sst.mean() == 10
+
+
+def test_but_what_was_written_beside_them_is_still_compared(mesh, tmp_path, once_described):
+    write_without_fills(path := tmp_path / "ocean.nc")
+    write_without_fills(newer := tmp_path / "newer.nc", first=9)
+    once_described(lambda: shutil.copyfile(newer, path))
+    with contextlib.suppress(sk.StoreError), xr.open_dataset(path, **SKERRY) as ds:
+        assert ds.when[0] == np.datetime64("2000-01-10")

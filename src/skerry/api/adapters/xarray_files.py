@@ -304,7 +304,9 @@ class OnDriver(BackendArray):
             is_alike = _are_alike(np.asarray(bare), stored)
         else:
             is_alike = _are_alike(self._elements, _decoded(data, stored))
-        if not is_alike:
+        if not is_alike and stored is not None and _is_partly_undefined(innermost(data)):
+            self.check_is_current(None, is_replaced)
+        elif not is_alike:
             raise StoreError(REPLACED.format(self._file.name))
 
 
@@ -709,6 +711,12 @@ def _change_to(backend: Any, has_changed: bool) -> _Change:
     if _has_descriptor(backend) and _is_replaced(backend, path):
         return "replaced"
     return "possible" if has_changed or os.stat(path).st_ctime > _process_began() else "none"
+
+
+def _is_partly_undefined(backend: Any) -> bool:
+    """netCDF4 gives whatever was in memory for elements that were neither written nor filled."""
+    path = path_behind(backend) if type(backend).__name__ == "NetCDF4ArrayWrapper" else None
+    return path is not None and rereading.has_gaps(path, _place_of(backend))
 
 
 def _has_units_of(variable: Variable, backend: Any, path: str) -> bool:

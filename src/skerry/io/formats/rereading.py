@@ -59,6 +59,22 @@ def outlines_now(reader: _Reader, groups: Iterable[str]) -> dict[str, Outline]:
     return {}
 
 
+def has_gaps(path: str, place: str) -> bool:
+    """Whether a variable in a NetCDF 4 file is never filled, and has parts that are not stored."""
+    with contextlib.suppress(Exception):
+        return sandbox.call(_has_gaps, path, place)
+    return False
+
+
+def _has_gaps(path: str, place: str) -> bool:
+    import h5py
+
+    with h5py.File(path) as file:
+        stored = file[place].id
+        is_filled = stored.get_create_plist().get_fill_time() != h5py.h5d.FILL_TIME_NEVER
+        return not is_filled and stored.get_space_status() != h5py.h5d.SPACE_STATUS_ALLOCATED
+
+
 def _first_elements(reader: _Reader, shapes: Shapes) -> dict[str, Any]:
     """Strings come as a list, since an answer cannot hold an array of objects."""
     elements = {}
