@@ -508,3 +508,15 @@ def test_but_what_was_written_beside_them_is_still_compared(mesh, tmp_path, once
     once_described(lambda: shutil.copyfile(newer, path))
     with contextlib.suppress(sk.StoreError), xr.open_dataset(path, **SKERRY) as ds:
         assert ds.when[0] == np.datetime64("2000-01-10")
+
+
+def test_a_file_that_is_given_as_bytes_is_not_spelt_out(mesh):
+    """Their text would take four times their memory."""
+
+    class Contents(bytes):
+        def __str__(self):
+            raise AssertionError("the file's contents were taken for its name")
+
+    contents = Contents(forecast().to_netcdf(engine="h5netcdf"))
+    with xr.open_dataset(contents, engine="h5netcdf", **SKERRY) as ds:
+        assert ds.sst.mean() == 10

@@ -494,7 +494,8 @@ class Opened:
     def __init__(self, frame: FrameType, chunked: Mapping[Any, Any]) -> None:
         """`chunked` has what we have made of each variable's array."""
         given = frame.f_locals
-        self._name, self._engine = str(given["filename_or_obj"]), given["engine"]
+        file, self._engine = given["filename_or_obj"], given["engine"]
+        self._name = "a file in memory" if isinstance(file, bytes) else str(file)
         self._dataset = given["backend_ds"]
         self._dropped = given["extra_tokens"].get("drop_variables")
         self._node = given["extra_tokens"].get("node", ".")
