@@ -209,7 +209,7 @@ def test_nor_does_a_member_that_the_job_has_opened(mesh, method):
 @pytest.mark.parametrize("mode", ["w", "w|", "w|gz", "w:xz"])
 def test_nor_an_open_file_in_which_the_job_begins_a_tar_archive(mesh, mode):
     def job():
-        with contextlib.closing(tarfile.open(fileobj=file, mode=mode)) as archive:  # noqa: SIM115
+        with contextlib.closing(tarfile.open(fileobj=file, mode=mode)) as archive:
             (member := tarfile.TarInfo("zero")).size = len(data := str(total()).encode())
             archive.addfile(member, io.BytesIO(data))
 
@@ -301,7 +301,7 @@ def test_nor_after_a_commit_that_has_failed(mesh, database):
     database.execute("INSERT INTO totals VALUES (4)")
     with contextlib.closing(sqlite3.connect("old.db")) as reader:
         reader.executescript("BEGIN; SELECT * FROM totals")
-        assert explained(database.commit).refused
+        assert "Commit them or roll them back" in str(explained(database.commit))
     assert list(database.execute("SELECT * FROM totals")) == [(4,)]
 
 
@@ -371,6 +371,14 @@ def test_a_database_is_spared_however_the_job_connects(mesh, database, how):
     with pytest.raises(sqlite3.OperationalError, match="readonly"):
         explained(job)
     assert finished == ["new.db"] * 2 and not list(database.execute("SELECT total FROM totals"))
+
+
+def test_one_that_it_opens_only_to_read_may_have_temporary_tables(mesh, database):
+    def job():
+        with contextlib.closing(sqlite3.connect("file:old.db?mode=ro", uri=True)) as connection:
+            connection.execute("CREATE TEMP TABLE chosen AS SELECT * FROM totals")
+
+    assert not explained(job).stopped
 
 
 def test_a_query_goes_on_while_each_explanation_is_refused_its_write(mesh, database):

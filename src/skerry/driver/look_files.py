@@ -721,7 +721,9 @@ class Files:
         `skerry explain` a real job may keep the connection, which must then have the real file."""
         name = database
         if isinstance(name, str) and name.startswith("file:") and not _vouchers:
-            name = urllib.parse.unquote(urllib.parse.urlsplit(name).path)
+            uri = urllib.parse.urlsplit(name)
+            if "mode=ro" not in uri.query.split("&"):  # The guard forbids temporary tables too.
+                name = urllib.parse.unquote(uri.path)
         path = self._resolved(name, follow=True) if _vouchers or self.explains else None
         if not (path and os.path.isfile(path) and not self._may_write(path)):
             is_new = not _vouchers and path and not self.is_spared(path)
