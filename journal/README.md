@@ -181,9 +181,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the mends to looks, waiting saves and comparisons](reading-mends-of-mends.md)
 - [A reading of the mends to opening files and to looks](reading-mends-to-opening-and-looks.md)
 - [A reading of the fixes to a formula's tiles, SciPy's scalars and renamed stores](reading-tiles-scalars-and-sites.md)
+- [A reading of the second reading of files, and of the guards on archives, SQLite and Arrow](reading-rereading-and-endings.md)
 
 ### Data was lost
 
+- [An SQLite database that is only attached gets an explanation's zeros](bug-attached-database-gets-zeros.md). **Open.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
@@ -195,6 +197,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
+- [An archive that an explained job began got its zeros](bug-archive-begun-by-an-explained-job.md)
 - [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md)
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
 - [A chunk of a failed Zarr write could land in another folder](bug-cancelled-chunk-goes-astray.md)
@@ -384,6 +387,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A mesh could not queue on Ray beside a placement group that has no cores](bug-ray-group-with-no-cores.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
 - [`to_zarr` of an array and a scalar from one file raises `IndexError`](bug-scalar-beside-an-array.md)
+- [The search for open files kept every object alive, and grew with each explanation](bug-search-for-open-files-kept-objects.md)
 - [Work on a sound spill disk fails, or passes the limit](bug-shield-failed-sound-work.md)
 - [Before Linux 6.15, a cut that heals in time can still end a job](bug-short-cut-on-an-older-kernel.md)
 - [A short suspension of a Slurm job ends the mesh](bug-short-suspension-ended-the-job.md)
@@ -398,6 +402,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A file is refused if its appender notes the new step just as it is being opened](bug-appenders-attribute-refused.md). **Open.**
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md). **Open.**
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
@@ -418,6 +423,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A save that waited for its workers replaced one that began later](bug-waiting-save-lost-its-place.md). **Partly fixed.**
+- [A file that was given as bytes took four times its size to open](bug-bytes-taken-for-a-name.md)
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
@@ -470,6 +476,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A program that a function started outlives the mesh](bug-programs-outlived-the-mesh.md)
 - [A script that a Slurm prologue sourced was given the pilot's arguments](bug-prologue-is-given-arguments.md)
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
+- [An explained job could make no temporary table beside a database that it only read](bug-read-only-uri-without-temporary-tables.md)
 - [After a group-by that imports flox, work is refused where it should spill](bug-refused-beside-a-library.md)
 - [Repair began minutes late in a large store](bug-repair-begins-late.md)
 - [A recovery took more memory than its limit, and blamed a full disk on the sources](bug-replay-forgot-imports-and-blamed-sources.md)
@@ -494,6 +501,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Among hundreds of workers, a move sent twice the bytes that it must](bug-two-hops-send-more.md)
 - [`unique` and `isin` were refused where they should have spilled](bug-unique-refused-to-spill.md)
 - [Nothing could be loaded from a bucket that took no writes](bug-unwritable-bucket-could-not-be-loaded.md)
+- [A new file with a variable that was never written was taken to have been replaced](bug-unwritten-scalar-refused.md)
 - [`skerry store` took a head's pause for a missing store](bug-verify-took-a-pause-for-no-store.md)
 - [The first of each group adds 170 MiB to every worker](bug-workers-import-flox.md)
 - [Some operations took memory that no plan counts](bug-workspaces-not-counted.md)

@@ -167,7 +167,7 @@ An eleventh reading found that the guard on SQLite lost more than it saved, and 
 so they are now wrapped in its dictionary, which also reaches the objects that were made before the look. They are refused any remote change, and any change to a local file that is not known to be the look's own,
 such as a single part that `write_dataset` has made.
 
-**The search for open files kept every object alive** until the next full collection, in a cycle through `itertools.tee`. The next search went through that too, so each took more time and memory than the last:
+[**The search for open files kept every object alive**](bug-search-for-open-files-kept-objects.md) until the next full collection, in a cycle through `itertools.tee`. The next search went through that too, so each took more time and memory than the last:
 a run of the tests reached 12 GB. It now uses a list, which it empties.
 
 Still open, each with what was tried and whether a fix is left to try:

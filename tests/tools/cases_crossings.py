@@ -485,6 +485,22 @@ def rows_outlast_an_explained_job_that_closes_their_connection():
     assert rows == [(1998,)], f"the table holds {rows}"
 
 
+@known_bug
+@case("lost", seconds=60)
+def a_database_that_is_only_attached_gets_no_zeros_from_an_explanation():
+    """Cause: a connection is guarded only if its main database is an old file."""
+
+    def job():
+        with runs:
+            runs.execute("UPDATE totals SET total = ?", [float(sk.ones(4).sum())])
+
+    runs = sqlite3.connect(":memory:")
+    runs.executescript("ATTACH 'runs.db' AS old; CREATE TABLE old.totals AS SELECT 4 AS total")
+    with sk.Mesh(1), contextlib.suppress(sqlite3.OperationalError):
+        sk.explain(job, show=False, past_reads=True)
+    assert (rows := list(runs.execute("SELECT * FROM totals"))) == [(4,)], f"it holds {rows}"
+
+
 def database_with_a_waiting_row():
     runs = sqlite3.connect("runs.db", timeout=0)
     runs.executescript("CREATE TABLE years (year); BEGIN; INSERT INTO years VALUES (1998)")

@@ -234,6 +234,24 @@ def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_dates():
         assert (seen := (int(first), int(ds.sst.mean()))) in VERSIONS, f"it gave {seen}"
 
 
+@known_bug
+@case("promise", seconds=60)
+def a_file_can_be_opened_between_an_append_and_its_note_in_the_attributes():
+    """Cause: xarray has seen it grow already, so the new attribute looks like a copy's."""
+    import netCDF4
+
+    def note(*_):
+        file.last_step = 1
+        file.sync()
+
+    with netCDF4.Dataset("ocean.nc", "w", format="NETCDF3_64BIT") as file, sk.Mesh(1):
+        file.createDimension("t")
+        file.last_step = 0
+        file.createVariable("sst", "f8", ("t",))[:] = 10, 10
+        file.sync()
+        assert opened_despite(note).sizes["t"] == 2
+
+
 @case("wrong", seconds=60)
 def a_link_that_is_set_back_is_not_read_with_the_other_files_scale():
     """Cause: a description is kept under a stamp that was taken before the file was read."""
