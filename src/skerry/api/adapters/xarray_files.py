@@ -304,7 +304,9 @@ class OnDriver(BackendArray):
             is_alike = _are_alike(np.asarray(bare), stored)
         else:
             is_alike = _are_alike(self._elements, _decoded(data, stored))
-        if not is_alike:
+        if not is_alike and stored is not None and _is_partly_undefined(innermost(data)):
+            self.check_is_current(None, is_replaced)
+        elif not is_alike:
             raise StoreError(REPLACED.format(self._file.name))
 
 
@@ -492,7 +494,8 @@ class Opened:
     def __init__(self, frame: FrameType, chunked: Mapping[Any, Any]) -> None:
         """`chunked` has what we have made of each variable's array."""
         given = frame.f_locals
-        self._name, self._engine = str(given["filename_or_obj"]), given["engine"]
+        file, self._engine = given["filename_or_obj"], given["engine"]
+        self._name = "a file in memory" if isinstance(file, bytes) else str(file)
         self._dataset = given["backend_ds"]
         self._dropped = given["extra_tokens"].get("drop_variables")
         self._node = given["extra_tokens"].get("node", ".")
@@ -709,6 +712,12 @@ def _change_to(backend: Any, has_changed: bool) -> _Change:
     if _has_descriptor(backend) and _is_replaced(backend, path):
         return "replaced"
     return "possible" if has_changed or os.stat(path).st_ctime > _process_began() else "none"
+
+
+def _is_partly_undefined(backend: Any) -> bool:
+    """netCDF4 gives whatever was in memory for elements that were neither written nor filled."""
+    path = path_behind(backend) if type(backend).__name__ == "NetCDF4ArrayWrapper" else None
+    return path is not None and rereading.has_gaps(path, _place_of(backend))
 
 
 def _has_units_of(variable: Variable, backend: Any, path: str) -> bool:
