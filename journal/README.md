@@ -186,7 +186,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [An SQLite database that is only attached gets an explanation's zeros](bug-attached-database-gets-zeros.md). **Open.**
+- [An SQLite database that is only attached gets an explanation's zeros](bug-attached-database-gets-zeros.md). **Partly fixed.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**

@@ -1,6 +1,6 @@
 # An SQLite database that is only attached gets an explanation's zeros
 
-Kind: lost. State: open.
+Kind: lost. State: partly fixed.
 
 Found by a tester of the fixes to looks.
 
@@ -13,12 +13,20 @@ That breaks P42. 212931b has it too.
 
 `look_handles.databases` and `Files.open_database` guard a connection only if its main database is an old file that it may write.
 
-## What a fix needs
+## Fix
 
-None has been tried. *A fix is left to try:* guard a connection if any of its databases is old. But `query_only` holds for all of them at once,
-[even the temporary one](bug-read-only-uri-without-temporary-tables.md). So that would stop each job that attaches its input and fills scratch tables, which is explained rightly today.
+A connection that is open already is guarded if any of its databases is an old file that it may write.
+
+Still open: a database that the job attaches after its first made-up value, to a connection that is not guarded. SQLite opens it in C.
+Forbidding attachments with `setlimit` was tried on a plain connection. It also refused one with `mode=ro`, and `VACUUM`, in jobs that are explained rightly today.
 An authoriser can tell the databases apart, but [replaced the user's own](bug-looking-writes.md).
+
+## Cost
+
+`query_only` holds for all of a connection's databases, [even the temporary one](bug-read-only-uri-without-temporary-tables.md). So an explained job can no longer fill scratch tables
+beside an old database that was attached for writing. Attach it with `mode=ro`.
 
 ## Tests
 
-`a_database_that_is_only_attached_gets_no_zeros_from_an_explanation` in `tests/tools/cases_crossings.py`.
+In `tests/tools/cases_crossings.py`: `a_database_that_is_only_attached_gets_no_zeros_from_an_explanation`.
+Expected to fail: `a_database_that_the_job_attaches_gets_no_zeros_from_an_explanation`.

@@ -487,8 +487,25 @@ def rows_outlast_an_explained_job_that_closes_their_connection():
 
 @known_bug
 @case("lost", seconds=60)
+def a_database_that_the_job_attaches_gets_no_zeros_from_an_explanation():
+    """Cause: SQLite opens it in C, after the look has chosen which connections to guard."""
+
+    def job():
+        total = float(sk.ones(4).sum())
+        with sqlite3.connect(":memory:") as own:
+            own.execute("ATTACH 'runs.db' AS old")
+            own.execute("UPDATE totals SET total = ?", [total])
+
+    runs = sqlite3.connect("runs.db")
+    runs.execute("CREATE TABLE totals AS SELECT 4 AS total")
+    with sk.Mesh(1), contextlib.suppress(sqlite3.OperationalError):
+        sk.explain(job, show=False, past_reads=True)
+    assert (rows := list(runs.execute("SELECT * FROM totals"))) == [(4,)], f"it holds {rows}"
+
+
+@case("lost", seconds=60)
 def a_database_that_is_only_attached_gets_no_zeros_from_an_explanation():
-    """Cause: a connection is guarded only if its main database is an old file."""
+    """Cause: a connection was guarded only if its main database was an old file."""
 
     def job():
         with runs:

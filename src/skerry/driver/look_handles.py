@@ -170,8 +170,10 @@ def databases(files: dict[int, str]) -> dict[Any, str]:
         other.join()
     for connection in (x for x in connections if id(x) not in shared):
         with contextlib.suppress(sqlite.Error):
-            paths[connection] = os.fsdecode(_execute(connection, "PRAGMA database_list")[0][2])
-    return {connection: path for connection, path in paths.items() if path in wanted}
+            attached = (os.fsdecode(x[2]) for x in _execute(connection, "PRAGMA database_list"))
+            if path := next((x for x in attached if x in wanted), None):
+                paths[connection] = path
+    return paths
 
 
 def _connections() -> list[Any]:
