@@ -11,14 +11,16 @@ import locale
 import re
 import runpy
 import sys
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
-# Their code is not searched for settings, as all that can change a result is in the table below.
+# Their code is not searched for settings. Their options are in the table below.
 KNOWN_PACKAGES = {
     *("xarray", "pandas", "dask", "distributed", "zarr", "matplotlib", "numba", "llvmlite"),
     *("pint", "h5py", "ray", "mpi4py", "threadpoolctl", "joblib", "pytest", "_pytest", "IPython"),
 }
+# These parts of them keep more than options, so a function that uses one is tried on a sample.
+_WITH_OTHER_STATE = "pint.", "matplotlib.", "pandas.tseries.holiday."
 # Their dicts of plug-ins, and Python's: the package that uses one, its module, and the way to it.
 REGISTRIES = (
     ("matplotlib", "matplotlib.cm", "_colormaps", "_cmaps"),
@@ -50,6 +52,10 @@ def is_secret(name: Any, value: Any) -> bool:
         return any(is_secret(*item) for item in value.items())
     is_named = type(name) is str and type(value) is str and _CREDENTIAL.fullmatch(name)
     return bool(is_named or (type(value) is str and _HOLDS_CREDENTIAL.search(value)))
+
+
+def may_miss_state(modules: Iterable[str]) -> bool:
+    return any(f"{x}.".startswith(_WITH_OTHER_STATE) for x in modules)
 
 
 def _is_simple(x: Any) -> bool:
@@ -252,6 +258,8 @@ _ACCESS = {
         _set_matplotlibs,
         functools.cache(lambda x: _matplotlibs(x.rcParamsDefault)),
     ),
+    # `get_epoch` would fix the epoch, after which the script could no longer set it.
+    "matplotlib.dates": _attributes(lambda x: x, "_epoch"),
     "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),
     "h5py": _attributes(lambda x: x.get_config(), "complex_names", "bool_names", "track_order"),
     "pint": _Access(_units, _define_units),

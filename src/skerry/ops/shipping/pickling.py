@@ -37,6 +37,7 @@ from skerry.ops.shipping import (
     memos,
     namespaces,
     natives,
+    options,
     patches,
     residents,
     transforms,
@@ -294,9 +295,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
             self.has_hidden_state |= self._is_doubtful
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
-            self._reached = reach.names | set(
-                map(package_of, (*self._by_name, *reach.places, *homes))
-            )
+            used = {*self._by_name, *reach.places, *homes}
+            self._reached = reach.names | set(map(package_of, used))
+            self.has_hidden_state |= options.may_miss_state(used)
             survey = Survey(reach, self._can_be_sent)
             self.has_hidden_state |= natives.may_keep_settings(survey.doubtful)
             survey.add_registries(self._reached, self._words)
