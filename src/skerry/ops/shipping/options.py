@@ -14,6 +14,8 @@ import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
+from skerry.ops.shipping import pint_units
+
 # Their code is not searched for settings. Their options are in the table below.
 KNOWN_PACKAGES = {
     *("xarray", "pandas", "dask", "distributed", "zarr", "matplotlib", "numba", "llvmlite"),
@@ -42,7 +44,7 @@ _OF_THE_CLUSTER = {
     ("dataframe", "shuffle", "method"),
 }
 _WITHIN_A_PROCESS = "sync", "synchronous", "single-threaded", "threads"
-_OFFSETS, _CYCLE = "autoconvert_offset_to_baseunit", "axes.prop_cycle"
+_CYCLE = "axes.prop_cycle"
 Options = dict[Any, Any]
 
 
@@ -76,15 +78,21 @@ def of_driver(names: Collection[str]) -> dict[str, Options]:
     """Units are many, and loading them imports pint, so they go only if it is among `names`."""
     options = {}
     for name, access in _ACCESS.items():
-        if (module := sys.modules.get(name)) and (name != "pint" or name in names):
+        if module := sys.modules.get(name):
             with contextlib.suppress(AttributeError, KeyError):  # It is being imported, or is old.
                 defaults = access.defaults(module)
                 options[name] = _differing(access.get(module), defaults)
+    if "pint" in names and "pint" in sys.modules:
+        with contextlib.suppress(AttributeError, KeyError):
+            options["pint"] = pint_units.state_of(sys.modules["pint"])
     return options
 
 
 def put_in_place(name: str, options: Options, undo: contextlib.ExitStack) -> None:
     """All are set, as an earlier function may have changed any of them."""
+    if name == "pint":
+        pint_units.put_in_place(sys.modules[name], options, undo)
+        return
     module, access = sys.modules[name], _ACCESS[name]
     ours = access.get(module)
     if changes := _differing(access.defaults(module) | options, ours):
@@ -198,29 +206,6 @@ def _set_matplotlibs(matplotlib: Any, options: Options) -> None:
         dict.__setitem__(matplotlib.rcParams, key, value)
 
 
-def _units(pint: Any) -> Options:
-    """A registry that has not been used has no attributes but its `params`."""
-    attributes = vars(pint.application_registry.get())
-    units = attributes.get("_units", {}).items()
-    added = [x for name, x in units if name == x.name and name not in _pints(pint)]
-    return {"units": added, _OFFSETS: attributes.get(_OFFSETS, False)}
-
-
-@functools.cache
-def _pints(pint: Any) -> frozenset[str]:
-    return frozenset(pint.UnitRegistry()._units)
-
-
-def _define_units(pint: Any, options: Options) -> None:
-    """Definitions cannot be taken back, and the driver's only ever grow."""
-    registry = pint.application_registry.get()
-    for unit in (x for x in options.get("units", ()) if x.name not in registry._units):
-        with contextlib.suppress(pint.PintError):  # The registry is another package's to replace.
-            registry.define(unit)
-    if _OFFSETS in options:
-        setattr(registry, _OFFSETS, options[_OFFSETS])
-
-
 def _set_locale(_: Any, options: Options) -> None:
     with contextlib.suppress(locale.Error):  # If it is not installed, its first use will show it.
         for category, value in options.items():
@@ -262,7 +247,6 @@ _ACCESS = {
     "matplotlib.dates": _attributes(lambda x: x, "_epoch"),
     "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),
     "h5py": _attributes(lambda x: x.get_config(), "complex_names", "bool_names", "track_order"),
-    "pint": _Access(_units, _define_units),
     "calendar": _pair("firstweekday", "setfirstweekday"),
     "csv": _pair("field_size_limit", "field_size_limit"),
     "locale": _Access(lambda _: {x: locale.setlocale(x) for x in _LOCALES}, _set_locale),

@@ -39,6 +39,7 @@ from skerry.ops.shipping import (
     natives,
     options,
     patches,
+    pint_units,
     residents,
     transforms,
     views,
@@ -234,6 +235,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
                 "script's order. Use `isinstance`"
             )
+        if "pint" in self._reached:
+            sent_objects = (x for _, x in self.memo.copy().values())
+            pint_units.require_same_meanings(sent_objects, self._names, self._words)
         self._find_constants(settings)
         fingerprints: Fingerprints = {}
         digester = Digester({*self._users, "__main__"})
