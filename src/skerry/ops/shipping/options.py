@@ -206,6 +206,20 @@ def _set_matplotlibs(matplotlib: Any, options: Options) -> None:
         dict.__setitem__(matplotlib.rcParams, key, value)
 
 
+def _epoch(dates: Any) -> Options:
+    """`get_epoch` would fix the epoch, after which the script could no longer set it."""
+    return {"": dates._epoch} if getattr(dates, "_epoch", None) else {}
+
+
+def _set_epoch(dates: Any, options: Options) -> None:
+    """One that is not yet fixed is left so, as a module that a worker imports may set it too."""
+    for epoch in _given(options).values():
+        if dates._epoch is None:
+            dict.__setitem__(sys.modules["matplotlib"].rcParams, "date.epoch", epoch)
+        else:
+            dates._epoch = epoch
+
+
 def _set_locale(_: Any, options: Options) -> None:
     with contextlib.suppress(locale.Error):  # If it is not installed, its first use will show it.
         for category, value in options.items():
@@ -243,8 +257,7 @@ _ACCESS = {
         _set_matplotlibs,
         functools.cache(lambda x: _matplotlibs(x.rcParamsDefault)),
     ),
-    # `get_epoch` would fix the epoch, after which the script could no longer set it.
-    "matplotlib.dates": _attributes(lambda x: x, "_epoch"),
+    "matplotlib.dates": _Access(_epoch, _set_epoch),
     "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),
     "h5py": _attributes(lambda x: x.get_config(), "complex_names", "bool_names", "track_order"),
     "calendar": _pair("firstweekday", "setfirstweekday"),
