@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import functools
 import importlib
 import os
 import shutil
@@ -865,6 +866,54 @@ def packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker():
     recent = importlib.import_module("recent")
     assert recent.value() == 3
     assert answer_of_workers(lambda: recent.value()) == 3
+
+
+def imported(name):
+    if not find_spec(name.partition(".")[0]):
+        raise Skipped(f"{name} is not installed")
+    return importlib.import_module(name)
+
+
+def answer_of_open_mesh(answer):
+    y = sk.apply_gufunc(lambda a: a * answer(), "()->()", sk.ones(4), output_dtypes=float)
+    return float(y.max())
+
+
+@case("wrong")
+def matplotlibs_epoch_holds_though_a_worker_has_used_another():
+    dates, day = imported("matplotlib.dates"), np.datetime64("2000-01-01")
+    with sk.Mesh(2):
+        assert answer_of_open_mesh(lambda: dates.date2num(day)) == 10957
+        dates.set_epoch("1950-01-01")
+        assert answer_of_open_mesh(lambda: dates.date2num(day)) == 18262
+    assert answer_of_workers(lambda: dates.date2num(day)) == 18262
+
+
+@case("promise")
+def function_can_set_matplotlibs_epoch_for_itself():
+    dates = imported("matplotlib.dates")
+
+    @functools.cache
+    def set_up():
+        dates.set_epoch("1950-01-01")
+
+    def days():
+        set_up()
+        return dates.date2num(np.datetime64("2000-01-01"))
+
+    assert [answer_of_workers(days), days(), answer_of_workers(days)] == [18262] * 3
+
+
+@case("wrong")
+def changed_colour_or_start_of_holidays_is_not_lost_in_silence():
+    colors, holiday = imported("matplotlib.colors"), imported("pandas.tseries.holiday")
+    calendar = holiday.USFederalHolidayCalendar
+    assert answer_of_workers(lambda: colors.to_rgb("red")[0]) == 1
+    colors.get_named_colors_mapping()["red"] = "#000000"
+    assert answer_of_workers(lambda: colors.to_rgb("red")[0]) in (0, None)
+    holiday.AbstractHolidayCalendar.start_date = imported("pandas").Timestamp("2190")
+    count = len(calendar().holidays())
+    assert answer_of_workers(lambda: len(calendar().holidays())) in (count, None)
 
 
 if __name__ == "__main__":
