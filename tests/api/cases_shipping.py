@@ -916,5 +916,47 @@ def changed_colour_or_start_of_holidays_is_not_lost_in_silence():
     assert answer_of_workers(lambda: len(calendar().holidays())) in (count, None)
 
 
+def registry_with(*definitions):
+    registry = imported("pint").UnitRegistry()
+    for definition in definitions:
+        registry.define(definition)
+    return registry
+
+
+@case("wrong")
+def pint_units_mean_what_the_script_has_last_defined():
+    """The workers have cached each unit's earlier meaning."""
+    pint = imported("pint")
+
+    def in_base_units(unit):
+        return answer_of_open_mesh(lambda: pint.Quantity(1.0, unit).to_base_units().m)
+
+    with sk.Mesh(2):
+        assert in_base_units("Sv") == 1
+        pint.set_application_registry(registry_with("Sv = 1e6 m**3/s", "cast = 2 m"))
+        assert (in_base_units("Sv"), in_base_units("cast")) == (1e6, 2)
+        pint.set_application_registry(registry_with("cast = 3 m"))
+        assert (in_base_units("Sv"), in_base_units("cast")) == (1, 3)
+
+
+@case("wrong")
+def pints_default_system_holds():
+    pint = imported("pint")
+    with sk.Mesh(2):
+        for system, size in ("mks", 1e3), ("cgs", 1e5), ("mks", 1e3):
+            pint.get_application_registry().default_system = system
+            found = answer_of_open_mesh(lambda: pint.Quantity(1.0, "km").to_base_units().m)
+            assert np.isclose(found, size), (system, found)
+
+
+@case("wrong")
+def quantity_of_another_registry_is_refused_only_if_its_meaning_would_change():
+    registry = registry_with("Sv = 1e6 m**3/s", "year = 360 day")
+    flow, age, depth = (registry.Quantity(1.0, x) for x in ("Sv", "year", "km"))
+    assert answer_of_workers(lambda: flow.to_base_units().m) in (1e6, None)
+    assert answer_of_workers(lambda: age.to("day").m) in (360, None)
+    assert answer_of_workers(lambda: depth.to("m").m) == 1e3
+
+
 if __name__ == "__main__":
     main()
