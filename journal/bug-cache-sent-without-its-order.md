@@ -1,6 +1,6 @@
 # A package's cache is sent without the deque that lists its entries
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a developer who ran functions of 31 kinds, from real packages, on workers.
 
@@ -14,8 +14,9 @@ A function that makes a `jinja2.Template`, and that the script had called once, 
 
 ## Fix
 
-None has been tried. Keeping back a dict that has a deque beside it could lose a setting in silence. Sending the deque means merging it with the worker's own in the same way as the dict.
+If a deque lists just the keys of a dict beside it, a worker makes its own deque list its own dict's keys, both when the script's entries have been put in and when they have been taken out again.
+Keeping the dict back instead could have lost a setting in silence. The order in the deque is the worker's, which for a cache decides only what is dropped first.
 
 ## Tests
 
-Expected to fail, in `tests/api/cases_shipping.py`: `packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker`.
+In `tests/api/cases_shipping.py`: `packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker` and `jinja_template_that_the_script_has_used_works_on_a_worker`.

@@ -849,10 +849,9 @@ def file_that_a_helper_makes_on_another_worker_is_no_change():
             assert y[row].to_numpy()[0] == row + 1
 
 
-@known_bug
 @case("promise")
 def packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker():
-    """Cause: the cache's entries are sent, and the deque that lists them is not."""
+    """The cache's entries are sent, so the deque must list them too."""
     Path("site-packages").mkdir()
     Path("site-packages/recent.py").write_text(
         "import collections\nclass Cache:\n"
@@ -866,6 +865,19 @@ def packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker():
     recent = importlib.import_module("recent")
     assert recent.value() == 3
     assert answer_of_workers(lambda: recent.value()) == 3
+
+
+@case("promise")
+def jinja_template_that_the_script_has_used_works_on_a_worker():
+    jinja2 = imported("jinja2")
+
+    def rendered():
+        return float(jinja2.Template("{{ n + 1 }}").render(n=2))
+
+    with sk.Mesh(2):
+        assert [rendered(), answer_of_open_mesh(rendered), answer_of_open_mesh(rendered)] == [3] * 3
+        jinja2.clear_caches()
+        assert answer_of_open_mesh(rendered) == 3
 
 
 def imported(name):

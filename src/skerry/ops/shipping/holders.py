@@ -8,7 +8,7 @@ import functools
 import itertools
 import sys
 import threading
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
 from types import CodeType, FrameType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
@@ -123,6 +123,23 @@ class Change:
     def _keep(self) -> None:
         """It may be a cache, which the function's next block should not have to fill again."""
         self._value = get_part(self._holder, self._key)
+
+
+class Relisting(Change):
+    """Makes a deque list a dict's keys, once other changes to the dict are made or are undone."""
+
+    def __init__(self, order: deque[Any], entries: dict[Any, Any], is_for_undoing: bool) -> None:
+        super().__init__(order, CONTENTS, entries)
+        self.is_for_undoing = is_for_undoing
+
+    def make(self, undo: contextlib.ExitStack) -> None:
+        undo.callback(self._relist) if self.is_for_undoing else self._relist()
+
+    def _relist(self) -> None:
+        with contextlib.suppress(TypeError):  # Here it holds something other than keys.
+            keys = [*dict.fromkeys(x for x in (*self._holder, *self._value) if x in self._value)]
+            self._holder.clear()
+            self._holder.extend(keys)
 
 
 class Awaited(Change):

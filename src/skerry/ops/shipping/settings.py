@@ -19,7 +19,7 @@ import re
 import sys
 import threading
 import weakref
-from collections import ChainMap
+from collections import ChainMap, deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
@@ -34,6 +34,7 @@ from skerry.ops.shipping.holders import (
     MISSING,
     Awaited,
     Change,
+    Relisting,
     is_dispatcher,
     parts_of,
 )
@@ -104,6 +105,12 @@ class _Packaged(NamedTuple):
     """A path within the installation, which a worker may have elsewhere."""
 
     path: str
+
+
+class _Order(NamedTuple):
+    """A deque that lists the keys of a dict beside it, as in a cache."""
+
+    entries: str  # the dict's name
 
 
 class _Holder(NamedTuple):
@@ -227,7 +234,7 @@ class Survey:
                 states[name] = state
         if not all(_arrives(parts[name], states.get(name)) for name in names):
             self.doubtful.add(self._package)
-        return states | dict(self._notes_among(states, parts, module))
+        return states | dict(self._notes_among(states, parts, module)) | _orders(states, parts)
 
     def _notes_among(
         self, states: dict[str, Any], parts: dict[Any, Any], module: str
@@ -356,6 +363,17 @@ class Survey:
             states |= {key: state} if state else {}
             self.doubtful |= set() if _arrives(value, state) else {self._package}
         return states
+
+
+def _orders(states: dict[str, Any], parts: dict[Any, Any]) -> dict[str, _Order]:
+    """The deques that list just the keys of a dict whose entries are sent."""
+    orders = {}
+    for name in (k for k, x in parts.items() if type(x) is deque and x and type(k) is str):
+        for other in (k for k in states if type(parts[k]) is dict):
+            with contextlib.suppress(Exception):  # Its items may not be hashable.
+                if len(parts[name]) == len(parts[other]) and {*parts[name]} == {*parts[other]}:
+                    orders[name] = _Order(other)
+    return orders
 
 
 def _compared(note: str, opening: guards.Opening, states: dict[str, Any]) -> dict[str, Any]:
@@ -619,7 +637,13 @@ def changes_for(settings: Settings) -> list[Change]:
 
 def _in_order(changes: Iterable[Change]) -> list[Change]:
     """A guard may also be a maker, whose own lines `Awaited` must be the first to divert."""
-    return sorted(changes, key=lambda x: type(x) is openings.Unopened)
+
+    def place_of(change: Change) -> int:
+        if type(change) is Relisting:
+            return -1 if change.is_for_undoing else 2
+        return type(change) is openings.Unopened
+
+    return sorted(changes, key=place_of)
 
 
 def _emptied(cache: Any, state: Any) -> Any:
@@ -657,6 +681,9 @@ def _changes(holder: Any, key: Any, ours: Any, state: Any, path: str) -> Iterato
         yield from _of_value(holder, key, ours, state, path)
     elif type(state) is _Note:
         yield from _of_note(holder, key, ours, state, path)
+    elif type(state) is _Order:
+        if type(ours) is deque and type(entries := parts_of(holder).get(state.entries)) is dict:
+            yield from (Relisting(ours, entries, x) for x in (True, False))
     elif type(state) is _Packaged:
         if (other := guards.other_packaged_file(ours, state.path)) is not None:
             yield Change(holder, key, other)
