@@ -17,6 +17,8 @@ A function that makes a `jinja2.Template`, and that the script had called once, 
 If a deque lists just the keys of a dict beside it, a worker makes its own deque list its own dict's keys, both when the script's entries have been put in and when they have been taken out again.
 Keeping the dict back instead could have lost a setting in silence. The order in the deque is the worker's, which for a cache decides only what is dropped first.
 
+Jinja then raised `internal parsing error`. Its cached lexer holds a subclass of `tuple` whose `__new__` takes the items one by one, and a pickle passes them as one. A package's tuple of that kind is now rebuilt without its `__new__`.
+
 ## Tests
 
 In `tests/api/cases_shipping.py`: `packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker` and `jinja_template_that_the_script_has_used_works_on_a_worker`.

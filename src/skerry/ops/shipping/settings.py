@@ -585,11 +585,22 @@ class _InstalledPickler(pickle.Pickler):
     def reducer_override(self, obj: Any) -> Any:
         if _is_users(obj) or is_drawn_from(obj):
             raise pickle.PicklingError
+        if _is_bare_tuple(obj):  # A pickle would pass its items to `__new__` as one argument.
+            return tuple.__new__, (type(obj), tuple.__getitem__(obj, slice(None)))
         return NotImplemented
 
     def persistent_id(self, obj: Any) -> None:
         if type(obj) is dict and is_secret(None, obj):
             raise pickle.PicklingError
+
+
+def _is_bare_tuple(x: Any) -> bool:
+    """Whether it is of a subclass that has its own `__new__`, but no say in how it is pickled."""
+    kind = type(x)
+    if not issubclass(kind, tuple) or type(kind.__new__) is not FunctionType or parts_of(x):
+        return False
+    hooks = "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__", "__getstate__"
+    return all(getattr(kind, name, None) is getattr(tuple, name, None) for name in hooks)
 
 
 def _pickled(x: Any) -> bytes:
