@@ -970,5 +970,24 @@ def quantity_of_another_registry_is_refused_only_if_its_meaning_would_change():
     assert answer_of_workers(lambda: depth.to("m").m) == 1e3
 
 
+@case("wrong")
+def array_changed_in_place_since_numba_froze_it_is_noticed():
+    table = np.ones(2)
+    first = imported("numba").njit(lambda: table[0])
+    assert first() == 1
+    table[0] = 5
+    assert answer_of_workers(first) in (first(), None)
+
+
+@known_bug
+@case("wrong")
+def array_changed_in_place_since_a_numba_ufunc_froze_it_is_noticed():
+    """Cause: a ufunc is not tried on a sample for the sake of its arrays."""
+    table = np.ones(2)
+    scaled = imported("numba").vectorize(["f8(f8)"])(lambda x: x * table[0])
+    table[0] = 5
+    assert answer_of_workers(lambda: scaled(1.0)) in (scaled(1.0), None)
+
+
 if __name__ == "__main__":
     main()

@@ -43,6 +43,8 @@ class Frozen:
         self.constants: list[Attribute] = []  # of installed ones
         # It has been compiled with a module's data, whose value then Numba has not noted.
         self.has_unseen_constants = False
+        # It has been compiled with an array, of which Numba's notes have no copy.
+        self.has_unseen_array = self._has_array = False
         self._calls_a_package = False  # whose function may have brought such data with it
         self.needs_import = False  # It calls Python code that a module has registered with Numba.
         self._options = [_options_of(compiled)]  # and those of the functions that it calls
@@ -68,6 +70,7 @@ class Frozen:
         is_own = (home := self._function.__module__) == "__main__" or is_users(home)
         has_data = (is_own and self._calls_a_package) or any(True for _ in data)
         self.has_unseen_constants = bool(code) and has_data
+        self.has_unseen_array = bool(code) and self._has_array
 
     def _in_machine_code(self, results: list[Any]) -> Iterator[tuple[str, bytes]]:
         """The values that Numba's notes on a compilation show it to have frozen."""
@@ -105,6 +108,7 @@ class Frozen:
             yield from self._of_function(function, f"{path}: ")
         else:
             self._calls_a_package |= _is_a_packages_function(value)
+            self._has_array |= _holds_array(value)
             yield path, self._digester.digest(value)
 
     def _of_module(
@@ -127,6 +131,10 @@ def _is_a_packages_function(x: Any) -> bool:
     function = python_function_of(x) or x
     is_function = type(function) is FunctionType
     return is_function and package_of(function.__module__) not in {*SHARED, "numba"}
+
+
+def _holds_array(x: Any) -> bool:
+    return isinstance(x, np.ndarray) or (isinstance(x, tuple) and any(map(_holds_array, x)))
 
 
 def _is_data(x: Any) -> bool:

@@ -196,6 +196,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._natives: set[str] = set()  # the packages whose compiled code may be called
         self._has_users_code = False
         self._is_doubtful = False  # A copy may differ from what it was made from.
+        self._has_frozen_array = self._has_numba_ufunc = False
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
         self._packages_met: set[str] = set()  # of the classes and functions that go by name
@@ -298,6 +299,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             has_library = reach.has_library or "ctypes" in self._by_name
             self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
             self.has_hidden_state |= self._is_doubtful
+            # A sample may index past a table's end, and a ufunc cannot be made to check its bounds.
+            self.has_hidden_state |= self._has_frozen_array and not self._has_numba_ufunc
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
             used = {*self._by_name, *reach.places, *homes}
             self._reached = reach.names | set(map(package_of, used))
@@ -627,6 +630,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not (is_importable and module != "__main__" and not is_users(module)):
             (frozen := compiled.Frozen(obj, function)).require_current()
             self._is_doubtful |= frozen.has_unseen_constants
+            self._has_frozen_array |= frozen.has_unseen_array
+            self._has_numba_ufunc |= not hasattr(obj, "recompile")
         if is_importable and not self._sends(module):
             self._functions += [] if is_users(module) else [function]
             return pkgutil.resolve_name, (f"{module}:{name}",)
