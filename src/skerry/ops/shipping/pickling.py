@@ -236,9 +236,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
                 "script's order. Use `isinstance`"
             )
-        if "pint" in self._reached:
-            sent_objects = (x for _, x in self.memo.copy().values())
-            pint_units.require_same_meanings(sent_objects, self._names, self._words)
+        self._check_units()
         self._find_constants(settings)
         fingerprints: Fingerprints = {}
         digester = Digester({*self._users, "__main__"})
@@ -270,6 +268,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         opening = Opening(surroundings, self._users, fingerprints, self._by_value)
         parents = pickle.dumps(list(self._parents.values()), 5)
         return pickle.dumps(opening, 5) + parents + self._file.getvalue()
+
+    def _check_units(self) -> None:
+        if "pint" in self._reached:
+            sent = (x for _, x in self.memo.copy().values())
+            pint_units.require_same_meanings(sent, self._names, self._words)
 
     def _dump_constants(self, found: dict[int, Constant]) -> None:
         """From now on, each of them is referred to in place of its value."""
