@@ -242,6 +242,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
+- [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
@@ -262,6 +263,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A link that is set back is read with the other file's scale](bug-description-kept-under-another-stamp.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
+- [Matplotlib's epoch did not reach the workers](bug-epoch-not-sent.md)
 - [`==` with one of Dask's arrays was False everywhere](bug-equality-with-dask-is-false.md)
 - [xarray's `equals` said False for an array whose function had raised](bug-equals-swallowed-an-error.md)
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
@@ -286,6 +288,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)
+- [A Pint unit had another meaning on the workers](bug-pint-units-changed-meaning.md)
 - [A product of matrices that spills could have blocks of zeros](bug-product-on-disk-lost-blocks.md)
 - [A product with a zero in it is NaN](bug-product-overflows-in-a-branch.md)
 - [`np.power.reduce` along the first axis was wrong](bug-reduce-met-numpys-bug.md)
@@ -410,7 +413,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Other broken promises
 
 - [A file is refused if its appender notes the new step just as it is being opened](bug-appenders-attribute-refused.md). **Open.**
-- [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md). **Open.**
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
@@ -433,6 +435,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A file that was given as bytes took four times its size to open](bug-bytes-taken-for-a-name.md)
+- [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md)
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)

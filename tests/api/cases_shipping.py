@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import functools
 import importlib
 import os
 import shutil
@@ -848,10 +849,9 @@ def file_that_a_helper_makes_on_another_worker_is_no_change():
             assert y[row].to_numpy()[0] == row + 1
 
 
-@known_bug
 @case("promise")
 def packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker():
-    """Cause: the cache's entries are sent, and the deque that lists them is not."""
+    """The cache's entries are sent, so the deque must list them too."""
     Path("site-packages").mkdir()
     Path("site-packages/recent.py").write_text(
         "import collections\nclass Cache:\n"
@@ -912,6 +912,128 @@ def function_may_hold_the_value_of_an_option_that_is_named_in_capitals():
     )
     levels = tables.LEVELS = [1.0, 2.0]
     assert answer_of_workers(lambda: tables.depth() + levels[0]) == 4
+
+
+@case("promise")
+def jinja_template_that_the_script_has_used_works_on_a_worker():
+    jinja2 = imported("jinja2")
+
+    def rendered():
+        return float(jinja2.Template("{{ n + 1 }}").render(n=2))
+
+    with sk.Mesh(2):
+        assert [rendered(), answer_of_open_mesh(rendered), answer_of_open_mesh(rendered)] == [3] * 3
+        jinja2.clear_caches()
+        assert answer_of_open_mesh(rendered) == 3
+
+
+def imported(name):
+    if not find_spec(name.partition(".")[0]):
+        raise Skipped(f"{name} is not installed")
+    return importlib.import_module(name)
+
+
+def answer_of_open_mesh(answer):
+    y = sk.apply_gufunc(lambda a: a * answer(), "()->()", sk.ones(4), output_dtypes=float)
+    return float(y.max())
+
+
+@case("wrong")
+def matplotlibs_epoch_holds_though_a_worker_has_used_another():
+    dates, day = imported("matplotlib.dates"), np.datetime64("2000-01-01")
+    with sk.Mesh(2):
+        assert answer_of_open_mesh(lambda: dates.date2num(day)) == 10957
+        dates.set_epoch("1950-01-01")
+        assert answer_of_open_mesh(lambda: dates.date2num(day)) == 18262
+    assert answer_of_workers(lambda: dates.date2num(day)) == 18262
+
+
+@case("promise")
+def function_can_set_matplotlibs_epoch_for_itself():
+    dates = imported("matplotlib.dates")
+
+    @functools.cache
+    def set_up():
+        dates.set_epoch("1950-01-01")
+
+    def days():
+        set_up()
+        return dates.date2num(np.datetime64("2000-01-01"))
+
+    assert [answer_of_workers(days), days(), answer_of_workers(days)] == [18262] * 3
+
+
+@case("wrong")
+def changed_colour_or_start_of_holidays_is_not_lost_in_silence():
+    colors, holiday = imported("matplotlib.colors"), imported("pandas.tseries.holiday")
+    calendar = holiday.USFederalHolidayCalendar
+    assert answer_of_workers(lambda: colors.to_rgb("red")[0]) == 1
+    colors.get_named_colors_mapping()["red"] = "#000000"
+    assert answer_of_workers(lambda: colors.to_rgb("red")[0]) in (0, None)
+    holiday.AbstractHolidayCalendar.start_date = imported("pandas").Timestamp("2190")
+    count = len(calendar().holidays())
+    assert answer_of_workers(lambda: len(calendar().holidays())) in (count, None)
+
+
+def registry_with(*definitions):
+    registry = imported("pint").UnitRegistry()
+    for definition in definitions:
+        registry.define(definition)
+    return registry
+
+
+@case("wrong")
+def pint_units_mean_what_the_script_has_last_defined():
+    """The workers have cached each unit's earlier meaning."""
+    pint = imported("pint")
+
+    def in_base_units(unit):
+        return answer_of_open_mesh(lambda: pint.Quantity(1.0, unit).to_base_units().m)
+
+    with sk.Mesh(2):
+        assert in_base_units("Sv") == 1
+        pint.set_application_registry(registry_with("Sv = 1e6 m**3/s", "cast = 2 m"))
+        assert (in_base_units("Sv"), in_base_units("cast")) == (1e6, 2)
+        pint.set_application_registry(registry_with("cast = 3 m"))
+        assert (in_base_units("Sv"), in_base_units("cast")) == (1, 3)
+
+
+@case("wrong")
+def pints_default_system_holds():
+    pint = imported("pint")
+    with sk.Mesh(2):
+        for system, size in ("mks", 1e3), ("cgs", 1e5), ("mks", 1e3):
+            pint.get_application_registry().default_system = system
+            found = answer_of_open_mesh(lambda: pint.Quantity(1.0, "km").to_base_units().m)
+            assert np.isclose(found, size), (system, found)
+
+
+@case("wrong")
+def quantity_of_another_registry_is_refused_only_if_its_meaning_would_change():
+    registry = registry_with("Sv = 1e6 m**3/s", "year = 360 day")
+    flow, age, depth = (registry.Quantity(1.0, x) for x in ("Sv", "year", "km"))
+    assert answer_of_workers(lambda: flow.to_base_units().m) in (1e6, None)
+    assert answer_of_workers(lambda: age.to("day").m) in (360, None)
+    assert answer_of_workers(lambda: depth.to("m").m) == 1e3
+
+
+@case("wrong")
+def array_changed_in_place_since_numba_froze_it_is_noticed():
+    table = np.ones(2)
+    first = imported("numba").njit(lambda: table[0])
+    assert first() == 1
+    table[0] = 5
+    assert answer_of_workers(first) in (first(), None)
+
+
+@known_bug
+@case("wrong")
+def array_changed_in_place_since_a_numba_ufunc_froze_it_is_noticed():
+    """Cause: a ufunc is not tried on a sample for the sake of its arrays."""
+    table = np.ones(2)
+    scaled = imported("numba").vectorize(["f8(f8)"])(lambda x: x * table[0])
+    table[0] = 5
+    assert answer_of_workers(lambda: scaled(1.0)) in (scaled(1.0), None)
 
 
 if __name__ == "__main__":

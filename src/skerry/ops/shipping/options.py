@@ -11,14 +11,18 @@ import locale
 import re
 import runpy
 import sys
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
-# Their code is not searched for settings, as all that can change a result is in the table below.
+from skerry.ops.shipping import pint_units
+
+# Their code is not searched for settings. Their options are in the table below.
 KNOWN_PACKAGES = {
     *("xarray", "pandas", "dask", "distributed", "zarr", "matplotlib", "numba", "llvmlite"),
     *("pint", "h5py", "ray", "mpi4py", "threadpoolctl", "joblib", "pytest", "_pytest", "IPython"),
 }
+# These parts of them keep more than options, so a function that uses one is tried on a sample.
+_WITH_OTHER_STATE = "pint.", "matplotlib.", "pandas.tseries.holiday."
 # Their dicts of plug-ins, and Python's: the package that uses one, its module, and the way to it.
 REGISTRIES = (
     ("matplotlib", "matplotlib.cm", "_colormaps", "_cmaps"),
@@ -40,7 +44,7 @@ _OF_THE_CLUSTER = {
     ("dataframe", "shuffle", "method"),
 }
 _WITHIN_A_PROCESS = "sync", "synchronous", "single-threaded", "threads"
-_OFFSETS, _CYCLE = "autoconvert_offset_to_baseunit", "axes.prop_cycle"
+_CYCLE = "axes.prop_cycle"
 Options = dict[Any, Any]
 
 
@@ -50,6 +54,10 @@ def is_secret(name: Any, value: Any) -> bool:
         return any(is_secret(*item) for item in value.items())
     is_named = type(name) is str and type(value) is str and _CREDENTIAL.fullmatch(name)
     return bool(is_named or (type(value) is str and _HOLDS_CREDENTIAL.search(value)))
+
+
+def may_miss_state(modules: Iterable[str]) -> bool:
+    return any(f"{x}.".startswith(_WITH_OTHER_STATE) for x in modules)
 
 
 def _is_simple(x: Any) -> bool:
@@ -70,15 +78,21 @@ def of_driver(names: Collection[str]) -> dict[str, Options]:
     """Units are many, and loading them imports pint, so they go only if it is among `names`."""
     options = {}
     for name, access in _ACCESS.items():
-        if (module := sys.modules.get(name)) and (name != "pint" or name in names):
+        if module := sys.modules.get(name):
             with contextlib.suppress(AttributeError, KeyError):  # It is being imported, or is old.
                 defaults = access.defaults(module)
                 options[name] = _differing(access.get(module), defaults)
+    if "pint" in names and "pint" in sys.modules:
+        with contextlib.suppress(AttributeError, KeyError):
+            options["pint"] = pint_units.state_of(sys.modules["pint"])
     return options
 
 
 def put_in_place(name: str, options: Options, undo: contextlib.ExitStack) -> None:
     """All are set, as an earlier function may have changed any of them."""
+    if name == "pint":
+        pint_units.put_in_place(sys.modules[name], options, undo)
+        return
     module, access = sys.modules[name], _ACCESS[name]
     ours = access.get(module)
     if changes := _differing(access.defaults(module) | options, ours):
@@ -192,27 +206,18 @@ def _set_matplotlibs(matplotlib: Any, options: Options) -> None:
         dict.__setitem__(matplotlib.rcParams, key, value)
 
 
-def _units(pint: Any) -> Options:
-    """A registry that has not been used has no attributes but its `params`."""
-    attributes = vars(pint.application_registry.get())
-    units = attributes.get("_units", {}).items()
-    added = [x for name, x in units if name == x.name and name not in _pints(pint)]
-    return {"units": added, _OFFSETS: attributes.get(_OFFSETS, False)}
+def _epoch(dates: Any) -> Options:
+    """`get_epoch` would fix the epoch, after which the script could no longer set it."""
+    return {"": dates._epoch} if getattr(dates, "_epoch", None) else {}
 
 
-@functools.cache
-def _pints(pint: Any) -> frozenset[str]:
-    return frozenset(pint.UnitRegistry()._units)
-
-
-def _define_units(pint: Any, options: Options) -> None:
-    """Definitions cannot be taken back, and the driver's only ever grow."""
-    registry = pint.application_registry.get()
-    for unit in (x for x in options.get("units", ()) if x.name not in registry._units):
-        with contextlib.suppress(pint.PintError):  # The registry is another package's to replace.
-            registry.define(unit)
-    if _OFFSETS in options:
-        setattr(registry, _OFFSETS, options[_OFFSETS])
+def _set_epoch(dates: Any, options: Options) -> None:
+    """One that is not yet fixed is left so, as a module that a worker imports may set it too."""
+    for epoch in _given(options).values():
+        if dates._epoch is None:
+            dict.__setitem__(sys.modules["matplotlib"].rcParams, "date.epoch", epoch)
+        else:
+            dates._epoch = epoch
 
 
 def _set_locale(_: Any, options: Options) -> None:
@@ -252,9 +257,9 @@ _ACCESS = {
         _set_matplotlibs,
         functools.cache(lambda x: _matplotlibs(x.rcParamsDefault)),
     ),
+    "matplotlib.dates": _Access(_epoch, _set_epoch),
     "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),
     "h5py": _attributes(lambda x: x.get_config(), "complex_names", "bool_names", "track_order"),
-    "pint": _Access(_units, _define_units),
     "calendar": _pair("firstweekday", "setfirstweekday"),
     "csv": _pair("field_size_limit", "field_size_limit"),
     "locale": _Access(lambda _: {x: locale.setlocale(x) for x in _LOCALES}, _set_locale),

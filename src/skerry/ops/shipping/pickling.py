@@ -37,7 +37,9 @@ from skerry.ops.shipping import (
     memos,
     namespaces,
     natives,
+    options,
     patches,
+    pint_units,
     residents,
     transforms,
     views,
@@ -194,6 +196,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._natives: set[str] = set()  # the packages whose compiled code may be called
         self._has_users_code = False
         self._is_doubtful = False  # A copy may differ from what it was made from.
+        self._has_frozen_array = self._has_numba_ufunc = False
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
         self._packages_met: set[str] = set()  # of the classes and functions that go by name
@@ -233,6 +236,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
                 "script's order. Use `isinstance`"
             )
+        self._check_units()
         self._find_constants(settings)
         fingerprints: Fingerprints = {}
         digester = Digester({*self._users, "__main__"})
@@ -265,6 +269,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         parents = pickle.dumps(list(self._parents.values()), 5)
         return pickle.dumps(opening, 5) + parents + self._file.getvalue()
 
+    def _check_units(self) -> None:
+        if "pint" in self._reached:
+            sent = (x for _, x in self.memo.copy().values())
+            pint_units.require_same_meanings(sent, self._names, self._words)
+
     def _dump_constants(self, found: dict[int, Constant]) -> None:
         """From now on, each of them is referred to in place of its value."""
         self.dump(_Call(_nothing, [x for k, x in found.items() if k not in self._constants]))
@@ -293,10 +302,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             has_library = reach.has_library or "ctypes" in self._by_name
             self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
             self.has_hidden_state |= self._is_doubtful
+            # A sample may index past a table's end, and a ufunc cannot be made to check its bounds.
+            self.has_hidden_state |= self._has_frozen_array and not self._has_numba_ufunc
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
-            self._reached = reach.names | set(
-                map(package_of, (*self._by_name, *reach.places, *homes))
-            )
+            used = {*self._by_name, *reach.places, *homes}
+            self._reached = reach.names | set(map(package_of, used))
+            self.has_hidden_state |= options.may_miss_state(used)
             survey = Survey(reach, self._can_be_sent)
             self.has_hidden_state |= natives.may_keep_settings(survey.doubtful)
             survey.add_registries(self._reached, self._words)
@@ -622,6 +633,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not (is_importable and module != "__main__" and not is_users(module)):
             (frozen := compiled.Frozen(obj, function)).require_current()
             self._is_doubtful |= frozen.has_unseen_constants
+            self._has_frozen_array |= frozen.has_unseen_array
+            self._has_numba_ufunc |= not hasattr(obj, "recompile")
         if is_importable and not self._sends(module):
             self._functions += [] if is_users(module) else [function]
             return pkgutil.resolve_name, (f"{module}:{name}",)
