@@ -110,7 +110,7 @@ def to_zarr(
     """
     import zarr
 
-    from skerry.io.formats import metadata_last, replacing
+    from skerry.io.formats import caches
 
     looks.check_write(running())
     dtype, x = time_dtype(x), as_array(ticks_of(x))
@@ -140,6 +140,18 @@ def to_zarr(
     if not running().session:
         sinks.write(sinks.Job(value, ZarrTarget(zarrs.placed_at(model, place)), everything))
         return
+    with caches.bypassed(store) as direct:
+        if direct is not store:
+            place = zarr.storage.StorePath(direct, place.path)
+            parents = groups.above(place, where, storage_options)
+        _replace(place, parents, model, x, value, overwrite)
+
+
+def _replace(place: Any, parents: Any, model: Any, x: Array, value: Any, overwrite: bool) -> None:
+    """Put an array like `model` at `place`. Its elements are `value`, which comes from `x`."""
+    from skerry.io.formats import metadata_last, replacing
+
+    everything = tuple(map(range, value.shape))
     with telling_of_failures([running()]):
         replacing.recover(place, parents)
     if not (overwrite or replacing.is_vacant(place)):
@@ -149,7 +161,7 @@ def to_zarr(
         persist(x)  # so that it outlasts the array that it comes from
         sinks.confirm(value)
     check = replacing.check_is_one_array if overwrite else replacing.check_is_still_vacant
-    attempt = metadata_last.MetadataLast(store)
+    attempt = metadata_last.MetadataLast(place.store)
     with replacing.draft_for(place, parents, [x.mesh]) as new, attempt.abandoned_on_error():
         attempt.write_within(new.draft.path)
         staged = attempt.stage(zarrs.placed_at(model, new.draft), everything)
@@ -241,6 +253,7 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
     """A target that is part of an attempt is published with the rest of that, and any other now."""
     if not jobs:
         return
+    from skerry.io.formats import caches
     from skerry.io.formats.metadata_last import MetadataLast
 
     for root in {zarrs.local_root(target.store) for _, target, _ in jobs}:
@@ -255,7 +268,8 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
                 array = attempt.settled(target)
             if not isinstance(attempt := array.store, MetadataLast):
                 if id(array.store) not in own:
-                    own[id(array.store)] = MetadataLast(array.store)
+                    direct = stack.enter_context(caches.bypassed(array.store))
+                    own[id(array.store)] = MetadataLast(direct)
                     stack.enter_context(own[id(array.store)].abandoned_on_error())
                 attempt = own[id(array.store)]
             target_there = ZarrTarget(attempt.stage(array, ranges))

@@ -119,10 +119,9 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
 
 
 def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: list[Any]) -> Any:
-    """A template, made with `compute=False`, is meant to open before it has been filled."""
     from zarr.api.asynchronous import make_store_path
 
-    from skerry.io.formats import metadata_last, replacing
+    from skerry.io.formats import caches
 
     mode = _choose_default_mode(
         mode=call["mode"], append_dim=call["append_dim"], region=call["region"]
@@ -135,6 +134,16 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
     place = zarrs.sync(make_store_path(where, mode=how, storage_options=call["storage_options"]))
     if not zarrs.is_shared(place.store):
         return original(**call)
+    with caches.bypassed(place.store) as store:
+        return _write_at(type(place)(store, place.path), mode, original, call, data, arrays)
+
+
+def _write_at(
+    place: Any, mode: str, original: Function, call: dict[str, Any], data: Any, arrays: list[Any]
+) -> Any:
+    """A template, made with `compute=False`, is meant to open before it has been filled."""
+    from skerry.io.formats import metadata_last, replacing
+
     target = place / (call["group"] or "")
     sinks.refuse_if_saved(location := zarrs.location(target))
     replacing.recover(target)

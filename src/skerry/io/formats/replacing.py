@@ -256,6 +256,7 @@ def draft_for(
         replacement.held = held
         replacement.has_strays = lambda: recoveries != [mesh.recoveries for mesh in meshes]
         made.callback(replacement.remove_litter)
+        tree.refuse_a_cache(replacement.draft.path)
         return replacement
 
     try:

@@ -139,6 +139,7 @@ class ChunkDraft:
         self._tree, self._folder, self._old_shape = tree, array.path, old_shape
         self._grain = tuple(array.shards or array.chunks)
         self.key = tree.begin_draft(array.path, may_be_kept=old_shape is not None)
+        tree.refuse_a_cache(self.key)
         self._store = StagedStore(tree.store, array.path, self.key, old_shape is None)
         self.array = zarrs.placed_at(array, StorePath(self._store, array.path))
         self.regions: list[Region] = []

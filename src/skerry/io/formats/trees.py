@@ -106,6 +106,38 @@ class Tree(ABC):
             raise StoreError(f"{self.name_of(folder)} cannot be written: {error!r}") from None
         return draft
 
+    def refuse_a_cache(self, draft: str) -> None:
+        """A wrapper that remembers what it has read would never hear of what we publish, and the
+        next write would build on the old version. A new store has none. `draft` is just begun."""
+        folder = posixpath.dirname(draft)
+        nodes = (join(above, name) for above in chain_to(folder) for name in zarrs.METADATA)
+        if self._remembers(join(draft, "probe")) and any(map(self.version, nodes)):
+            self.remove(draft)
+            self.remove_if_empty(folder)
+            raise StoreError(
+                f"{self.name_of(folder)} is behind a cache that Skerry cannot keep up to date, so "
+                f"nothing was written. Write to the store that it wraps, or use zarr's CacheStore"
+            )
+
+    def _remembers(self, folder: str) -> bool:
+        """Whether a chunk or metadata can still be read once it is deleted beneath the wrappers."""
+        makers = (type(wrapper).__module__ for wrapper in zarrs.wrappers_of(self.store))
+        if all(maker.startswith(("skerry.", "zarr.storage.")) for maker in makers):
+            return False
+        beneath = tree_of(zarrs.Stamps(self.store).store)
+        keys = [join(folder, name) for name in ("c/0", ".zarray", "zarr.json")]
+
+        def is_read(key: str) -> bool:
+            with contextlib.suppress(Exception):  # A wrapper that decrypts makes no sense of it.
+                return self.read(key) is not None
+            return False
+
+        for key in keys:
+            beneath.write(key, b"{}")
+        read = list(filter(is_read, keys))
+        beneath.remove(folder, wholly=True)
+        return any(map(is_read, read))
+
     def check_is_untouched(self, draft: str) -> None:
         if self.version(join(draft, UNTOUCHED)) is None:
             raise StoreError(

@@ -473,14 +473,23 @@ def _is_loop(path: str) -> bool:
     return os.path.islink(path) and any(above.samefile(path) for above in Path(path).parents)
 
 
+def wrappers_of(store: Any) -> list[Any]:
+    """From the outermost inwards."""
+    return _layers(store)[:-1]
+
+
 def _unwrapped(store: Any) -> Any:
+    return _layers(store)[-1]
+
+
+def _layers(store: Any) -> list[Any]:
     """A wrapper has no public name for the store inside it."""
     from zarr.abc.store import Store
     from zarr.storage import WrapperStore
 
     if not isinstance(store, WrapperStore):
-        return store
-    return _unwrapped(next(x for x in vars(store).values() if isinstance(x, Store)))
+        return [store]
+    return [store, *_layers(next(x for x in vars(store).values() if isinstance(x, Store)))]
 
 
 def _kind(store: Any) -> str:

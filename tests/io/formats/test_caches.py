@@ -1,0 +1,137 @@
+"""A write through a store that caches builds on what is stored, and is seen through it."""
+
+import os
+
+import dask.array
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from numpy.testing import assert_array_equal
+from zarr.experimental.cache_store import CacheStore
+from zarr.storage import LocalStore, MemoryStore, WrapperStore
+
+import skerry as sk
+from tests.io.formats.test_publishing import objects  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+
+def days(start, stop, to=np.asarray):
+    values = np.arange(start, stop, dtype=float)[:, None] + np.ones(4)
+    return xr.Dataset({"v": (("time", "x"), to(values))}, {"time": np.arange(start, stop)})
+
+
+def stored(store):
+    return xr.load_dataset(store, engine="zarr")
+
+
+def cached(store, **options):
+    return CacheStore(store, **{"cache_store": MemoryStore()} | options)
+
+
+@pytest.fixture(params=["disk", "objects"])
+def plain(request, tmp_path):
+    is_local = request.param == "disk"
+    return LocalStore(tmp_path / "out") if is_local else request.getfixturevalue("objects")
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("outer", [lambda store: store, WrapperStore], ids=["bare", "wrapped"])
+def test_appends_through_zarrs_cache_all_stay(mesh, plain, version, outer):
+    """Each adds to a chunk that the cache has."""
+    chunks = {"v": {"chunks": (5, 4)}, "time": {"chunks": (5,)}}
+    days(0, 2).to_zarr(plain, zarr_format=version, encoding=chunks)
+    store = outer(cached(plain))
+    for day in 2, 4:
+        xr.testing.assert_equal(stored(store), days(0, day))
+        days(day, day + 2, sk.asarray).to_zarr(store, append_dim="time")
+    for view in plain, store:
+        xr.testing.assert_equal(stored(view), days(0, 6))
+
+
+def test_an_append_goes_by_what_is_stored_though_the_cache_is_behind(mesh, plain):
+    days(0, 2).to_zarr(store := cached(plain))
+    days(2, 4).to_zarr(plain, append_dim="time")
+    days(4, 6, sk.asarray).to_zarr(store, append_dim="time")
+    xr.testing.assert_equal(stored(plain), days(0, 6))
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+@pytest.mark.parametrize("compute", [True, False])
+def test_the_cache_gives_what_has_been_written_over_it(mesh, plain, mode, compute):
+    def both(to, other):
+        return days(0, 4, to).assign(w=days(0, 4, other).v)
+
+    (-both(np.asarray, np.asarray)).to_zarr(store := cached(plain))
+    later = both(sk.asarray, dask.array.asarray).to_zarr(store, mode=mode, compute=compute)
+    if not compute:
+        stored(store)
+        later.compute()
+    xr.testing.assert_equal(stored(store), both(np.asarray, np.asarray))
+
+
+def test_so_it_does_for_a_plain_array_and_parts_of_its_shards(mesh, plain):
+    store, options = cached(plain), {"chunks": (2,), "shards": (8,), "overwrite": True}
+    for value in 1, 2:
+        sk.to_zarr(sk.full(8, value), store, **options)
+        assert_array_equal((array := zarr.open_array(store))[:2], value)
+    for value in 3, 4:
+        xr.namedarray.parallelcompat.guess_chunkmanager("skerry").store(
+            [sk.full(2, value)], [array], regions=[(slice(2 * value - 6, 2 * value - 4),)]
+        )
+    assert_array_equal(array[:4], [3, 3, 4, 4])
+
+
+def test_a_cache_on_disk_loses_an_earlier_scripts_entries_and_no_other_file(mesh, tmp_path):
+    def opened():
+        return cached(LocalStore(tmp_path / "out"), cache_store=LocalStore(tmp_path / "scratch"))
+
+    zarr.create_array(opened(), data=np.ones(8), chunks=(4,))
+    (notes := tmp_path / "scratch/notes.txt").write_text("dear")
+    sk.to_zarr(sk.zeros(8), opened(), chunks=(4,), overwrite=True, config={})
+    assert_array_equal(zarr.open_array(opened())[:], 0)
+    assert notes.read_text() == "dear"
+
+
+class Remembering(WrapperStore):
+    def __init__(self, store, ending):
+        super().__init__(store)
+        self.ending, self.held = ending, {}
+
+    def _with_store(self, store):
+        return Remembering(store, self.ending)
+
+    async def get(self, key, prototype, byte_range=None):
+        if self.held.get(key) is None or not key.endswith(self.ending):
+            self.held[key] = await super().get(key, prototype, byte_range)
+        return self.held[key]
+
+
+@pytest.mark.parametrize("ending", ["", "zarr.json"])
+@pytest.mark.parametrize("how", [{"append_dim": "time"}, {"mode": "w"}], ids=["append", "replace"])
+def test_any_other_cache_may_make_a_store_but_not_change_one(mesh, plain, ending, how):
+    async def keys():
+        return {key async for key in plain.list()}
+
+    days(0, 2, sk.asarray).to_zarr(store := Remembering(plain, ending))
+    before = zarr.core.sync.sync(keys())
+    with pytest.raises(sk.StoreError, match="behind a cache"):
+        days(2, 4, sk.asarray).to_zarr(store, **how)
+    assert zarr.core.sync.sync(keys()) == before
+    xr.testing.assert_equal(stored(plain), days(0, 2))
+
+
+def test_a_wrapper_that_only_changes_the_bytes_is_written_through(mesh, tmp_path):
+    class Reversing(WrapperStore):
+        async def get(self, key, prototype, byte_range=None):
+            found = await super().get(key, prototype)
+            return None if found is None else type(found).from_bytes(found.to_bytes()[::-1])
+
+        async def set(self, key, value):
+            await super().set(key, type(value).from_bytes(value.to_bytes()[::-1]))
+
+    days(0, 2, sk.asarray).to_zarr(store := Reversing(LocalStore(tmp_path)), mode="w")
+    days(2, 4, sk.asarray).to_zarr(store, append_dim="time")
+    xr.testing.assert_equal(stored(store), days(0, 4))
+    assert sorted(os.listdir(tmp_path)) == ["time", "v", "zarr.json"]
