@@ -143,6 +143,24 @@ def test_two_groups_of_one_netcdf_file_are_saved_together(mesh, tmp_path):
         xr.testing.assert_identical(xr.load_dataset(tmp_path / "a.nc", group=group), ds)
 
 
+@pytest.mark.parametrize("engine", ["netcdf4", "scipy"])
+def test_so_are_two_datasets_of_one_netcdf_3_file(mesh, tmp_path, engine):
+    path, options = tmp_path / "a.nc", {"engine": engine, "format": "NETCDF3_64BIT"}
+    old, *new = (xr.Dataset({x: ("t", np.arange(9000.0) + ord(x))}) for x in "abc")
+    old.to_netcdf(path, **options)
+    xr.save_mfdataset([x.chunk(**SKERRY) for x in new], [path] * 2, mode="a", **options)
+    xr.testing.assert_identical(xr.load_dataset(path), xr.merge([old, *new]))
+
+
+def test_one_dataset_does_not_replace_another_of_the_same_call(mesh, tmp_path):
+    dataset().to_netcdf(path := tmp_path / "a.nc")
+    ours = [dataset(k * MAPS).chunk(**SKERRY) for k in (2, 3)]
+    with pytest.raises(ValueError, match="named twice"):
+        xr.save_mfdataset(ours, [path] * 2, format="NETCDF3_64BIT")
+    xr.testing.assert_identical(xr.load_dataset(path), dataset())
+    assert os.listdir(tmp_path) == ["a.nc"]
+
+
 def test_a_tree_is_replaced_but_not_what_its_links_lead_to(damaged, tmp_path):
     target, kept = archive(tmp_path / "out"), archive(tmp_path / "kept")
     (target / "link").symlink_to(kept)

@@ -4,6 +4,7 @@ xarray writes all of a file's metadata before it asks the chunk manager to store
 not tell the manager which arrays are new. So the writers are wrapped, for our arrays only.
 """
 
+import collections
 import contextlib
 import inspect
 import os
@@ -346,7 +347,21 @@ def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
             name: stack.enter_context(_draft_of(path, mode, datasets))
             for name, path in dict(zip(names, paths, strict=True)).items()
         }
-        yield [drafts[name] for name in names]
+        given = [drafts[name] for name in names]
+        if (shared := _shared_draft(given)) is not None and not _adds_to_a_file(mode):
+            raise ValueError(
+                f"{names[shared]} is named twice, so one dataset would replace the other; give "
+                f'each a path of its own, or pass mode="a"'
+            )
+        yield given
+
+
+def _shared_draft(drafts: list[Any]) -> int | None:
+    """The position of one that several datasets are to be written to."""
+    counts = collections.Counter(drafts)
+    return next(
+        (k for k, x in enumerate(drafts) if counts[x] > 1 and x in file_drafts.drafts), None
+    )
 
 
 @wraps(f"{_WRITERS}:save_mfdataset")
@@ -363,6 +378,13 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
 
     def write() -> Any:
         with _drafts_of(paths, call["mode"], datasets) as drafts:
-            return original(**call | {"paths": drafts})
+            if _shared_draft(drafts) is None:
+                return original(**call | {"paths": drafts})
+            # xarray would open a file once for each dataset, and define all before it fills any.
+            # In NetCDF 3 a new variable moves the others, unknown to the earlier handles.
+            groups = [None] * len(drafts) if call["groups"] is None else call["groups"]
+            for data, draft, group in zip(datasets, drafts, groups, strict=True):
+                original(**call | {"datasets": [data], "paths": [draft], "groups": [group]})
+            return None
 
     return as_errand(next(iter(paths), None), arrays, write, _locks_of(datasets))
