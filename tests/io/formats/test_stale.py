@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -59,6 +60,19 @@ def test_so_is_a_zarr_store_which_may_grow_all_the_same(mesh, tmp_path, version)
     for use in (lambda: old.chunk(**SKERRY), lambda: sk.open_zarr(array)):
         with pytest.raises(sk.StoreError, match="replaced since it was opened"):
             use()
+
+
+def test_so_is_a_zip_file_that_fsspec_opens_though_its_chunks_keep_their_sizes(mesh, tmp_path):
+    def publish(value):
+        zarr.create_array(tmp_path / "x", data=np.full(8, value), compressors=None, overwrite=True)
+        os.replace(shutil.make_archive(tmp_path / "new", "zip", tmp_path / "x"), tmp_path / "a.zip")
+
+    publish(1)
+    old = sk.open_zarr(url := f"zip::file://{tmp_path}/a.zip")
+    publish(2)
+    with pytest.raises(sk.StoreError, match="has changed since it was opened"):
+        old.to_numpy()
+    assert_array_equal(sk.open_zarr(url), 2)
 
 
 def test_a_store_with_a_relative_path_is_read_where_it_was_opened(mesh, tmp_path, monkeypatch):

@@ -28,6 +28,8 @@ _LONGEST_ADVISED = 2**26  # bytes
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
 _COARSE_CLOCK = 5  # Linux's CLOCK_REALTIME_COARSE, from which files get their times
 _SECOND, _JIFFIES = 10**9, 2 * 10**7  # The second is the most by which that clock lags.
+# What fsspec's file systems call a file's version. The last three are zip's, FTP's and WebHDFS's.
+_MARKS = "ETag", "etag", "e_tag", "mtime", "Last-Modified", "CRC", "modify", "modificationTime"
 _has_inodes: dict[int, bool] = {}  # by device
 
 
@@ -140,7 +142,7 @@ def stamp_of_path(path: str) -> int:
 
 def stamp_of_entry(entry: Mapping[str, Any]) -> int:
     """Of what a file system of fsspec's says about a file."""
-    marks = (entry.get(name) for name in ("ETag", "etag", "e_tag", "mtime", "Last-Modified"))
+    marks = map(entry.get, _MARKS)
     return stamp_of(entry["size"], str(next(filter(None, marks), None)).strip('"'))
 
 
