@@ -25,7 +25,8 @@ Four siblings went with it:
 
 - SciPy wrote the whole template again as it closed, over whatever was there by then. Its handle now writes nothing until the fill begins.
 - An append to a NetCDF 3 template by plain xarray moved the variables, and the open handle then filled their old places. It is now opened again.
-- Another writer's unfilled template has the same bytes as ours. If it was packed otherwise, we filled it and the values read wrongly. Each variable's `scale_factor`, `add_offset` and `_FillValue` are now noted too.
+- Another writer's unfilled template has the same bytes as ours. If it was packed otherwise, we filled it and the values read wrongly. Each variable's `scale_factor`, `add_offset`, `_FillValue`, `missing_value` and `_Unsigned` are now noted too,
+  with the `units` and `calendar` of dates and durations. Other units do not change how the values are decoded, so a script may still correct those.
 - The templates of SciPy and h5netcdf were partly left in a buffer, and SciPy's held stray memory. They are now written out, and a new file of SciPy's holds fill values.
 
 ## What is left
@@ -41,7 +42,7 @@ Two more fixes were then tried, each with netCDF4 and with h5netcdf, and both we
 **To close every template as soon as it is made**, and to close xarray's readers of it before it is filled. That saved the copied file, and a template that xarray had open could still be filled.
 But it gave up HDF5's lock, and five kinds of script that are right today failed:
 
-- Plain xarray, which the lock had kept out, put a template of its own there with another `scale_factor`. The delayed write returned, and its values read wrongly. We now check for that, but not for every attribute that gives values their meaning, such as the units of dates.
+- Plain xarray, which the lock had kept out, put a template of its own there with another `scale_factor`. The delayed write returned, and its values read wrongly. We now check for that.
 - The write failed if the script had the template open through netCDF4 or h5py, as HDF5 will not open for writing what it has open for reading.
 - An append by plain xarray failed while the script was looking at the template, for the same reason.
 - The write failed if a viewer in another process had opened the template meanwhile.
@@ -56,7 +57,7 @@ So while HDF5 has the file open for writing, its last close writes in it, and we
 ## Cost
 
 One more descriptor for each template, until it is filled. The variables of a NetCDF 3 template are read twice, and so are those of NetCDF 4 that an append is to replace. New ones of NetCDF 4 take no room, and are not read.
-A delayed write is refused if another library has meanwhile changed its variables, their packing, their coordinates or the coordinates' units, or has added records to them in NetCDF 3.
+A delayed write is refused if another library has meanwhile changed its variables, their packing or units of time, their coordinates or the coordinates' units or calendar, or has added records to them in NetCDF 3.
 That includes an append by plain xarray that has the same two-dimensional coordinate as the template, and so fills it.
 
 Under a `Client` we no longer open the template again once xarray has closed it. So a script that has a NetCDF 4 template open to look at it cannot fill it, as with Dask's arrays.
@@ -65,7 +66,8 @@ To keep it open would expose it to the damage above.
 ## Tests
 
 `tests/io/formats/test_leftovers.py`: `test_a_file_is_not_taken_for_the_template_whose_number_it_has_been_given`, `test_a_template_that_has_been_written_over_is_not_filled`,
-`test_a_template_that_is_packed_otherwise_is_not_taken_for_ours`, `test_a_second_group_is_not_filled_once_it_has_been_written_over`, `test_a_netcdf_template_may_be_added_to_before_it_is_filled`.
+`test_a_template_that_is_packed_otherwise_is_not_taken_for_ours`, `test_nor_is_one_that_is_decoded_otherwise`,
+`test_a_template_may_be_given_attributes_that_leave_its_values_as_they_are`, `test_a_second_group_is_not_filled_once_it_has_been_written_over`, `test_a_netcdf_template_may_be_added_to_before_it_is_filled`.
 `tests/io/formats/cases_writes.py`: `a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_template`, and
 `an_open_netcdf_4_template_does_not_damage_a_file_that_was_copied_over_it`, which is expected to fail.
 So are `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` and `a_template_that_is_being_looked_at_can_be_filled_under_a_client`.

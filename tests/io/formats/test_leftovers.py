@@ -477,6 +477,42 @@ def test_a_template_that_is_packed_otherwise_is_not_taken_for_ours(mesh, tmp_pat
         later.compute()
 
 
+@pytest.mark.parametrize("kind", FORMATS)
+@pytest.mark.parametrize(
+    "ours, theirs",
+    [
+        ({"units": "days since 2020-01-01"}, {"units": "days since 2021-01-01"}),
+        ({"units": "days since 2020-01-01"}, {"calendar": "360_day"}),
+        ({"units": "days"}, {"units": "hours"}),
+        ({}, {"missing_value": 1}),
+        ({}, {"_Unsigned": "true"}),
+    ],
+    ids=["dates", "calendar", "durations", "missing", "unsigned"],
+)
+def test_nor_is_one_that_is_decoded_otherwise(mesh, tmp_path, kind, ours, theirs):
+    def template(to, attributes):
+        data = xr.Dataset({"when": ("x", to(np.arange(4, dtype="int32")), attributes)})
+        later = data.to_netcdf(tmp_path / "out.nc", compute=False, **FORMATS[kind])
+        close_xarrays_files()
+        return later
+
+    later = template(sk.asarray, ours)
+    template(dask.array.from_array, ours | theirs)
+    with pytest.raises(sk.StoreError, match="written over"):
+        later.compute()
+
+
+@pytest.mark.parametrize("kind", ["netcdf 4", "netcdf 3"])
+def test_a_template_may_be_given_attributes_that_leave_its_values_as_they_are(mesh, tmp_path, kind):
+    options = FORMATS[kind] | {"encoding": {"sst": {"_FillValue": -999.0}}, "compute": False}
+    later = dated(sk.asarray(OLD)).to_netcdf(path := tmp_path / "out.nc", **options)
+    close_xarrays_files()
+    with netCDF4.Dataset(path, "a") as file:
+        file["sst"].setncatts({"units": "degC", "missing_value": -999.0})
+    later.compute()
+    xr.testing.assert_equal(xr.load_dataset(path), dated(OLD))
+
+
 def test_a_second_group_is_not_filled_once_it_has_been_written_over(mesh, tmp_path):
     options = {"path": tmp_path / "out.nc", "compute": False}
     first = dated(sk.asarray(OLD)).to_netcdf(group="a", **options)

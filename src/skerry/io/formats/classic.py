@@ -6,15 +6,17 @@ import os
 from collections.abc import Iterator
 from typing import BinaryIO, NamedTuple
 
+from skerry.io.formats import packing
+
 _ITEM_SIZES = dict(enumerate([1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8], 1))  # by a type's code
 _LONGEST_NAME = 256
-PACKING = ("scale_factor", "add_offset", "_FillValue")
+MEANING = (*packing.ATTRIBUTES, "units", "calendar")  # the attributes by which values are decoded
 MAGICS = (b"CDF\1", b"CDF\2", b"CDF\5")
 
 
 class Variable(NamedTuple):
     dimensions: tuple[str, ...]
-    attributes: dict[str, bytes]  # only its units and its packing
+    attributes: dict[str, bytes]  # only those of `MEANING`
     size: int  # in bytes, of each record if it has records
     starts: range  # the offset of each record, or of the whole
 
@@ -88,12 +90,12 @@ class _Header:
             yield name.decode(errors="replace")
 
     def _attributes(self) -> dict[str, bytes]:
-        """It skips all but the units and the packing."""
+        """It skips all but those that give the values their meaning."""
         attributes = {}
         for name in self._named_items():
             length = _ITEM_SIZES[self._number(4)] * self._number(self._count)
             end = self._file.tell() + _padded(length)
-            if name in ("units", *PACKING):
+            if name in MEANING:
                 attributes[name] = self._file.read(min(length, _LONGEST_NAME))
             self._file.seek(end)
         return attributes

@@ -6,6 +6,7 @@ a variable or a group is only added, which does a template no harm.
 
 import contextlib
 import itertools
+import re
 import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, BinaryIO
@@ -19,6 +20,7 @@ from skerry.units import MiB
 _BLOCK = 4 * MiB
 # h5py may be missing, and the rest are what a file that is half written raises.
 _UNREADABLE = ImportError, OSError, RuntimeError, ValueError, LookupError
+_OF_TIME = re.compile(r" since |'(day|hour|minute|(milli|micro|nano)?second)s'")  # within a repr
 _Described = tuple[str, Any, Iterable[tuple[int, int]]]  # a path, a form, and its bytes
 
 
@@ -60,9 +62,16 @@ def _in_hdf5(file: BinaryIO, variables: Iterable[str]) -> Iterator[_Described]:
 
 
 def _meaning(attributes: Any, is_axis: bool) -> str:
-    """The values that are yet to be written have already been packed as the template says."""
-    names = ["units"] if is_axis else classic.PACKING
-    return repr([np.ravel(attributes.get(name)).tolist() for name in names])
+    """The values that are yet to be written have already been encoded as the template says. Other
+    units than those of time play no part in that, and a script may still correct them."""
+    given = {name: repr(np.ravel(attributes.get(name)).tolist()) for name in classic.MEANING}
+    if is_axis:
+        return repr([given["units"], given["calendar"]])
+    if not _OF_TIME.search(given["units"]):
+        del given["units"], given["calendar"]
+    if "missing_value" not in attributes:  # For older readers, one may be added that is the same.
+        given["missing_value"] = given["_FillValue"]
+    return repr(given)
 
 
 def _spans_of(dataset: Any) -> list[tuple[int, int]]:
