@@ -555,6 +555,17 @@ def an_append_that_fails_as_it_commits_leaves_the_old_length():
 # Reading
 
 
+@known_bug
+@case("wrong", seconds=60)
+def a_file_within_the_tasks_of_a_dask_array_is_checked_once_that_is_on_the_mesh():
+    """Cause: with `inline_array=True` the graph has no layer that names its source."""
+    dataset(sst=np.ones((4, 5))).to_zarr("ocean.zarr", encoding={"sst": {"chunks": (2, 5)}})
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        moved = xr.open_dataset("ocean.zarr", chunks={}, inline_array=True).chunk(**SKERRY)
+        dataset(sst=np.zeros((2, 5))).to_zarr("ocean.zarr", region={"time": slice(0, 2)})
+        assert (moved.sst.values == 1).all(), "old and new values are mixed"
+
+
 @case("wrong", seconds=60)
 def a_file_replaced_after_opening_is_not_decoded_with_the_old_scale():
     """A file is opened, replaced, and then chunked. It reads as it was, or raises."""

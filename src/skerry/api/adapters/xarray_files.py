@@ -393,6 +393,19 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
     return wrapped, ...
 
 
+def watcher_of(data: Any) -> Wrapped | None:
+    """For a lazy array that another library reads. Its `verify` checks a read against the file."""
+    if type(backend := innermost(data)).__name__ not in _FROM_FILES or 0 in backend.shape:
+        return None
+    # What is being chunked may be a formula, whose attributes tell nothing of this file's packing.
+    unknown = Variable((), 0, encoding=dict.fromkeys(packing.ATTRIBUTES, 0))
+    with checked_once_stamped(data):
+        source = _backend_file(data, unknown) or _remote_behind(backend)
+        if not source and (path := path_behind(backend) or _path_that_has_gone(backend)):
+            source = Wrapped(backend, backend.shape, None, path)
+        return Wrapped(data, data.shape, source, None) if source else None
+
+
 def _layers(data: Any) -> list[Any]:
     found = [data]
     while type(found[-1]).__module__.startswith("xarray.") and hasattr(found[-1], "array"):

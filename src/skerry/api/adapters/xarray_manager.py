@@ -17,7 +17,14 @@ from xarray.namedarray.daskmanager import DaskManager
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 from skerry.api import adapters, times, tracebacks
-from skerry.api.adapters import dask_client, lock_order, writing, xarray_files, xarray_ufuncs
+from skerry.api.adapters import (
+    dask_client,
+    dask_sources,
+    lock_order,
+    writing,
+    xarray_files,
+    xarray_ufuncs,
+)
 from skerry.api.adapters.wrapping import is_dasks, sk
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
@@ -77,6 +84,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if not lazy and is_wrapper(type(data)):
             raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
         asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype)
+        data = dask_sources.watched(data) if is_dasks(data) else data
         file, key = xarray_files.file_behind(data, tuple(max(1, *own) for own in asked))
         array = from_file(file, placements, mesh)[key]
         array = array.view(data.dtype) if kind in "mM" else array

@@ -1,0 +1,50 @@
+"""The files behind one of Dask's arrays that is moved to the mesh.
+
+Workers compute parts of its graph, at any later time and again in a recovery. So its files are
+stamped now, and each read of one is checked, as if it had been opened for the mesh.
+"""
+
+from typing import Any
+
+import numpy as np
+from xarray.backends.zarr import ZarrArrayWrapper
+from xarray.core import indexing
+
+from skerry.api.adapters import xarray_files
+
+
+class _Checked:
+    """It stands in the graph for an array that Dask slices."""
+
+    def __init__(self, array: Any, watcher: xarray_files.Wrapped) -> None:
+        self._array, self._watcher = array, watcher
+        self.shape, self.dtype, self.ndim = array.shape, array.dtype, len(array.shape)
+
+    def __getitem__(self, key: Any) -> Any:
+        sides = indexing.expanded_indexer(key, self.ndim)
+        positions = [np.atleast_1d(np.arange(n)[k]) for n, k in zip(self.shape, sides, strict=True)]
+        try:
+            return np.asarray(self._array[key])
+        finally:
+            self._watcher.verify(positions)
+
+
+def watched(array: Any) -> Any:
+    """The same array, with a check on each source that its graph names."""
+    from dask.highlevelgraph import HighLevelGraph
+
+    layers, checked = getattr(array.dask, "layers", {}), {}
+    for name in (x for x in layers if str(x).startswith("original-")):
+        source = layers[name].get(name)
+        if watcher := xarray_files.watcher_of(_as_xarrays(source)):
+            checked[name] = {name: _Checked(source, watcher)}
+    if not checked:
+        return array
+    graph = HighLevelGraph({**layers, **checked}, array.dask.dependencies)
+    return type(array)(graph, array.name, array.chunks, meta=array._meta)
+
+
+def _as_xarrays(source: Any) -> Any:
+    """`dask.array.from_zarr` keeps zarr's own array."""
+    is_zarrs = type(source).__module__.startswith("zarr.") and type(source).__name__ == "Array"
+    return ZarrArrayWrapper(source) if is_zarrs else source

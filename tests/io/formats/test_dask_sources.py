@@ -1,0 +1,73 @@
+"""A dataset that Dask has opened, and that is then moved to the mesh, is checked as any other."""
+
+import os
+import signal
+
+import dask.array
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+SKERRY = {"chunked_array_type": "skerry"}
+VALUES = np.arange(48.0).reshape(8, 6)
+OPENERS = {
+    "whole": xr.open_zarr,
+    "formula": lambda path: (xr.open_zarr(path).transpose() * 2).transpose() / 2,
+    "selected": lambda path: xr.open_zarr(path, chunks=None).isel(t=list(range(8))).chunk(t=2),
+    "from_zarr": lambda path: dataset(dask.array.from_zarr(path / "v")),
+}
+
+
+def dataset(values):
+    return xr.Dataset({"v": (("t", "x"), values)})
+
+
+@pytest.fixture
+def store(tmp_path):
+    dataset(VALUES).to_zarr(tmp_path, encoding={"v": {"chunks": (2, 6)}})
+    return tmp_path
+
+
+@pytest.mark.parametrize("way", OPENERS)
+def test_the_chunks_that_have_changed_are_refused_and_no_others(mesh, store, way):
+    moved = OPENERS[way](store).chunk(**SKERRY)
+    dataset(-VALUES[:2]).to_zarr(store, region={"t": slice(0, 2)})
+    dataset(VALUES).to_zarr(store, append_dim="t")
+    assert_array_equal(moved.v[4:], VALUES[4:])
+    with pytest.raises(sk.StoreError, match="has changed since it was opened"):
+        moved.v.to_numpy()
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+def test_so_is_one_of_many_netcdf_files(mesh, tmp_path, engine):
+    paths = [tmp_path / f"{k}.nc" for k in range(3)]
+    for path, values in zip(paths, [VALUES[:4], VALUES[4:], -VALUES[4:]], strict=True):
+        dataset(values).to_netcdf(path, engine=engine)
+    with xr.open_mfdataset(paths[:2], engine=engine, combine="nested", concat_dim="t") as opened:
+        early, late = opened.chunk(**SKERRY), (opened + 0).chunk(**SKERRY)
+        assert_array_equal(early.v, VALUES)
+        os.replace(paths[2], paths[1])
+        with pytest.raises(sk.StoreError, match="has changed since it was opened"):
+            late.v.to_numpy()
+
+
+def test_a_formula_of_undecoded_values_is_not_refused_for_lacking_their_packing(mesh, tmp_path):
+    packing = {"dtype": "int16", "scale_factor": 0.5, "_FillValue": -1}
+    dataset(VALUES).to_netcdf(path := tmp_path / "a.nc", encoding={"v": packing})
+    with xr.open_dataset(path, chunks={}, mask_and_scale=False) as opened:
+        assert_array_equal((opened.v / 2).drop_attrs().chunk(**SKERRY), VALUES)
+
+
+def test_a_recovery_does_not_change_a_result_that_has_been_read(store):
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        total = xr.open_zarr(store).chunk(**SKERRY).v.sum("x")
+        assert_array_equal(total, VALUES.sum(1))
+        dataset(-VALUES).to_zarr(store, mode="r+")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        with pytest.raises(sk.StoreError, match="has changed since it was opened"):
+            (total + sk.zeros(8)).to_numpy()
