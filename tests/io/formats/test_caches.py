@@ -94,6 +94,24 @@ def test_a_cache_on_disk_loses_an_earlier_scripts_entries_and_no_other_file(mesh
     assert notes.read_text() == "dear"
 
 
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_appends_through_fsspecs_caches_all_stay(mesh, tmp_path, cache):
+    url = f"{cache}::file://{tmp_path}/out"
+    days(0, 2).to_zarr(tmp_path / "out", encoding={"v": {"chunks": (5, 4)}})
+    for day in 2, 4:
+        xr.testing.assert_equal(stored(url), days(0, day))
+        days(day, day + 2, sk.asarray).to_zarr(url, append_dim="time")
+    for view in tmp_path / "out", url:
+        xr.testing.assert_equal(stored(view), days(0, 6))
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_workers_keep_no_old_chunks_in_those(mesh, tmp_path, cache):
+    for value in 1, 2:
+        zarr.create_array(tmp_path, data=np.full(8, value), overwrite=True)
+        assert_array_equal(sk.open_zarr(f"{cache}::file://{tmp_path}"), value)
+
+
 class Remembering(WrapperStore):
     def __init__(self, store, ending):
         super().__init__(store)

@@ -1,4 +1,4 @@
-"""Writing to a store that lies behind zarr's `CacheStore`.
+"""Writing to a store that lies behind zarr's `CacheStore`, or one of fsspec's caches.
 
 We publish by moving files, of which no wrapper hears. So a write goes past the cache, which might
 give it old lengths and old chunks, and has the cache forget what it holds. We cannot do that for
@@ -8,6 +8,7 @@ anybody else's cache; see `Tree.refuse_a_cache`.
 import contextlib
 import copy
 import operator
+import os
 import sys
 from collections.abc import Iterator
 from typing import Any
@@ -57,6 +58,39 @@ class _Bypass(WrapperStore[Any]):
         return bool(await zarrs.answered(self._store.exists(key), self._store))
 
 
+class _FsspecBypass(WrapperStore[Any]):
+    """The same, in the place of a store whose file system caches."""
+
+    def __init__(self, cached: Any) -> None:
+        super().__init__(zarrs.portable_store(cached))
+        self._cached = cached
+
+    def __reduce__(self) -> Any:
+        return operator.getitem, ([self._store], 0)
+
+    def __str__(self) -> str:
+        return str(self._store)
+
+    def with_read_only(self, read_only: bool = False) -> Any:
+        return _FsspecBypass(self._cached.with_read_only(read_only))
+
+    async def set(self, key: str, value: Any) -> None:
+        await self._store.set(key, value)
+        self._forget(key)
+
+    async def empty_cache(self) -> None:
+        """Its entries are named by hashes, so each key of the store is looked for."""
+        with contextlib.suppress(FileNotFoundError):
+            async for key in self._store.list():
+                self._forget(key)
+
+    def _forget(self, key: str) -> None:
+        cache = zarrs.fsspecs_cache(self._cached)
+        path = cache._strip_protocol(f"{self._cached.path}/{key}")
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(os.path.join(cache.storage[-1], cache.hash_name(path)))
+
+
 @contextlib.contextmanager
 def bypassed(store: Any) -> Iterator[Any]:
     """The store for the block to write to. Caches are emptied before it too, while the store still
@@ -65,7 +99,7 @@ def bypassed(store: Any) -> Iterator[Any]:
 
     def empty_caches() -> None:
         for wrapper in zarrs.wrappers_of(store):
-            if isinstance(wrapper, _Bypass):
+            if isinstance(wrapper, (_Bypass, _FsspecBypass)):
                 zarrs.sync(wrapper.empty_cache())
 
     empty_caches()
@@ -80,8 +114,13 @@ def bypassed(store: Any) -> Iterator[Any]:
 
 def _with_bypasses(store: Any) -> Any:
     """A subclass of `CacheStore` is left in place, as it may do more than cache."""
+    if zarrs.fsspecs_cache(store) is not None:
+        return _FsspecBypass(store)
     kind = getattr(sys.modules.get("zarr.experimental.cache_store"), "CacheStore", None)
-    if not any(type(wrapper) is kind for wrapper in zarrs.wrappers_of(store)):
+    wrappers = zarrs.wrappers_of(store)
+    if not any(
+        type(x) is kind or zarrs.fsspecs_cache(vars(x).get("_store")) is not None for x in wrappers
+    ):
         return store
     outer = copy.copy(store)
     outer._store = _with_bypasses(store._store)

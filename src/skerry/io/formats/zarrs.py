@@ -323,7 +323,7 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
 
 
 def portable(array: Any) -> Any:
-    """The same array, at a path that does not depend on the working directory."""
+    """The same array, reached in a way that depends on no working directory or cache."""
     from zarr.storage import StorePath
 
     return placed_at(array, StorePath(portable_store(array.store), array.path))
@@ -334,7 +334,19 @@ def portable_store(store: Any) -> Any:
 
     if type(store) is LocalStore:
         return LocalStore(store.root.absolute(), read_only=store.read_only)
+    if (cache := fsspecs_cache(store)) is not None:  # Each worker's would keep old chunks for ever.
+        beneath = cache.fs.get_mapper(store.path)
+        return type(store).from_mapper(beneath, store.read_only, store.allowed_exceptions)
     return store
+
+
+def fsspecs_cache(store: Any) -> Any:
+    """The file system of a `simplecache::` or `filecache::` URL, unless it also decompresses."""
+    if type(store).__name__ != "FsspecStore":
+        return None
+    fs = vars(store.fs).get("sync_fs", store.fs)
+    is_cache = type(fs).__name__ in ("SimpleCacheFileSystem", "WholeFileCacheFileSystem")
+    return fs if is_cache and not fs.compression else None
 
 
 def placed_at(array: Any, place: Any) -> Any:
