@@ -196,6 +196,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
+- [Appends through zarr's `CacheStore` overwrite one another](bug-appends-through-a-cache.md)
 - [An archive that an explained job began got its zeros](bug-archive-begun-by-an-explained-job.md)
 - [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md)
 - [Two servers on one machine held both copies](bug-both-copies-on-one-machine.md)
@@ -207,6 +208,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [`skerry explain` deletes the tags of expired Icechunk snapshots](bug-explain-expires-icechunk-tags.md)
+- [Through fsspec's caches, appends overwrite one another and workers keep old chunks](bug-fsspecs-caches.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
 - [`skerry explain` committed to an Icechunk repository](bug-look-commits-to-icechunk.md)
@@ -240,6 +242,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [A Dask array that is moved to the mesh is read with no check](bug-dask-array-read-unchecked.md). **Partly fixed.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
@@ -282,6 +285,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md)
 - [A worker took a package's files for open, and added up none of them](bug-note-shown-before-opening.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
+- [`save_mfdataset` writes wrong values if it names one NetCDF 3 file twice](bug-one-netcdf-3-file-named-twice.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md)
@@ -311,6 +315,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The spread of a large group of singles is wrong near zero](bug-spread-by-group.md)
 - [A file that was replaced after opening is decoded with the old scale](bug-stale-description.md)
 - [A function runs with other code or settings than the script has](bug-stale-settings.md)
+- [A zip file that fsspec opens can be replaced unnoticed](bug-stamp-of-a-size-alone.md)
 - [A function forgets what the script's caches, contexts and registries hold](bug-state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bug-stopping-could-be-caught.md)
 - [Workers ignored the script's `tempfile.tempdir`](bug-tempdir-is-not-sent.md)
