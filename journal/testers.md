@@ -60,3 +60,31 @@ The level is now undone around a test's set-up too. The test itself is unchanged
 All the tests but the `measured` ones and the expected failures were then run with their files in a shuffled order, on an overloaded machine, noting what each left changed in its process.
 No other failed for its order. One did fail, `test_drivers_that_hang_up_at_once_leave_no_core_reserved`, because something sent SIGKILL to Ray's server. The sender was not found.
 Process numbers were being reused every 20 s, and others were testing faults on that machine. The random programs could kill a dead worker's number, and now check that it is still theirs.
+
+# A second round of testers, at e7555b1
+
+Three more spent about 50 minutes each, on the same terms.
+
+| Part | Finds | What was run beside the reading |
+|---|---|---|
+| The core | 9 | 4,375 fused formulas and about 1,100 other calls against one process, 400 pipelines under 158 kills and 320 cancels, 834 compared across memory limits, and 894 steps under 683 faults. About 780 more pipelines were largely masked, by the harness or by one of the finds |
+| Files and connectors | 12 | About 1,200 histories and large writes, 920 writes under 41 faults, 10,944 requests to S3 under 415, about 4,100 writes by three writers at once under 46, and 810 across Slurm's time limits |
+| The operator's tools, and [the promises](promise-checks.md) | 12 | See that record |
+
+Again the runs under load showed no lost data and no wrong value, and nearly every find came from reading the code. Five were made by this round's earlier fixes.
+Each batch of fixes was then given to another tester, and most of those found a bug that the fix had made. **So the list has not converged, and more testers would find more.**
+
+## A lead that was tried
+
+`sk.open_netcdf` and `sk.open_zarr` do not always decode as xarray does. Of 1,440 combinations of dtype and attributes, 152 differed, and those that were looked at were of two kinds.
+With an integer `scale_factor` alone, xarray casts the data to that integer, which can truncate or wrap it, and we give floats. And xarray misses a `missing_value` that is stored in another precision or signedness than the data, which we mask.
+Ours are the values that the file means, so nothing was changed. Datasets that xarray opens are decoded by its own rules.
+
+## Leads that nobody has followed up
+
+- `resample().median()` from Zarr took 56 s under a limit of 6 MiB. A loop over 3,000 rows of a file, 1,500 nested views with writes, and a grouped quantile of rolling windows each took over 25 s.
+- `np.power` of integers with `where=` raises for elements that are masked out. `csv.register_dialect`, and attributes that are set on a pandas object, do not reach the workers.
+- A 64-bit `_Unsigned` variable can be called replaced. With Slurm's `PrivateData`, `spares=1` needed `ntasks-per-node`.
+- On S3, a write of a subgroup through a store object may leave its parent's consolidated metadata stale. That is from reading only.
+
+Not tried: s3fs and HTTP stores, which are not installed here.
