@@ -530,3 +530,95 @@ Another person who wrote none of the fixes ran these side by side, once each, fo
 
 Slurm, MPI, spill, `pair` and `rivals` were last run at d6be74a9. Probes of the last commit's three changes found [a wrong answer that is left](bug-option-taken-for-a-note.md),
 [a function that now raises](bug-note-of-a-load-is-sent.md), and [an import that still fails](bug-enable-after-dask-alone.md).
+
+## The check at e7555b1
+
+It was made by someone who wrote none of the library, with the harness unchanged. Two runs at a time shared five cores with the further checks below and with trials of the operator's tools.
+There were no burners, and no seed was repeated. Every world was run, and every kind of lane but `cluster`.
+
+| Seed | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 8001 | `cluster` | 5 | 1, 55 | `recover`, `tight`, `analyst` | 563 | 45 | None |
+| 8002 | `folder` | 5 | 1, 52 | `raise`, both analysts | 957 | 111 | None |
+| 8003 | `servers` | 5 | 55, 70 | `raise`, `recover`, the analyst that recovers | 851 | 66 | P20: 1, the harness's |
+| 8004 | The campaign: `spill` | 5 | 52, 77 | Three | 464 | 11 | `unreached`: 1 |
+| 8005 | `bucket` | 5 | 70, 66 | `recover`, both analysts | 556 | 77 | None |
+| 8006 | The campaign: `files` | 5 | 77, 55 | Two | 470 | 19 | `unreached`: 6 |
+| 8007 | `slurm` | 4 | 66, 54 | `recover`, the analyst that recovers | 447 | 28 | None |
+| 8008 | The campaign: `mpi`, `s3` | 5 | 55, 53 | Two in each | 885 | 38 | None |
+| 8009 | `rivals` | 3 | 54, 60 | `raise`, `recover` | 786 | 26 | None |
+| 8010 | The campaign: `slurm` | 5 | 53, 50 | Two | 644 | 18 | None |
+| 8011 | `pair` | 3 | 60, 51 | `raise`, `tight` | 590 | 25 | None |
+| 8012 | The campaign: `cluster-mpi` | 4 | 50, 43 | Two | 447 | 14 | `unreached`: 2 |
+| 8013 | `standins` | 4 | 51, 41 | `raise`, `tight`, `analyst` | 1,239 | 84 | None |
+| 8014 | The campaign: `local` | 4 | 43, 32 | Two | 614 | 18 | `unreached`: 1 |
+| 8015 | `cluster` | 4 | 41, 32 | `raise`, the analyst that recovers | 415 | 57 | P6: 1, the checker's |
+
+- **Seed 8003.** At the end of `replace_voter` the nemesis sends every driver SIGTERM. One had been started 0.24 s before, had made no call and had no handler yet, and so ended with status -15.
+- **Seed 8015** is as seed 7129. The worker that "lived for 165.4 s more" is recorded as gone within a millisecond of its kill. After a reboot, another worker of that driver got the same process number. The rule was left as it is.
+- **The `unreached`.** Never drawn were `redistribution` in seed 8004; that, `main_job`, `update` and `cancel` in 8006; and `main_job` and `release` in 8012. In 8006 the one `release` met a paused machine,
+  and the one overwrite with a sound source and room met Ctrl-C. In 8014 no append from a damaged source ran to its end.
+- In `pair`, 25 saves were acknowledged and 82 refused, while voters were replaced five times.
+
+### Promises that had no evidence
+
+These ran by scripts that are not in the repository. One driver, which recovers by itself, records each answer beside NumPy's or the documents'. A checker compares them, and excuses no error.
+Its requests are for P62, P65, P79 to P82, P101 and P103 to P105, with saves, pinned loads and releases. Workers are killed, paused for 3 s and sent SIGUSR1 or SIGUSR2, and servers are restarted.
+For P24, a preloaded library makes the clock of the driver, of one server or operator, or of all jump by an hour or ten days, either way. The kernel still dates files by the true clock.
+
+| Seed | Store | Minutes | Requests | Faults, and those of the clock | Violations |
+|---|---|---|---|---|---|
+| 8020 | Three servers | 3 | 52 | 19, 6 | 5, all the script's |
+| 8021 | Three servers | 7 | 286 | 46, 12 | None |
+| 8023 | Three servers | 7 | 273 | 48, 12 | None |
+| 8025 | A folder, with `repair` beside it | 5 | 455 | 33, 11 | None |
+
+In seed 8020 the script expected another name for the class of arrays, four times, and once took a sum of few columns for a partial. It was mended, and that seed was not run again. Seed 8022 was not used.
+The checker found a wrong answer that was planted in the record of seed 8021.
+
+Seed 8024 had nine servers of two drives each, so that two did not vote, and two people with certificates. In seven minutes an operator emptied a disk four times, restored one from an older copy four times,
+took away a drive three times and replaced a machine twice, with `repair` and `verify` after each. All 547 saves, loads, reads of pinned versions and releases were right, and none was refused.
+
+Each of these was tried once, with only the fault that it names, and held:
+
+| Promise | What was seen |
+|---|---|
+| P35 | A cluster refused a driver of 212931b, and named both versions |
+| P59 | On shards of 32 MiB, by `VmHWM`, six operations added at most 0.08 shards to their results. A product took 1.85 with its result |
+| P61 | One program under seven limits from 2 to 64 MiB, with spill and without, never failed under a larger limit than one that it had met |
+| P88, P89, P100 | On `skerry up`, `queue_timeout` ended a wait, all 22 listeners kept within their ports, the data folders were closed, and none of 25 processes outlived SIGTERM |
+| P90, P96 | Each kind of folder kept its kind. Another's name was neither replaced nor removed, and a group's folder stayed the group's under the umask 077 |
+| P94 | An array that raised while every server was paused, or killed, was right once they were back |
+| P98 | A job that SIGUSR1 stopped twice, with uneven cuts, ended with the bits of one that never stopped. That was without Slurm |
+| P102 | After 1.1 GiB of `asarray` the driver had grown by 258 MiB, and the mesh recovered. Four dropped arrays freed four shards |
+
+P97 is not settled. Beside a person with 1,100 links and 50 callers on each server, another's save and load were right, but took 8.5 to 13.9 s against 1.0. All shared five busy cores, and own-disks.md leaves processors out.
+
+### Promises that the operator's tools showed to be broken
+
+Each was shown at least twice on unchanged programs, and passed with its trigger left out. None was a known issue.
+
+| Promise | What happened | At 212931b |
+|---|---|---|
+| P4, P5 | A server goes on using a further drive that it remembers, though that is now another store's, and its repair deletes that store's saves | The same |
+| P4 | While a driver's account cannot be looked up, it works under its number. A cluster says that nothing is saved, and its saves are hidden afterwards | The same |
+| P4, P20 | While the secret's folder is away, a load from a cluster raises a bare `FileNotFoundError`, so a job begins again | The same |
+| P4, P50, P85 | A save that waits, and then fails, wipes a damaged record in a folder. The store then says that nothing is saved, and repair deletes the chunks | Sound |
+| P6 | While DNS is silent, a save to six `disks://` hosts told of a dead worker after 58 s | Sound |
+| P5, P49 | Servers that are rolled back do not repair an unevenly cut save, and their `verify` exits with 0, so replacing disks in turn loses it | Does not arise |
+| P5 | After a purge of old files, a server with two drives refuses to start, or without the second calls a new save lost | Fails earlier, for its roster |
+| P49 | A record that gives `EIO` is never repaired, and once another disk is replaced nobody can save | The same |
+| P47 | While two machines are added, a job that names only servers with the old list can neither load nor save | The same |
+| P50 | `verify` exits with 0 for a `file://` store that has gone, and for a lost save that is only shared with whoever runs it, even with `--secret-file` | The same |
+| P52 | Once `run/a` has been removed, a save called `run` gets no link | The same |
+| saving.md | `rm` fails on a file system that has run out of inodes | The same |
+
+These held: saves of 212931b of many dtypes, shapes and names; a rolling upgrade and rollback of servers under old and new drivers, with emptied disks; the same of a whole cluster;
+copies of a store by `cp` and `tar`, and a read-only one; and a released mesh whose checkpoints were removed, and whose three disks were then replaced in turn.
+
+### What this record says nothing of
+
+- **No evidence:** P11 at its size. **Not settled:** P97.
+- **Only a part:** P35 for versions of Skerry, and not processors; P65 for an exception that would run code if it were unpickled; P82 without the choice of the cheapest plan; P88 without its fairness; P89 without a Ray cluster of one's own;
+  P98 without a real requeueing; P101 without `skerry explain`; P102 without the count of calls; P103 for flox and xrft; P104 for five functions.
+- Power was not cut, and no intruder was drawn. The cases that are marked as known bugs were not run again, and the promises that they touch must be taken to be still broken.
