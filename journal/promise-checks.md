@@ -534,7 +534,7 @@ Slurm, MPI, spill, `pair` and `rivals` were last run at d6be74a9. Probes of the 
 ## The check at e7555b1
 
 It was made by someone who wrote none of the library, with the harness unchanged. Two runs at a time shared five cores with the further checks below and with trials of the operator's tools.
-There were no burners, and no seed was repeated. Every world was run, and every kind of lane but `cluster`.
+There were no burners, and no seed was repeated. Every world and every kind of lane was run.
 
 | Seed | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
 |---|---|---|---|---|---|---|---|
@@ -553,11 +553,13 @@ There were no burners, and no seed was repeated. Every world was run, and every 
 | 8013 | `standins` | 4 | 51, 41 | `raise`, `tight`, `analyst` | 1,239 | 84 | None |
 | 8014 | The campaign: `local` | 4 | 43, 32 | Two | 614 | 18 | `unreached`: 1 |
 | 8015 | `cluster` | 4 | 41, 32 | `raise`, the analyst that recovers | 415 | 57 | P6: 1, the checker's |
+| 8016 | The campaign: `cluster` | 3 | 38, 34 | Two | 357 | 12 | `unreached`: 3 |
+| 8017 | The campaign: `slurm`, with only an intruder and killed workers | 3 | 38, 35 | Two | 627 | 18 | `unreached`: 1 |
 
 - **Seed 8003.** At the end of `replace_voter` the nemesis sends every driver SIGTERM. One had been started 0.24 s before, had made no call and had no handler yet, and so ended with status -15.
 - **Seed 8015** is as seed 7129. The worker that "lived for 165.4 s more" is recorded as gone within a millisecond of its kill. After a reboot, another worker of that driver got the same process number. The rule was left as it is.
 - **The `unreached`.** Never drawn were `redistribution` in seed 8004; that, `main_job`, `update` and `cancel` in 8006; and `main_job` and `release` in 8012. In 8006 the one `release` met a paused machine,
-  and the one overwrite with a sound source and room met Ctrl-C. In 8014 no append from a damaged source ran to its end.
+  and the one overwrite with a sound source and room met Ctrl-C. `statistic` was never drawn in 8016. The other four, of seeds 8014, 8016 and 8017, were each drawn once and met Ctrl-C.
 - In `pair`, 25 saves were acknowledged and 82 refused, while voters were replaced five times.
 
 ### Promises that had no evidence
@@ -621,4 +623,4 @@ copies of a store by `cp` and `tar`, and a read-only one; and a released mesh wh
 - **No evidence:** P11 at its size. **Not settled:** P97.
 - **Only a part:** P35 for versions of Skerry, and not processors; P65 for an exception that would run code if it were unpickled; P82 without the choice of the cheapest plan; P88 without its fairness; P89 without a Ray cluster of one's own;
   P98 without a real requeueing; P101 without `skerry explain`; P102 without the count of calls; P103 for flox and xrft; P104 for five functions.
-- Power was not cut, and no intruder was drawn. The cases that are marked as known bugs were not run again, and the promises that they touch must be taken to be still broken.
+- Power was not cut. The cases that are marked as known bugs were not run again, and the promises that they touch must be taken to be still broken.
