@@ -247,14 +247,16 @@ def told_in_time(history):
 @rule
 def workers_stop(history):
     """Those of a doomed mesh, and of one that has closed or whose driver has gone."""
-    gone = {(x["who"], *x["worker"]): x["t"] for x in history.of["gone"]}
+    gone = defaultdict(list)  # A later worker of the same driver may have the same number.
+    for x in history.of["gone"]:
+        gone[x["who"], *x["worker"]].append(x["t"])
     ends = [(x, who, x["t"]) for x in history.faults for who in x.get("dooms", ())]
     ends += [(x, x["who"], x["t"]) for x in history.where("close", "ok") + history.of["exit"]]
     for cause, who, start in ends:
         seen = [x for x in history.of["seen"] if x["who"] == who and x["t"] < start]
         seen = [x for x in seen if x["workers"]]
         for worker in seen[-1]["workers"] if seen else ():
-            end = gone.get((who, *worker), history.last)
+            end = min((t for t in gone[who, *worker] if t >= seen[-1]["t"]), default=history.last)
             near = history.faults_near({"t": start, "end": end}, before=0)
             paused = {x["machine"] for x in near if x["kind"] in PAUSES}
             if history.awake(who, start, end) > TOLD and worker[0] not in paused:

@@ -183,6 +183,14 @@ def a_worker_that_outlives_its_mesh(f):
     f.add("gone", 31, worker=["n0", 1])
 
 
+@plants("P6")
+def a_worker_that_never_ends_and_has_an_earlier_ones_number(f):
+    f.add("gone", worker=["n0", 1])
+    f.add("seen", 1, workers=[["n0", 1]])
+    f.fault("kill", dooms=["forged"])
+    f.add("gone", 31, worker=["n0", 2])
+
+
 @plants("P7")
 def a_second_close_that_hangs(f):
     f.add("invoke", call="forged/1", op="close")
