@@ -509,5 +509,15 @@ def dates_in_nanoseconds_equal_the_same_dates_in_pandas():
         assert np.all(dates == index) and np.all(index == dates), "they are said to differ"
 
 
+@case("wrong", seconds=60)
+def pandas_finds_every_member_of_an_array():
+    """Its table takes whatever cannot be hashed to have a hash of zero."""
+    with sk.Mesh(1):
+        for dtype in "i8", "f4", "M8[ns]", "m8[s]":
+            members = np.arange(100, 120).astype(dtype)
+            found = pd.Series(members).isin(sk.asarray(members[5:]))
+            assert found.tolist() == [False] * 5 + [True] * 15, (dtype, found.sum())
+
+
 if __name__ == "__main__":
     main()

@@ -284,6 +284,8 @@ class Array(Handle, Methods):
         return self.shape[0]
 
     def __iter__(self) -> Iterator[Array]:
+        if self.ndim == 1 and is_called_by("pandas"):  # Its `isin` misses what it cannot hash.
+            return (x for array in [self] for x in np.asarray(array))  # read only once it is used
         return map(self.__getitem__, range(len(self)))
 
     def __copy__(self) -> Array:
