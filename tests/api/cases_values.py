@@ -519,5 +519,17 @@ def pandas_finds_every_member_of_an_array():
             assert found.tolist() == [False] * 5 + [True] * 15, (dtype, found.sum())
 
 
+@case("wrong", seconds=60)
+def a_single_time_equals_the_same_one_in_pandas():
+    with sk.Mesh(1):
+        for dtype in "M8[ns]", "M8[s]", "m8[ns]":
+            times = np.arange(3).astype(dtype)
+            last = sk.asarray(times).max()
+            for theirs in pd.Index(times), pd.Series(times), pd.DataFrame({"time": times}):
+                for found in theirs == last, last == theirs, ~(theirs != last), ~(last != theirs):
+                    assert type(found) is type(theirs == times[2])
+                    assert np.ravel(found).tolist() == [False, False, True], (dtype, found)
+
+
 if __name__ == "__main__":
     main()

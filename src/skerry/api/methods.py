@@ -135,7 +135,10 @@ def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
     compare, method = _operators(function)[0], "__eq__" if ufunc is np.equal else "__ne__"
 
     def left_to(other: Any, self: Array) -> Any:
-        answer = NotImplemented if is_sparse(type(other)) else getattr(other, method)(self)
+        is_one_time = not self.ndim and self.dtype.kind in "mM"  # pandas knows only NumPy's.
+        is_pandas = hasattr(other, "__pandas_priority__")
+        ours = self.to_numpy()[()] if is_one_time and is_pandas else self
+        answer = NotImplemented if is_sparse(type(other)) else getattr(other, method)(ours)
         if answer is NotImplemented:
             raise TypeError(
                 f"an array on a mesh cannot be compared with a {type(other).__name__}; make that "

@@ -4,6 +4,7 @@ So rules, workers and the store never see these dtypes. `times` has the function
 """
 
 import datetime
+import math
 import re
 import weakref
 from typing import Any, NoReturn
@@ -11,7 +12,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from skerry.api import lazy
-from skerry.api.array import TYPE_NAME, Array
+from skerry.api.array import TYPE_NAME, Array, caller
 from skerry.api.handle import Handle
 from skerry.api.wrappers import unmasked
 from skerry.driver import looks
@@ -48,6 +49,12 @@ class TimeArray(Array):
 
     def to_numpy(self) -> np.ndarray:
         return self.ticks.to_numpy().view(self._dtype)
+
+    @property
+    def __pandas_priority__(self) -> float | None:
+        """pandas would say that a single time equals none of its own. So it leaves that to us."""
+        method = getattr(caller().f_locals.get("method"), "__name__", None)
+        return math.inf if not self.ndim and method in ("__eq__", "__ne__") else None
 
     def _get(self, *_: Any) -> NoReturn:
         raise TypeError(f"this does not take an array of {self._dtype}; use its view('int64')")
