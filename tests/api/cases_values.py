@@ -531,5 +531,16 @@ def a_single_time_equals_the_same_one_in_pandas():
                     assert np.ravel(found).tolist() == [False, False, True], (dtype, found)
 
 
+@case("wrong", seconds=60)
+def pandas_does_not_take_a_mask_for_positions():
+    table = pd.DataFrame({"depth": [10, 20, 30, 40]})
+    with sk.Mesh(1):
+        mask = sk.asarray([True, False, False, True])
+        assert pd.Series(mask, dtype=int).tolist() == [1, 0, 0, 1]
+        for select in lambda: table.iloc[mask].depth, lambda: table.iloc[mask, 0]:
+            with refused_or():
+                assert select().tolist() == [10, 40]
+
+
 if __name__ == "__main__":
     main()

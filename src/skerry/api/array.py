@@ -149,6 +149,8 @@ class Array(Handle, Methods):
             )
         if dtype is not None and self._is_scalar and _is_assigning(caller()):
             refuse_overflow(self, np.dtype(dtype))
+        if self.dtype == bool and dtype is not None and np.dtype(dtype).kind == "i":
+            _refuse_mask_in_iloc()
         if self.dtype.kind in "mM" and np.dtype(dtype).kind == "O" and is_called_by("pandas"):
             return np.array([*self.to_numpy().flat], object).reshape(self.shape)  # not integers
         # scikit-learn promises to write only to NumPy's arrays, and its Cython needs them writable.
@@ -421,6 +423,13 @@ def _keep_from_xarrays_comparisons(error: Exception) -> None:
         is_xarrays = frame.f_globals.get("__name__") == "xarray.core.variable"
         if is_xarrays and frame.f_code.co_qualname == "Variable.equals":
             raise RuntimeError(f"an array that was being compared has failed: {error!r}") from error
+
+
+def _refuse_mask_in_iloc() -> None:
+    """pandas knows only NumPy's masks, and would take ours for the positions 0 and 1."""
+    frames = traceback.walk_stack(caller())
+    if any(frame.f_code.co_qualname == "_iLocIndexer._get_list_axis" for frame, _ in frames):
+        raise TypeError("pandas cannot select by a mask that is on a mesh; pass its to_numpy()")
 
 
 def _refuse_numpys_shuffle() -> None:
