@@ -887,6 +887,44 @@ def loading_a_packaged_file_on_a_worker_does_not_undo_another_option():
     assert answer_of_workers(lambda: tables.table.gain()) in (3, None)
 
 
+def package_that_resets_its_scale(default, rest=""):
+    """The script has set it to 3, and the package's loader sets it to the `default`."""
+    tables = installed(
+        "SCALE = 1\nclass Table:\n def __init__(s): s.path, s.scale = None, 1\n"
+        f" def load(s, path=__file__, scale=1):\n  s.path = path\n  s.scale = {default}\n{rest}"
+        " def gain(s):\n  if s.path is None: s.load()\n  return s.scale\ntable = Table()"
+    )
+    tables.table.gain()
+    tables.table.scale = 3
+    return tables
+
+
+@case("wrong")
+def loading_a_packaged_file_does_not_put_back_an_arguments_default():
+    tables = package_that_resets_its_scale("scale")
+    assert answer_of_workers(lambda: tables.table.gain()) in (3, None)
+
+
+@case("wrong")
+def loading_a_packaged_file_does_not_put_back_a_named_constant():
+    tables = package_that_resets_its_scale("SCALE")
+    assert answer_of_workers(lambda: tables.table.gain()) in (3, None)
+
+
+@known_bug
+@case("wrong")
+def loading_a_packaged_file_does_not_undo_an_option_that_has_a_setter():
+    """Cause: what other code of the package writes to is taken for a counter or a cache."""
+    tables = package_that_resets_its_scale("1", " def set(s, scale): s.scale = scale\n")
+
+    def gain_at_depth(depths):  # No sample of made-up data has this one.
+        return depths * 0 + (tables.table.gain() if (depths == 6000).any() else 0)
+
+    with sk.Mesh(1), contextlib.suppress(RuntimeError):
+        gains = sk.apply_gufunc(gain_at_depth, "()->()", sk.full(4, 6000.0), output_dtypes=float)
+        assert float(gains.max()) == 3
+
+
 @known_bug
 @case("promise")
 def package_that_notes_when_it_opened_runs_on_a_worker():

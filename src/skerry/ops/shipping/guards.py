@@ -52,7 +52,7 @@ class Opening(NamedTuple):
     guards: dict[tuple[str, str], bool]  # by full name: whether it may open though the note is set
     written: frozenset[str]  # the note, and whatever else the opening assigns to
     lost: frozenset[str]  # those of them that cannot be sent
-    reset: frozenset[str]  # those that it sets to a constant, and no other code here writes to
+    reset: frozenset[str]  # those that it sets to a constant or an argument, and nothing else sets
     is_default: bool  # The script seems to have what a guard would open.
     is_shown: bool  # Until then a worker has the script's note, and not an empty one.
 
@@ -174,14 +174,19 @@ def _opening(
     is_shown = not is_default or (name in read and not any(x in read for x in calls))
     module = opener.__globals__["__name__"]
     changed = (_writes_of(x.__code__).names for x in functions if x is not opener)
-    reset = _set_to_constants(opener).difference(*changed)
+    reset = (_set_to_constants(opener) | _writes_of(opener.__code__).given).difference(*changed)
     return Opening(module, named, written, frozenset(made), reset, is_default, is_shown)
 
 
 def _set_to_constants(function: FunctionType) -> frozenset[str]:
     steps, back = [*dis.get_instructions(function)], {"STORE_GLOBAL": 1, "STORE_ATTR": 2}
     stores = ((x, steps[k - back[x.opname]]) for k, x in enumerate(steps) if x.opname in back)
-    return frozenset(x.argval for x, y in stores if y.opname in ("LOAD_CONST", "LOAD_SMALL_INT"))
+    return frozenset(x.argval for x, y in stores if _loads_a_constant(y))
+
+
+def _loads_a_constant(step: dis.Instruction) -> bool:
+    is_named = step.opname == "LOAD_GLOBAL" and step.argval.isupper()
+    return is_named or step.opname in ("LOAD_CONST", "LOAD_SMALL_INT")
 
 
 def _joined(first: Opening | None, second: Opening | None) -> Opening | None:
