@@ -183,6 +183,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes to a formula's tiles, SciPy's scalars and renamed stores](reading-tiles-scalars-and-sites.md)
 - [Reading the check of openings, comparisons with zones and objects, and spill's buffers](reading-openings-and-buffers.md)
 - [A reading of the second reading of files, and of the guards on archives, SQLite and Arrow](reading-rereading-and-endings.md)
+- [A reading of the fixes to delayed writes, group-bys and comparisons with pandas](reading-group-bys-and-pandas.md)
 
 ### Data was lost
 
@@ -243,6 +244,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
+- [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
@@ -276,13 +278,14 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Every worker repeats what a module does as it is imported](bug-lines-before-an-option-run-again.md)
 - [`<store>/<name>` led to an older version](bug-link-to-an-old-version.md)
 - [`map_blocks` drops what its function does to coordinates](bug-map-blocks-coordinates.md)
+- [`iloc` took a mask for the positions 0 and 1](bug-mask-taken-for-positions.md)
 - [A vectorised function's masked result becomes zero](bug-masked-result-becomes-zero.md)
 - [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md)
 - [A worker took a package's files for open, and added up none of them](bug-note-shown-before-opening.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
-- [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md)
+- [pandas's `isin` missed most members of an array](bug-pandas-isin-misses-members.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)
@@ -302,6 +305,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write to a selection changes the data set](bug-selection-changes-its-source.md)
 - [Workers skip a set-up that only the script has done](bug-set-up-on-first-use.md)
 - [A NetCDF variable that ends before its unlimited dimension is scrambled](bug-short-variable-is-scrambled.md)
+- [A single date equalled none of pandas's](bug-single-time-differs-from-pandas.md)
 - [Small differences from NumPy and xarray](bug-small-differences.md)
 - [Sparse weights for each depth give NaN everywhere](bug-sparse-weights-made-dense.md)
 - [`x = sin(x)` on damaged spill gives NaN](bug-spill-damaged-beneath-a-buffer.md)
