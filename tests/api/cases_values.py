@@ -509,5 +509,38 @@ def dates_in_nanoseconds_equal_the_same_dates_in_pandas():
         assert np.all(dates == index) and np.all(index == dates), "they are said to differ"
 
 
+@case("wrong", seconds=60)
+def pandas_finds_every_member_of_an_array():
+    """Its table takes whatever cannot be hashed to have a hash of zero."""
+    with sk.Mesh(1):
+        for dtype in "i8", "f4", "M8[ns]", "m8[s]":
+            members = np.arange(100, 120).astype(dtype)
+            found = pd.Series(members).isin(sk.asarray(members[5:]))
+            assert found.tolist() == [False] * 5 + [True] * 15, (dtype, found.sum())
+
+
+@case("wrong", seconds=60)
+def a_single_time_equals_the_same_one_in_pandas():
+    with sk.Mesh(1):
+        for dtype in "M8[ns]", "M8[s]", "m8[ns]":
+            times = np.arange(3).astype(dtype)
+            last = sk.asarray(times).max()
+            for theirs in pd.Index(times), pd.Series(times), pd.DataFrame({"time": times}):
+                for found in theirs == last, last == theirs, ~(theirs != last), ~(last != theirs):
+                    assert type(found) is type(theirs == times[2])
+                    assert np.ravel(found).tolist() == [False, False, True], (dtype, found)
+
+
+@case("wrong", seconds=60)
+def pandas_does_not_take_a_mask_for_positions():
+    table = pd.DataFrame({"depth": [10, 20, 30, 40]})
+    with sk.Mesh(1):
+        mask = sk.asarray([True, False, False, True])
+        assert pd.Series(mask, dtype=int).tolist() == [1, 0, 0, 1]
+        for select in lambda: table.iloc[mask].depth, lambda: table.iloc[mask, 0]:
+            with refused_or():
+                assert select().tolist() == [10, 40]
+
+
 if __name__ == "__main__":
     main()
