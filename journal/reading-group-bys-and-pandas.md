@@ -23,7 +23,7 @@ No fix gave a new wrong answer. These are all at 212931b too, and lie beside [th
 
 ## Leads
 
-- `series & x` for integers gives booleans, `series.loc[mask]` takes a mask for labels if the index is boolean, and `pd.array(x)` widens `float32`.
+- `pd.array(x)` widens `float32`. Two more leads about pandas [have since been fixed](bug-mask-taken-for-positions.md).
 - `storage_options={"token": ...}` beside `AWS_SESSION_TOKEN` raises obstore's error about a duplicate key.
 - `dask.graph_manipulation.clone` of a delayed write is cancelled under a `Client`, and `client.get` of its graph as a plain dict raises.
 - An older Dask and a real object store were not tried.

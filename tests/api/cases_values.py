@@ -538,8 +538,18 @@ def pandas_does_not_take_a_mask_for_positions():
         mask = sk.asarray([True, False, False, True])
         assert pd.Series(mask, dtype=int).tolist() == [1, 0, 0, 1]
         for select in lambda: table.iloc[mask].depth, lambda: table.iloc[mask, 0]:
-            with refused_or():
-                assert select().tolist() == [10, 40]
+            assert select().tolist() == [10, 40]
+        assert table.index[mask].tolist() == [0, 3] and table[mask].depth.tolist() == [10, 40]
+        assert pd.Series([5, 6, 7, 8], [True, True, False, False]).loc[mask].tolist() == [5, 8]
+
+
+@case("wrong", seconds=60)
+def pandas_does_not_take_bits_for_truth_values():
+    flags, bits = pd.Series([6, 3, 0, 5]), np.array([3, 1, 2, 0])
+    with sk.Mesh(1):
+        ours = sk.asarray(bits)
+        assert (flags & ours).tolist() == (ours & flags).tolist() == (flags & bits).tolist()
+        assert (flags.to_frame() ^ ours[0]).equals(flags.to_frame() ^ 3)
 
 
 if __name__ == "__main__":

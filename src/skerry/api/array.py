@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import dis
 import importlib
+import itertools
 import operator
 import re
 import sys
@@ -41,6 +42,7 @@ else:
 
 
 _IMPLICIT_READ = 64 * MiB
+_TO_PANDAS_TEST = 4  # frames, from its look at `_typ` to the function that wants to know
 # The warning gives only the type's name, and Dask's and JAX's arrays are called `Array` too.
 TYPE_NAME = "skerry.Array"
 _WARNING = f"you are shuffling a '{TYPE_NAME}' object"
@@ -149,8 +151,6 @@ class Array(Handle, Methods):
             )
         if dtype is not None and self._is_scalar and _is_assigning(caller()):
             refuse_overflow(self, np.dtype(dtype))
-        if self.dtype == bool and dtype is not None and np.dtype(dtype).kind == "i":
-            _refuse_mask_in_iloc()
         if self.dtype.kind in "mM" and np.dtype(dtype).kind == "O" and is_called_by("pandas"):
             return np.array([*self.to_numpy().flat], object).reshape(self.shape)  # not integers
         # scikit-learn promises to write only to NumPy's arrays, and its Cython needs them writable.
@@ -284,6 +284,18 @@ class Array(Handle, Methods):
             raise TypeError("len() of unsized object")
         _refuse_numpys_shuffle()
         return self.shape[0]
+
+    @property
+    def _typ(self) -> str | None:
+        """pandas knows only NumPy's arrays and its own, which it tells by this. It would take our
+        masks for positions or labels, and our integers for truth values beside `&`."""
+        for frame, _ in itertools.islice(traceback.walk_stack(caller()), _TO_PANDAS_TEST):
+            place = frame.f_globals.get("__package__"), frame.f_code.co_name
+            if place == ("pandas.core", "is_bool_indexer") and self.dtype == bool and self.ndim:
+                return "extension"
+            if place == ("pandas.core.ops", "logical_op") and self.dtype.kind in "iu":
+                return "extension" if frame.f_locals["left"].dtype.kind in "iu" else None
+        return None
 
     def __iter__(self) -> Iterator[Array]:
         if self.ndim == 1 and is_called_by("pandas"):  # Its `isin` misses what it cannot hash.
@@ -423,13 +435,6 @@ def _keep_from_xarrays_comparisons(error: Exception) -> None:
         is_xarrays = frame.f_globals.get("__name__") == "xarray.core.variable"
         if is_xarrays and frame.f_code.co_qualname == "Variable.equals":
             raise RuntimeError(f"an array that was being compared has failed: {error!r}") from error
-
-
-def _refuse_mask_in_iloc() -> None:
-    """pandas knows only NumPy's masks, and would take ours for the positions 0 and 1."""
-    frames = traceback.walk_stack(caller())
-    if any(frame.f_code.co_qualname == "_iLocIndexer._get_list_axis" for frame, _ in frames):
-        raise TypeError("pandas cannot select by a mask that is on a mesh; pass its to_numpy()")
 
 
 def _refuse_numpys_shuffle() -> None:
