@@ -14,7 +14,7 @@ from pathlib import Path
 
 from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, DISK_OFFSET, Place
-from skerry.io.store.disks.volume import Folder, Folders, NotPrivate
+from skerry.io.store.disks.volume import NODE_FILE, Folder, Folders, NotPrivate
 from skerry.linux import interfaces
 
 _log = logging.getLogger(__name__)
@@ -77,11 +77,26 @@ def claim(data: Path) -> None:
         Folder(data, is_private=True).make_folder("")  # Other users must not see the chunks.
     except NotPrivate:
         raise ValueError(f"others use {data}; give --data a folder of its own, inside it") from None
+    if not _lock(data):
+        raise ValueError(f"another node is using {data}; each needs a folder of its own")
+
+
+def _lock(data: Path) -> bool:
+    lock = os.open(data / NODE_FILE, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
     try:
-        lock = os.open(data / ".node", os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
-        raise ValueError(f"another node is using {data}; each needs a folder of its own") from None
+        os.close(lock)
+        return False
+    return True
+
+
+def _claim_remembered(data: Path) -> bool:
+    """A drive that has failed must not stop a server which was not told to use it."""
+    with contextlib.suppress(OSError):
+        Folder(data, is_private=True).make_folder("")
+        return _lock(data)
+    return True
 
 
 def claim_all(folders: Sequence[Path]) -> Path:
@@ -92,13 +107,14 @@ def claim_all(folders: Sequence[Path]) -> Path:
         claim(folder)
         if folder != first and (folder / "records").exists():
             raise ValueError(f"{folder} has a disk's records, so it must be the first --data")
-    Folders(first, is_private=True).add(others)
+    for gone in Folders(first, is_private=True).add(others, _claim_remembered):
+        _log.warning("%s now belongs to another disk, so %s no longer uses it", gone, first)
     return first
 
 
 def _refuse_others_files(folder: Path) -> None:
     """A folder that is no disk yet must have nothing that the store would take for its own."""
-    is_a_disk = os.path.exists(folder / ".node") or os.path.exists(folder / "records/roster")
+    is_a_disk = os.path.exists(folder / NODE_FILE) or os.path.exists(folder / "records/roster")
     if not is_a_disk and (taken := [x for x in _STORES_NAMES if os.path.lexists(folder / x)]):
         raise ValueError(
             f"{folder} has {taken[0]!r} in it, which is a name that the store uses; give --data "
@@ -128,12 +144,12 @@ def lasting_name(data: Path, address: str, ports: range | None, given: str | Non
 
     Without `ports`, a new disk is called `address`.
     """
-    remembered = (data / ".node").read_text(errors="surrogateescape").strip()
+    remembered = (data / NODE_FILE).read_text(errors="surrogateescape").strip()
     if not given and not remembered.isprintable():  # a guess would make it a new disk to the store
-        raise ValueError(f"{data / '.node'} is damaged; give the name that it had, as --name")
+        raise ValueError(f"{data / NODE_FILE} is damaged; give the name that it had, as --name")
     name = given or remembered or (_default_name(address, ports) if ports else address)
     if name != remembered:
-        with (data / ".node").open("w") as file:
+        with (data / NODE_FILE).open("w") as file:
             print(name, file=file, flush=True)
             os.fsync(file.fileno())
     return name

@@ -583,6 +583,43 @@ def test_a_drive_that_may_be_another_disks_must_be_named_once(servers, history):
         assert same_bits(sk.load("x"), GRID)
 
 
+@pytest.mark.parametrize("role", ["first", "further"])
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_a_drive_that_is_given_to_another_disk_is_left_to_it(tmp_path, role, is_restarted):
+    def start(*folders):
+        code = "import sys, pathlib, skerry.node.config as c\n"
+        code += "c.lasting_name(c.claim_all([*map(pathlib.Path, sys.argv[1:])]), 'n', None, None)"
+        subprocess.run([sys.executable, "-c", code, *folders], check=True, timeout=60)
+        return Disk(str(folders[0]), is_private=True)
+
+    first, drive = tmp_path / "first", tmp_path / "drive"
+    disk = start(first, drive)
+    assert not disk.versions()
+    shutil.rmtree(drive)
+    other = start(drive) if role == "first" else start(tmp_path / "other", drive)
+    version = f"{key_of('x', 'ann')}-{'0' * 16}-{'0' * 8}"
+    other.begin({f"{version}/zarr.json": "{}"})
+    disk = start(first) if is_restarted else disk
+    assert not disk.versions()
+    disk.drop(version)
+    assert (drive / "versions" / version).exists() and other.sizes(version)
+
+
+def test_a_remembered_drive_is_refused_to_another_server(servers):
+    servers.start(0, more=drive_of(servers.root))
+    servers.stop(0)
+    servers.start(0)
+    serve = [sys.executable, *CLI, "store", "serve", f"--data={servers.root / 'drive-0'}"]
+    serve += [f"--disks=machine-1=127.0.0.1:{servers.ports[1]}"]
+    refused = subprocess.run(serve, capture_output=True, text=True, timeout=30)
+    assert refused.returncode and "another node is using" in refused.stderr
+    servers.stop(0)
+    (servers.root / "drive-0/versions/a-save").mkdir(parents=True)
+    serve.insert(-2, f"--data={servers.root / 'other'}")
+    refused = subprocess.run(serve, capture_output=True, text=True, timeout=30)
+    assert refused.returncode and "would be cleared away" in refused.stderr
+
+
 def as_an_older_release(patch):
     """212931b knows only the copy of the readers that is in a save's record."""
     patch.setattr(Catalog, "_set_readers", lambda *_: None)

@@ -5,7 +5,7 @@ versions/<key>-<stamp>/           a Zarr group, with this disk's share of its ch
 leases/<key>-<stamp>              rewritten every second while that save is running
 pins/<key>-<stamp>.<holder>       that version is being read; empty, or a copy's age when made
 retired/<key>-<stamp>             its record, if it was replaced while pinned; repair needs that
-folders                           more folders for versions, if there are any; see `Folders`
+folders                           more folders for versions, or whose this one is; see `Folders`
 .skerry-clock                     rewritten to learn the time by the disk's own clock
 .skerry-scrubbed                  rewritten when every chunk of the store has been read
 writers/, ballast                 a folder's lock, and room put by for records; see `Folder`

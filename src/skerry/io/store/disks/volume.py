@@ -26,6 +26,7 @@ Bytes = Any  # anything with the buffer protocol
 FULL = errno.ENOSPC, errno.EDQUOT
 _WRITERS, _BALLAST, _OTHERS = "writers", "ballast", "folders"
 _OWNER = "of "  # begins the line of `_OTHERS` that says which folder the list was written in
+NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
 _LEAST_BALLAST = 64 * KiB
 _HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
@@ -467,19 +468,69 @@ class Folders(Folder):
 
     The records stay in the first. A version has its folders in all, and each file in any one.
     A copy of the first, such as a restored backup, has the original's list, and must not use it.
+    A further one may be given to another disk, so it has an empty list that names its first.
     """
 
-    def add(self, others: Sequence[Path]) -> None:
-        """They are remembered, since chunks in a folder that was left out would count as lost."""
+    def add(self, others: Sequence[Path], claim: Callable[[Path], bool]) -> list[str]:
+        """They are remembered, since chunks in a folder that was left out would count as lost.
+
+        Returns the remembered ones that have become other disks', and are now forgotten.
+
+        Args:
+            claim: Locks a remembered folder, or returns False if another server has.
+        """
         (owner, listed), given = self._listed(), list(map(str, others))
         is_ours = self._is_at(owner)
         # It may also have been moved, copied alone to a new drive, or listed by an older release.
         has_original = owner and os.path.exists(os.path.join(owner, _OTHERS))
         if not is_ours and not (has_original and len(given) >= len(listed)):
             self._refuse_doubtful(listed, given)
-        kept = list(dict.fromkeys([*listed * is_ours, *given]))
-        if kept != listed or (kept and not is_ours):
-            self.replace(_OTHERS, os.fsencode("\n".join([*kept, f"{_OWNER}{self._root}"])))
+        for path in set(map(os.path.realpath, given)) - set(map(os.path.realpath, listed)):
+            self._refuse_in_use(Folder(path, self._is_private))
+        locked = set(map(os.path.realpath, [str(self._root), *given]))
+        gone = []
+        for path in filter(os.path.isdir, listed * is_ours):
+            if (real := os.path.realpath(path)) in locked:
+                continue
+            if self._is_anothers(Folder(path, self._is_private)) or not claim(Path(path)):
+                gone.append(path)
+            else:
+                locked.add(real)
+        kept = [x for x in dict.fromkeys([*listed * is_ours, *given]) if x not in gone]
+        signature = f"{_OWNER}{self._root}"
+        # All name it as it is given now, since a link by which it once was may be removed.
+        if kept != listed or ((kept or owner) and owner != str(self._root)):
+            self.replace(_OTHERS, os.fsencode("\n".join([*kept, signature])))
+        for part in (Folder(x, self._is_private) for x in kept if os.path.realpath(x) in locked):
+            try:
+                if _owner_of(part) != str(self._root):
+                    part.replace(_OTHERS, os.fsencode(signature))
+            except OSError:  # A drive that is full or has failed must not stop the server.
+                if self._is_anothers(part):
+                    raise
+        return gone
+
+    def _refuse_in_use(self, part: Folder) -> None:
+        """A repair would clear away the chunks of a disk whose server is only stopped."""
+        if not (owner := _owner_of(part)) or self._is_at(owner):
+            return
+        with contextlib.suppress(OSError):
+            theirs = map(os.path.realpath, Folders(owner)._listed()[1])
+            if str(part._root) in theirs and part.sizes("versions"):
+                raise ValueError(
+                    f"{part._root} has chunks of the disk in {owner}, which would be cleared away. "
+                    f"If that disk no longer needs them, delete {part._root / _OTHERS}"
+                )
+
+    def _is_anothers(self, part: Folder) -> bool:
+        """Whether a listed folder has become part of another disk, whose versions are not ours."""
+        if os.path.exists(part._root / "records"):
+            return True
+        if owner := _owner_of(part):
+            return owner != str(self._root) and not self._is_at(owner)
+        with contextlib.suppress(OSError):
+            return os.lstat(part._root / NODE_FILE).st_size > 0
+        return False
 
     def _refuse_doubtful(self, listed: Sequence[str], given: Sequence[str]) -> None:
         named = set(map(os.path.realpath, given))
@@ -533,7 +584,7 @@ class Folders(Folder):
 
     def _parts(self, key: str) -> list[Folder]:
         first, *others = self._all if key.startswith("versions") else [self]
-        return [first, *(part for part in others if not part._has_failed())]
+        return [first, *(x for x in others if not (x._has_failed() or self._is_anothers(x)))]
 
     @cached_property
     def _all(self) -> list[Folder]:
@@ -573,3 +624,10 @@ class Folders(Folder):
                 errors.append(error)
         if len(errors) == len(parts):
             raise errors[0]
+
+
+def _owner_of(part: Folder) -> str | None:
+    """The first folder of the disk that this one belongs to, if it says."""
+    with contextlib.suppress(OSError):
+        return Folders(part._root, part._is_private)._listed()[0]
+    return None
