@@ -21,13 +21,11 @@ its share, as a save and a load are also how such an array is spread out.
 
 ## Cost
 
-The format: such a record has one more field, and earlier releases refuse it as making no sense. So
-upgrade the readers before the writers. Records of evenly cut arrays are as
+The format: such a record lists its cuts where earlier releases pass them over. Records of evenly cut arrays are as
 they were, and old ones load as before.
 
-A guest's save of such an array was at first refused by older servers, at its commit. A voter now
-says in each `read` that it knows the field, and the cuts are left out unless all that answer do.
-That is one more round for such a save.
+At first the cuts were one more field. Older servers refused a guest's save of such an array, and
+[did not repair one](bug-older-servers-left-uneven-saves-unrepaired.md) that was there already.
 
 ## Tests
 

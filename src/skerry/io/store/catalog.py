@@ -85,7 +85,8 @@ class Version(NamedTuple):
         folder = version_folder(key, parsed.version)
         if parsed.arrays and parsed.name == kept_name(parsed.version):
             folder = parsed.arrays[0][1].folder.partition("/")[0]
-        return cls(name, folder, dict(parsed.arrays or ()), parsed.ticket)
+        arrays = {label: saved.with_recorded_cuts() for label, saved in parsed.arrays or ()}
+        return cls(name, folder, arrays, parsed.ticket)
 
     @property
     def is_set_aside(self) -> bool:
@@ -452,16 +453,13 @@ class Catalog:
                 yield version
                 copied = self._claim(doing, target).get("readers", [])  # as they are by now
                 readers = copied if (own := self._readers(doing, target)) is None else own
-                with_cuts = any(x.cuts for x in version.arrays.values()) and self._read(
-                    doing, lambda roster: records.take_cuts(roster, target.key)
-                )
             except BaseException as error:
                 self.fleet.depend_on_all(0.0)  # A cancelled save does not sit out a pause.
                 self._clear_up(disks, folder)  # never offered, so it cannot win
                 if isinstance(error, StoreError) and self._is_replaced(target, stamp):
                     return
                 raise
-            arrays = [(label, x.recorded(bool(with_cuts))) for label, x in version.arrays.items()]
+            arrays = [(label, x.recorded()) for label, x in version.arrays.items()]
             self._commit(doing, target, {"version": stamp, "arrays": arrays, "readers": readers})
 
     def take_place(self, name: str) -> str:

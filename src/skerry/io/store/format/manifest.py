@@ -1,5 +1,6 @@
 """One saved array: its chunks, and the disks that they were written to."""
 
+import contextlib
 import hashlib
 import itertools
 import math
@@ -7,6 +8,7 @@ import operator
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Annotated, Any, NamedTuple
 
+import msgspec
 from msgspec import Meta
 
 Index = tuple[int, ...]  # of a chunk, in the grid
@@ -14,8 +16,10 @@ _Size = Annotated[int, Meta(ge=0, le=2**62)]
 _Shape = Annotated[tuple[_Size, ...], Meta(max_length=64)]
 _Sides = Annotated[tuple[Annotated[int, Meta(ge=1, le=2**62)], ...], Meta(max_length=64)]
 _Factor = tuple[tuple[_Size, ...], tuple[_Size, ...]]  # its mesh axes, and its cuts
+_Cuts = tuple[_Sides, tuple[tuple[_Factor, ...], ...]]
 
 CHECKSUM = 4  # bytes after each chunk
+_CUTS = "\tcuts "  # begins no disk's name
 _MARKS = 2**19  # digits for one array, beyond which each chunk's mark is shortened
 
 
@@ -32,11 +36,24 @@ class Saved(NamedTuple):
     # The start of each chunk's checksum, in C order. A sound chunk in the wrong place fails it.
     marks: str = ""
     # The mesh's shape and each dimension's factors, if the array was not cut evenly.
-    cuts: tuple[_Sides, tuple[tuple[_Factor, ...], ...]] | None = None
+    cuts: _Cuts | None = None
 
-    def recorded(self, with_cuts: bool = True) -> tuple[Any, ...]:
-        """Without `cuts` if there are none, so that releases which lack them can read it."""
-        return tuple(self if self.cuts and with_cuts else self[:-1])
+    def recorded(self) -> tuple[Any, ...]:
+        """Earlier releases neither load nor repair a record with a field that they do not know,
+        but pass over a home that is none of their disks. So the cuts go after the first block's."""
+        homes = self.homes
+        if self.cuts and homes:
+            homes = (*homes[0], _CUTS + msgspec.json.encode(self.cuts).decode()), *homes[1:]
+        return self._replace(homes=homes)[:-1]
+
+    def with_recorded_cuts(self) -> "Saved":
+        """It undoes `recorded`. Cuts that make no sense are left out."""
+        if not (self.homes and self.homes[0] and self.homes[0][-1].startswith(_CUTS)):
+            return self
+        (*first, text), cuts = self.homes[0], None
+        with contextlib.suppress(msgspec.MsgspecError, ValueError):
+            cuts = msgspec.json.decode(text.removeprefix(_CUTS), type=_Cuts)
+        return self._replace(homes=(tuple(first), *self.homes[1:]), cuts=cuts)
 
     def marked(self, checksums: Mapping[Index, str]) -> "Saved":
         digits = _digits_for(len(checksums))

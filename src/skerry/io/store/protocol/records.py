@@ -132,12 +132,6 @@ def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
     return {disk: (x["entry"]["record"] or NOTHING)["version"] for disk, x in replies.items()}
 
 
-def take_cuts(roster: Roster, key: str) -> Procedure[bool]:
-    """Whether the members can read `Saved.cuts`. An older server refuses a record that has any."""
-    replies = yield from ask(roster.members, "read", roster, key)
-    return all("cuts" in reply for reply in replies.values())
-
-
 def settle(roster: Roster, key: str, at: str, record: Document) -> Procedure[Found]:
     """Offer a record to every member, and then any higher one that turns up."""
     while True:

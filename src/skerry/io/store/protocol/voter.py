@@ -56,7 +56,7 @@ class Voter:
         return self._intact(SEAT) or BLANK_SEAT
 
     def read(self, roster: Sequence[Any], key: str) -> Document:
-        return {"current": self._is_current(roster), "entry": self._entry(key), "cuts": True}
+        return {"current": self._is_current(roster), "entry": self._entry(key)}
 
     def entries(self, roster: Sequence[Any]) -> Document:
         current, names = self._is_current(roster), list(self._documents.names())
