@@ -14,7 +14,7 @@ from pathlib import Path
 
 from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, DISK_OFFSET, Place
-from skerry.io.store.disks.volume import NODE_FILE, Folder, Folders, NotPrivate
+from skerry.io.store.disks.volume import NODE_FILE, Folder, Folders, NotPrivate, is_further_drive
 from skerry.linux import interfaces
 
 _log = logging.getLogger(__name__)
@@ -115,7 +115,9 @@ def claim_all(folders: Sequence[Path]) -> Path:
 def _refuse_others_files(folder: Path) -> None:
     """A folder that is no disk yet must have nothing that the store would take for its own."""
     is_a_disk = os.path.exists(folder / NODE_FILE) or os.path.exists(folder / "records/roster")
-    if not is_a_disk and (taken := [x for x in _STORES_NAMES if os.path.lexists(folder / x)]):
+    ours = ("folders", "versions") if is_further_drive(folder) else ()  # `.node` may be purged
+    taken = [x for x in _STORES_NAMES if x not in ours and os.path.lexists(folder / x)]
+    if taken and not is_a_disk:
         raise ValueError(
             f"{folder} has {taken[0]!r} in it, which is a name that the store uses; give --data "
             f"a folder of its own"

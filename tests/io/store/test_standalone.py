@@ -620,6 +620,25 @@ def test_a_remembered_drive_is_refused_to_another_server(servers):
     assert refused.returncode and "would be cleared away" in refused.stderr
 
 
+@pytest.mark.parametrize("harm", ["a purge", "a backup without hidden files"])
+def test_further_drives_outlast_the_loss_of_old_files(servers, harm):
+    servers.start(0, 1, 2, more=drive_of(servers.root))
+    with servers.mesh("ann"):
+        sk.save(sk.ones(3), "first")
+        own = [*servers.root.rglob(".node"), *servers.root.rglob("folders")]
+        for path in own:
+            os.utime(path, (0, 0))
+        sk.save(sk.asarray(GRID), "x")
+    if harm == "a purge":
+        eventually(lambda: all(path.stat().st_mtime for path in own), 30)
+    servers.stop(0, 1, 2)
+    for path in servers.root.rglob(".node") if harm != "a purge" else ():
+        path.unlink()
+    servers.start(0, 1, 2, more=drive_of(servers.root))
+    with servers.mesh("ann"):
+        assert same_bits(sk.load("x"), GRID)
+
+
 def as_an_older_release(patch):
     """212931b knows only the copy of the readers that is in a save's record."""
     patch.setattr(Catalog, "_set_readers", lambda *_: None)

@@ -151,6 +151,8 @@ class Disk:
 
     def versions(self) -> dict[str, float]:
         """Each version here, and the seconds since its saver was last heard from."""
+        if isinstance(self._volume, Folders):  # Every commit and every look by repair comes here.
+            self._volume.renew_own_files(older_than=_FRESH_SEAT)
         names = *self._volume.sizes("versions"), *self._volume.sizes(RETIRED)
         ages = dict.fromkeys(filter(VERSION.fullmatch, names), math.inf)
         for version in filter(VERSION.fullmatch, self._volume.sizes("leases")):

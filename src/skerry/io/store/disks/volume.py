@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import math
 import os
 import random
@@ -16,7 +17,7 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from skerry.io.store.disks import beneath, rights
-from skerry.io.store.disks.keys import VERSION_FILE
+from skerry.io.store.disks.keys import VERSION, VERSION_FILE
 from skerry.io.store.disks.stalls import advance
 from skerry.net.watchdog import Watchdog
 from skerry.units import KiB, MiB
@@ -510,6 +511,15 @@ class Folders(Folder):
                     raise
         return gone
 
+    def renew_own_files(self, older_than: float) -> None:
+        """They are written once, so a purge of old files would take them before any save."""
+        if not self._is_private:
+            return
+        for part, name in itertools.product(self._parts("versions"), (NODE_FILE, _OTHERS)):
+            with contextlib.suppress(OSError), part._entry(name) as (root, _):
+                if part.age(name) > older_than:
+                    os.utime(name, dir_fd=root, follow_symlinks=False)
+
     def _refuse_in_use(self, part: Folder) -> None:
         """A repair would clear away the chunks of a disk whose server is only stopped."""
         if not (owner := _owner_of(part)) or self._is_at(owner):
@@ -624,6 +634,14 @@ class Folders(Folder):
                 errors.append(error)
         if len(errors) == len(parts):
             raise errors[0]
+
+
+def is_further_drive(path: Path) -> bool:
+    """Whether it has a folder of nothing but versions, and no list of folders but the store's."""
+    with contextlib.suppress(OSError):
+        if all(map(VERSION.fullmatch, os.listdir(path / "versions"))):
+            return not os.path.lexists(path / _OTHERS) or bool(_owner_of(Folder(path)))
+    return False
 
 
 def _owner_of(part: Folder) -> str | None:
