@@ -798,6 +798,46 @@ def servers_of_an_earlier_release_take_an_unevenly_cut_array():
             assert np.array_equal(sk.load("x").to_numpy(), field(0)[7:, 7:])
 
 
+BAD_SECTORS = """
+import errno, os
+from skerry.io.store.disks.volume import Folder
+def read(folder, key, into=None, real=Folder.read):
+    # A file with the sticky bit has a bad sector. A new file in its place has none.
+    if os.stat(folder._root / key).st_mode & 0o1000:
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+    return real(folder, key, into)
+Folder.read = read
+"""
+
+
+def spoil_the_record_in(folder):
+    (record,) = (x for x in Path(folder, "records").iterdir() if x.name != "roster")
+    record.chmod(0o1600)
+    return record
+
+
+@case("promise")
+def record_on_a_bad_sector_is_mended_from_the_other_disks():
+    customise(BAD_SECTORS)
+    with Servers(a=1, b=2, c=3) as servers:
+        servers.start("abc")
+        save("x", field(0), url := servers.url("abc"))
+        record = spoil_the_record_in("a")
+        assert not command("repair", url).returncode and not command("verify", url).returncode
+        assert not record.stat().st_mode & 0o1000
+
+
+@known_bug
+@case("promise")
+def record_on_a_bad_sector_hides_no_other_name_in_a_folder():
+    save("x", field(0), url := Path("store").absolute().as_uri())
+    spoil_the_record_in("store/.skerry")
+    with sk.Mesh(1, store=url):
+        sk.save(sk.ones(3), "sound")
+    customise(BAD_SECTORS)
+    assert "sound" in command("ls", url).stdout
+
+
 def with_two_addresses():
     """This process gets a network of its own, in which it is both 10.9.0.1 and 10.9.0.2."""
     if ctypes.CDLL(None).unshare(0x40000000):  # CLONE_NEWNET

@@ -54,7 +54,7 @@ class Disk:
 
     def __init__(self, where: str, is_private: bool = False) -> None:
         self._volume = _volume_at(where, is_private)
-        self._documents = StoredDocuments(self._volume)
+        self._documents = StoredDocuments(self._volume, has_copies=is_private)
         self._voter = Voter(self._documents)
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:

@@ -1,12 +1,13 @@
 """The voter's documents, and the records of replaced versions, as JSON with a checksum."""
 
+import errno
 import json
 import zlib
 from collections.abc import Iterable
 
 from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
-from skerry.io.store.disks.volume import Volume
+from skerry.io.store.disks.volume import Bytes, Volume
 from skerry.io.store.protocol.terms import Document
 from skerry.io.store.protocol.voter import SEAT, Refused
 
@@ -14,19 +15,34 @@ _FOLDER, RETIRED = "records", "retired"
 
 
 class StoredDocuments:
-    def __init__(self, volume: Volume) -> None:
-        self._volume = volume
+    """`has_copies` says that other disks have them too, so one that is damaged can be mended."""
+
+    def __init__(self, volume: Volume, has_copies: bool = False) -> None:
+        self._volume, self._has_copies = volume, has_copies
 
     def get(self, key: str) -> Document | None:
         advance()
         try:
-            checksum, _, text = self._volume.read(_path(key)).partition(b"\n")
+            checksum, _, text = self._read(key).partition(b"\n")
         except FileNotFoundError:
             return None
         if checksum != _checksum(key, text):
             raise Refused(f"{_path(key)} is damaged")
         document: Document = json.loads(text)
         return document
+
+    def _read(self, key: str) -> Bytes:
+        """An error that comes again is a bad sector. But what is damaged gets written over, which
+        must not befall an only copy, or a whole disk's, for an error that may yet pass."""
+        for _ in range(2):
+            try:
+                return self._volume.read(_path(key))
+            except OSError as error:
+                if error.errno != errno.EIO:
+                    raise
+        if self._has_copies and key != SEAT:
+            raise Refused(f"{_path(key)} is damaged")
+        raise OSError(errno.EIO, f"Input/output error in {_path(key)}")
 
     def put(self, key: str, document: Document) -> None:
         text = json.dumps(document, separators=(",", ":")).encode()
