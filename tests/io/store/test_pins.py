@@ -242,6 +242,25 @@ def load_from_a_full_disk():
             sk.load("x")
 
 
+def test_saves_can_be_removed_from_a_disk_that_is_out_of_inodes():
+    run_in_lab(remove_without_inodes)
+
+
+def remove_without_inodes():
+    os.mkdir("store")
+    subprocess.run(["mount", "-t", "tmpfs", "-osize=8m,nr_inodes=100", "none", "store"], check=True)
+    with sk.Mesh(1, store=Path("store").absolute().as_uri()):
+        for name in "xy":
+            sk.save(sk.ones(3), name)
+    for name in "xy":
+        with pytest.raises(OSError, match="No space"):
+            for k in range(100):
+                Path(f"store/{name}-{k}").touch()
+        remove = [sys.executable, "-m", "skerry", "store", "rm", "store", name]
+        subprocess.run(remove, check=True, timeout=60)
+    assert not os.listdir("store/.skerry/versions")
+
+
 def test_a_store_that_may_only_be_read_gives_the_right_value_or_raises():
     run_in_lab(read_without_writing)
 

@@ -8,7 +8,7 @@ retired/<key>-<stamp>             its record, if it was replaced while pinned; r
 folders                           more folders for versions, or whose this one is; see `Folders`
 .skerry-clock                     rewritten to learn the time by the disk's own clock
 .skerry-scrubbed                  rewritten when every chunk of the store has been read
-writers/, ballast                 a folder's lock, and room put by for records; see `Folder`
+writers/, ballast*                a folder's lock, and room put by for records; see `Folder`
 """
 
 import contextlib

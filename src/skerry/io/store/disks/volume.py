@@ -28,6 +28,7 @@ FULL = errno.ENOSPC, errno.EDQUOT
 _WRITERS, _BALLAST, _OTHERS = "writers", "ballast", "folders"
 _OWNER = "of "  # begins the line of `_OTHERS` that says which folder the list was written in
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
+_SPARE = "ballast.spare"  # A commit makes two entries, and a quota may count files, not bytes.
 _LEAST_BALLAST = 64 * KiB
 _HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
@@ -230,6 +231,10 @@ class Folder:
 
     def _put_by(self, size: int) -> None:
         with self._entry(_BALLAST) as (root, name):
+            with contextlib.suppress(OSError):
+                if _is_to_be_made(root, _SPARE):
+                    with self._for_writing(_SPARE):
+                        pass
             with contextlib.suppress(FileNotFoundError):
                 if os.lstat(name, dir_fd=root).st_size >= size:
                     return
@@ -265,6 +270,7 @@ class Folder:
             if error.errno not in FULL:
                 raise
             self.remove(_BALLAST)
+            self.remove(_SPARE)
             write()
 
     def _has_failed(self) -> bool:
