@@ -255,6 +255,16 @@ def test_verify_explains_a_store_that_falls_silent_as_its_chunks_are_listed(
     assert "the disk is stuck" in capsys.readouterr().err
 
 
+def test_a_removed_name_leaves_no_folder_in_the_way_of_a_shorter_one(tmp_path):
+    with sk.Mesh(1, store=tmp_path) as mesh:
+        for name in ("run/a/b", "kept/a", "kept/b"):
+            sk.save(sk.ones(3), name)
+        mesh._store.remove("run/a/b")
+        mesh._store.remove("kept/a")
+        sk.save(sk.ones(3), "run")
+    assert (tmp_path / "run/data/zarr.json").exists() and os.listdir(tmp_path / "kept") == ["b"]
+
+
 def test_an_array_is_read_anew_after_an_error_that_passes(tmp_path):
     with sk.Mesh(2, store=tmp_path, shard_above=0):
         sk.save(sk.asarray(field(0)), "x")

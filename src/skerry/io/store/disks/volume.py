@@ -188,6 +188,11 @@ class Folder:
 
     def link(self, key: str, target: str | None, among: str) -> None:
         """Make, move or remove a link to an entry of the folder `among`, and nothing else."""
+        with contextlib.suppress(FileNotFoundError):  # Its folder may be pruned just now.
+            return self._link(key, target, among)
+        return self._link(key, target, among)
+
+    def _link(self, key: str, target: str | None, among: str) -> None:
         *names, name = map(beneath.check_name, key.split("/"))
         way = self._descending(names, makes=bool(target), for_links=True)
         with self._entry(among) as (drafts, _), way as folder:
@@ -196,6 +201,7 @@ class Folder:
                     return
                 if target is None:
                     os.unlink(name, dir_fd=folder)
+                    self._prune(names)
             if target:
                 draft = f"link-{secrets.token_hex(4)}"
                 os.symlink("../" * key.count("/") + f"{among}/{target}", draft, dir_fd=drafts)
@@ -203,6 +209,13 @@ class Folder:
                     os.rename(draft, name, src_dir_fd=drafts, dst_dir_fd=folder)
                 finally:
                     beneath.remove(drafts, draft)
+
+    def _prune(self, names: Sequence[str]) -> None:
+        """Remove the folders that a link has left empty, which would keep out a shorter name's."""
+        with contextlib.suppress(OSError):
+            for depth in reversed(range(len(names))):
+                with self._descending(names[:depth], for_links=True) as above:
+                    os.rmdir(names[depth], dir_fd=above)
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
