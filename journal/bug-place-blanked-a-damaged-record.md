@@ -2,7 +2,7 @@
 
 Kind: lost. State: fixed.
 
-Found by the developer who made every save take [its place in line](bug-waiting-save-lost-its-place.md) at once.
+Found by the developer who made every save take [its place in line](bug-waiting-save-lost-its-place.md) at once, and also by a tester of the operator's tools.
 
 ## How it showed
 
