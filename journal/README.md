@@ -207,6 +207,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The store deleted files that were in `--data` before it](bug-data-folder-loses-files.md)
 - [A write with `compute=False` goes on after `compute()` has raised](bug-delayed-write-goes-on.md)
 - [A write with `compute=False` fills a store that has replaced its template](bug-delayed-write-into-a-replaced-store.md)
+- [A drive that was given to another store was still cleared by the first](bug-drive-given-to-another-store.md)
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [`skerry explain` deletes the tags of expired Icechunk snapshots](bug-explain-expires-icechunk-tags.md)
 - [Through fsspec's caches, appends overwrite one another and workers keep old chunks](bug-fsspecs-caches.md)
@@ -216,6 +217,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A load said that nothing is saved while the home folder was away](bug-missing-home-taken-for-a-missing-save.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
 - [A NetCDF write to a temporary file's descriptor went to another file](bug-netcdf-to-a-nameless-file.md)
+- [After a rollback, unevenly cut saves were not repaired](bug-older-servers-left-uneven-saves-unrepaired.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
 - [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
@@ -442,6 +444,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
+- [One record on a bad sector took its whole disk out of every listing](bug-record-on-a-bad-sector.md). **Partly fixed.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A file that was given as bytes took four times its size to open](bug-bytes-taken-for-a-name.md)
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md)
@@ -460,6 +463,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A dry run counted one pass over a file where a writer made several](bug-dry-run-missed-a-writers-passes.md)
 - [Each checkpoint left a record in the store for ever](bug-each-checkpoint-left-a-record.md)
 - [A save that recovered replaced one that began after it](bug-earlier-save-wins-after-recovery.md)
+- [A removed name's empty folder kept a later save from opening as Zarr](bug-empty-folder-kept-a-link-out.md)
 - [An enormous length in a header raises OverflowError](bug-enormous-shape.md)
 - [An error outlived the elements that had it](bug-error-outlives-its-elements.md)
 - [An error that does not come again stops a recovery](bug-error-that-did-not-come-again.md)
@@ -490,6 +494,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The sign of a rolling sum's or a transform's NaN depended on fusion](bug-nan-signs-by-tile.md)
 - [`where` gave NaNs of another sign the second time](bug-nan-signs-of-where.md)
 - [A nested function that uses Dask is refused](bug-nested-function-that-uses-dask-is-refused.md)
+- [Nothing could be removed from a store that had run out of inodes](bug-no-removal-without-inodes.md)
 - [Jobs could neither load nor save while two machines were being added](bug-old-list-hides-added-disks.md)
 - [One missed call ends the start of a machine that is only slow](bug-one-missed-call-ends-a-slow-start.md)
 - [One changed file keeps a whole mesh from recovering](bug-one-source-costs-every-array.md)
@@ -499,6 +504,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [What a function printed never reached the log](bug-prints-never-reach-the-log.md)
 - [A program that a function started outlives the mesh](bug-programs-outlived-the-mesh.md)
 - [A script that a Slurm prologue sourced was given the pilot's arguments](bug-prologue-is-given-arguments.md)
+- [A purge of old files cut a disk off from its further drives](bug-purge-took-a-disks-own-files.md)
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
 - [An explained job could make no temporary table beside a database that it only read](bug-read-only-uri-without-temporary-tables.md)
 - [After a group-by that imports flox, work is refused where it should spill](bug-refused-beside-a-library.md)

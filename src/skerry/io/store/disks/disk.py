@@ -5,10 +5,10 @@ versions/<key>-<stamp>/           a Zarr group, with this disk's share of its ch
 leases/<key>-<stamp>              rewritten every second while that save is running
 pins/<key>-<stamp>.<holder>       that version is being read; empty, or a copy's age when made
 retired/<key>-<stamp>             its record, if it was replaced while pinned; repair needs that
-folders                           more folders for versions, if there are any; see `Folders`
+folders                           more folders for versions, or whose this one is; see `Folders`
 .skerry-clock                     rewritten to learn the time by the disk's own clock
 .skerry-scrubbed                  rewritten when every chunk of the store has been read
-writers/, ballast                 a folder's lock, and room put by for records; see `Folder`
+writers/, ballast*                a folder's lock, and room put by for records; see `Folder`
 """
 
 import contextlib
@@ -54,7 +54,7 @@ class Disk:
 
     def __init__(self, where: str, is_private: bool = False) -> None:
         self._volume = _volume_at(where, is_private)
-        self._documents = StoredDocuments(self._volume)
+        self._documents = StoredDocuments(self._volume, has_copies=is_private)
         self._voter = Voter(self._documents)
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
@@ -151,6 +151,8 @@ class Disk:
 
     def versions(self) -> dict[str, float]:
         """Each version here, and the seconds since its saver was last heard from."""
+        if isinstance(self._volume, Folders):  # Every commit and every look by repair comes here.
+            self._volume.renew_own_files(older_than=_FRESH_SEAT)
         names = *self._volume.sizes("versions"), *self._volume.sizes(RETIRED)
         ages = dict.fromkeys(filter(VERSION.fullmatch, names), math.inf)
         for version in filter(VERSION.fullmatch, self._volume.sizes("leases")):
