@@ -45,7 +45,7 @@ class Captured:
     def of(cls, function: Callable[..., Any], name: str | None = None) -> Self:
         name = name or name_of(function)
         try:
-            blob, sources, has_hidden_state = dumps(function)
+            blob, sources, has_hidden_state, has_frozen_array = dumps(function)
         except OutOfDate as error:
             raise ValueError(f"{name} cannot be applied: {error}") from None
         except Exception as error:
@@ -58,19 +58,24 @@ class Captured:
         captured = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob)
         _latest[captured.blob] = captured
         vars(captured).update(_original=(function, sources), _has_hidden_state=has_hidden_state)
+        vars(captured).update(_has_frozen_array=has_frozen_array)
         return captured
 
     def sample(
         self, shapes: Sequence[tuple[int, ...]], dtypes: Sequence[np.dtype]
     ) -> samples.Sample | None:
         """On the driver. A function that was of no use for this is not tried again."""
-        if not vars(self).get("_has_hidden_state") or samples.may_be_computing():
+        has_hidden_state = vars(self).get("_has_hidden_state")
+        if not (has_hidden_state or vars(self).get("_has_frozen_array")):
+            return None
+        if samples.may_be_computing():
             return None
         if (key := hash((self.blob, *shapes, *dtypes))) in _unsampled:
             return None
         if not (sample := samples.taken(self, shapes, dtypes)):
             _unsampled.append(key)
-        return sample
+            return None
+        return sample._replace(is_only_for_arrays=not has_hidden_state)
 
     def __call__(self, *operands: Any) -> Any:
         if self._original:

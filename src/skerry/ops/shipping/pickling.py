@@ -98,9 +98,9 @@ _HOSTS = {
 }
 
 
-def dumps(function: Any) -> tuple[bytes, list[Any], bool]:
-    """The snapshot, the random generators and iterators that the function holds, and whether it
-    may depend on settings that could not be sent."""
+def dumps(function: Any) -> tuple[bytes, list[Any], bool, bool]:
+    """The snapshot, the random generators and iterators that the function holds, whether it may
+    depend on settings that could not be sent, and whether on an array that Numba has frozen."""
     try:
         blob, pickler = _pickled(function, by_value=True)
     except compiled.OutOfDate:
@@ -109,7 +109,9 @@ def dumps(function: Any) -> tuple[bytes, list[Any], bool]:
         blob, pickler = _pickled(function, by_value=False)
     if pickler.has_locks:  # This raises for a lock of the script's own, which a copy is not.
         _Pickler(by_value=False).dump(function)
-    return blob, pickler.sources, pickler.has_hidden_state
+    # A sample may index past a table's end, so it must be possible to check the bounds.
+    has_frozen_array = pickler.has_frozen_array and pickler.can_check_bounds
+    return blob, pickler.sources, pickler.has_hidden_state, has_frozen_array
 
 
 def _pickled(function: Any, by_value: bool) -> tuple[bytes, "_Pickler"]:
@@ -196,7 +198,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._natives: set[str] = set()  # the packages whose compiled code may be called
         self._has_users_code = False
         self._is_doubtful = False  # A copy may differ from what it was made from.
-        self._has_frozen_array = self._has_numba_ufunc = False
+        self.has_frozen_array, self.can_check_bounds = False, True
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
         self._packages_met: set[str] = set()  # of the classes and functions that go by name
@@ -302,8 +304,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             has_library = reach.has_library or "ctypes" in self._by_name
             self.has_hidden_state = has_library or natives.may_keep_settings(self._natives)
             self.has_hidden_state |= self._is_doubtful
-            # A sample may index past a table's end, and a ufunc cannot be made to check its bounds.
-            self.has_hidden_state |= self._has_frozen_array and not self._has_numba_ufunc
             homes = (getattr(x, "__module__", "") for x in (*self._functions, *self._hosts))
             used = {*self._by_name, *reach.places, *homes}
             self._reached = reach.names | set(map(package_of, used))
@@ -633,8 +633,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not (is_importable and module != "__main__" and not is_users(module)):
             (frozen := compiled.Frozen(obj, function)).require_current()
             self._is_doubtful |= frozen.has_unseen_constants
-            self._has_frozen_array |= frozen.has_unseen_array
-            self._has_numba_ufunc |= not hasattr(obj, "recompile")
+            self.has_frozen_array |= frozen.has_unseen_array
+            # A ufunc is never compiled again, and nor is a helper that has been registered.
+            self.can_check_bounds &= hasattr(obj, "recompile") and not frozen.needs_import
         if is_importable and not self._sends(module):
             self._functions += [] if is_users(module) else [function]
             return pkgutil.resolve_name, (f"{module}:{name}",)

@@ -49,6 +49,8 @@ class Sample(NamedTuple):
     dtypes: tuple[np.dtype, ...]
     numbers: tuple[tuple[float, str], ...] = ()  # for each of the `_SCALES` that could be compared
     files: tuple[tuple[str, Any], ...] = ()  # that it read, and their stamps
+    # It was taken only for arrays that Numba has frozen, which are often tables to look data up in.
+    is_only_for_arrays: bool = False
 
 
 def taken(
@@ -104,18 +106,23 @@ def differs(function: Callable[..., Any], sample: Sample) -> bool:
         result counts, since this compiles afresh and the real work does not."""
         compiled.check_bounds()
         try:
-            return _numbers_of(function, sample, scale)[:0]
+            _numbers_of(function, sample, scale)
         except IndexError:
             return drivers[scale]
+        return np.append(drivers[scale], 0)  # It cannot agree, but shows that the try has ended.
 
     differing = {
         k for k, agrees in agreement(_tried(function, sample, drivers)).items() if not agrees
     }
     end, as_it_is = time.monotonic() + _LONGEST, functools.partial(_numbers_of, function, sample)
+    checked = set[float]()  # Compiling may take longer than a try is given.
     for run in [if_out_of_bounds] * _TRIES_OF_BOUNDS + [as_it_is] * _MOST_TRIES:
         if differing and time.monotonic() < end:
             again = agreement(_rehearsed(run, drivers)[0])
             differing -= {k for k, agrees in again.items() if agrees}
+            checked.update(again if run is if_out_of_bounds else ())
+    if sample.is_only_for_arrays:
+        differing &= checked
     return bool(differing) and all(_stamp_of(path) == stamp for path, stamp in sample.files)
 
 
