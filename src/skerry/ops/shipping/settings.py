@@ -276,9 +276,9 @@ class Survey:
         return state or (_opaque(x) if may_be_new else None)
 
     def _doubt_if_unsent(self, x: Any) -> None:
-        """A bare object that is met twice may be an option's value, and a weak collection may be
-        more than a cache."""
-        if id(x) in self._sentinels or (type(x) in _WEAK and len(x)):
+        """A bare object that is met twice may be an option's value, and a weak collection or a
+        deque may be more than a cache."""
+        if id(x) in self._sentinels or (type(x) in (*_WEAK, deque) and len(x)):
             self.doubtful.add(self._package)
         self._sentinels |= {id(x)} if type(x) is object else set()
 
