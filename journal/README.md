@@ -183,6 +183,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes to a formula's tiles, SciPy's scalars and renamed stores](reading-tiles-scalars-and-sites.md)
 - [Reading the check of openings, comparisons with zones and objects, and spill's buffers](reading-openings-and-buffers.md)
 - [A reading of the second reading of files, and of the guards on archives, SQLite and Arrow](reading-rereading-and-endings.md)
+- [Trying the fixes to Pint, Matplotlib, deques and Numba's tables](reading-units-and-tables.md)
 
 ### Data was lost
 
@@ -242,6 +243,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [A named tuple that is replaced in a package does not reach the workers](bug-named-tuple-not-sent.md). **Open.**
 - [A Dask array that is moved to the mesh is read with no check](bug-dask-array-read-unchecked.md). **Partly fixed.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
@@ -428,6 +430,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
 - [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
+- [A quantity of the script's own registry is refused, though nothing converts it](bug-quantity-refused-needlessly.md). **Open.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**

@@ -18,7 +18,7 @@ driver's forks, and so pass for a result, but a worker has others.
 When a worker finds a difference, two further tries compile the user's Numba functions with their bounds checked. A scale at which an index is out of bounds is left out.
 At first any agreement in those tries counted. That let stale machine code pass, and give a wrong answer, since compiling again took in a package's constant that the worker's own copy lacked.
 
-What is left is C, Fortran and Numba's ufuncs, where nothing shows that a read was out of bounds. Filling unused memory does not reach what lies beside an old table. Going back to data near 1 alone would
+What is left is C, Fortran, Numba's ufuncs and an array's `flat` in Numba, where nothing shows that a read was out of bounds. Filling unused memory does not reach what lies beside an old table. Going back to data near 1 alone would
 let a setting such as a limit in C give wrong answers again, which is worse than a refusal. The message now says to keep the indices within the table.
 
 ## Cost
@@ -27,4 +27,4 @@ Such a function is compiled once or twice more on each worker, in a fork, at eac
 
 ## Tests
 
-`tests/api/test_samples.py`: `test_what_numba_reads_past_the_end_of_a_table_is_no_result`, `test_stale_machine_code_is_noticed_though_compiling_it_again_would_agree`. `tests/api/cases_shipping.py`, as a known bug: `table_that_c_reads_without_checking_the_index_is_no_setting`.
+`tests/api/test_samples.py`: `test_what_numba_reads_past_the_end_of_a_table_is_no_result`, `test_stale_machine_code_is_noticed_though_compiling_it_again_would_agree`. `tests/api/cases_shipping.py`, as known bugs: `table_that_c_reads_without_checking_the_index_is_no_setting` and `table_that_numba_reads_through_flat_is_no_setting`.

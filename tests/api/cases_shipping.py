@@ -875,6 +875,31 @@ def installed(text):
 
 
 @case("wrong")
+def order_of_a_packages_deque_is_not_lost_in_silence():
+    """A worker lists the same keys, but in its own order."""
+    tables = installed(
+        "import collections\n_gains, _order = {}, collections.deque()\n"
+        "def use(key, x): _gains[key] = x; _order.appendleft(key)\n"
+        "def gain(): return _gains[_order[0]]"
+    )
+    tables.use("a", 1)
+    tables.use("b", 2)
+    assert answer_of_workers(lambda: tables.gain()) in (2, None)
+
+
+@known_bug
+@case("wrong")
+def named_tuple_that_is_replaced_in_a_package_holds():
+    """Cause: it is taken for an object, whose attributes are compared, and it has none."""
+    tables = installed(
+        "import collections\nConstants = collections.namedtuple('Constants', 'g rho')\n"
+        "constants = Constants(10, 1025)\ndef gravity(): return constants.g"
+    )
+    tables.constants = tables.constants._replace(g=4)
+    assert answer_of_workers(lambda: tables.gravity()) in (4, None)
+
+
+@case("wrong")
 def loading_a_packaged_file_on_a_worker_does_not_undo_another_option():
     """Cause: of all that such an opening writes, only the path is checked."""
     tables = installed(
@@ -1017,6 +1042,14 @@ def quantity_of_another_registry_is_refused_only_if_its_meaning_would_change():
     assert answer_of_workers(lambda: depth.to("m").m) == 1e3
 
 
+@known_bug
+@case("promise")
+def magnitude_of_a_quantity_of_another_registry_can_be_used():
+    """Cause: the function is refused for the unit's meaning, though it converts nothing."""
+    flow = registry_with("Sv = 1e6 m**3/s").Quantity(17.0, "Sv")
+    assert answer_of_workers(lambda: flow.magnitude) == 17
+
+
 @case("wrong")
 def array_changed_in_place_since_numba_froze_it_is_noticed():
     table = np.ones(2)
@@ -1024,6 +1057,55 @@ def array_changed_in_place_since_numba_froze_it_is_noticed():
     assert first() == 1
     table[0] = 5
     assert answer_of_workers(first) in (first(), None)
+
+
+def table_before_large_numbers():
+    """Only the script has them. Numba copies a small table, but reads this one where it lies."""
+    return np.repeat([3.0, 1e9], [200_000, 30_000])[:200_000]
+
+
+def looks_up_twice(lookup):
+    """Made-up data lies past the end of its table. The second time, the worker has compiled it."""
+    assert lookup(np.zeros(2))[0] == 3
+    with sk.Mesh(1):
+        for _ in range(2):
+            y = sk.apply_gufunc(lookup, "()->()", sk.zeros(4), output_dtypes=float)
+            assert float(y.max()) == 3
+
+
+@case("promise")
+def table_that_a_registered_helper_reads_is_no_setting():
+    """Numba keeps the helper's machine code, in which no bounds are checked."""
+    imported("numba")
+    Path("lookups.py").write_text(
+        "import numba.extending, numpy as np\n"
+        "TABLE = np.append(np.full(200_000, 3.0), np.random.default_rng().random(9))[:200_000]\n"
+        "@numba.extending.register_jitable\ndef entry(x): return TABLE[int(x) + 199_999]\n"
+        "@numba.njit\ndef lookup(a): return np.array([entry(x) for x in a])"
+    )
+    sys.path.insert(0, os.getcwd())
+    looks_up_twice(importlib.import_module("lookups").lookup)
+
+
+@case("promise")
+def table_in_a_function_that_is_slow_to_compile_is_no_setting():
+    """A try with checks of its bounds cannot end in time."""
+    numba, table = imported("numba"), table_before_large_numbers()
+    slow = installed(
+        "import numba.extending, time\n@numba.extending.intrinsic\ndef slow(_, x):\n"
+        " def code(context, builder, signature, values):\n"
+        "  time.sleep(6 * bool(numba.config.BOUNDSCHECK))\n  return values[0]\n"
+        " return x(x), code"
+    ).slow
+    looks_up_twice(numba.njit(lambda a: np.full(a.size, table[int(slow(a[0])) + 199_999])))
+
+
+@known_bug
+@case("promise")
+def table_that_numba_reads_through_flat_is_no_setting():
+    """Cause: Numba never checks the bounds of `flat`."""
+    numba, table = imported("numba"), table_before_large_numbers()
+    looks_up_twice(numba.njit(lambda a: np.full(a.size, table.flat[int(a[0]) + 199_999])))
 
 
 @known_bug
