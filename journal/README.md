@@ -184,6 +184,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the check of openings, comparisons with zones and objects, and spill's buffers](reading-openings-and-buffers.md)
 - [A reading of the second reading of files, and of the guards on archives, SQLite and Arrow](reading-rereading-and-endings.md)
 - [A reading of the fixes to delayed writes, group-bys and comparisons with pandas](reading-group-bys-and-pandas.md)
+- [Trying the fixes to Pint, Matplotlib, deques and Numba's tables](reading-units-and-tables.md)
 
 ### Data was lost
 
@@ -248,6 +249,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A Dask array that is moved to the mesh is read with no check](bug-dask-array-read-unchecked.md). **Partly fixed.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
+- [A named tuple that is replaced in a package does not reach the workers](bug-named-tuple-not-sent.md). **Open.**
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
@@ -426,26 +428,27 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A file is refused if its appender notes the new step just as it is being opened](bug-appenders-attribute-refused.md). **Open.**
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
+- [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
+- [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bug-interp-imports-are-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
+- [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
+- [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
+- [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
 - [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
+- [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
+- [A quantity of the script's own registry is refused, though nothing converts it](bug-quantity-refused-needlessly.md). **Open.**
+- [One record on a bad sector took its whole disk out of every listing](bug-record-on-a-bad-sector.md). **Partly fixed.**
+- [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bug-xarray-scalars-on-the-default-mesh.md). **Open.**
-- [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
-- [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
-- [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
-- [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
-- [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
-- [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
-- [One record on a bad sector took its whole disk out of every listing](bug-record-on-a-bad-sector.md). **Partly fixed.**
-- [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A file that was given as bytes took four times its size to open](bug-bytes-taken-for-a-name.md)
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md)
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
