@@ -114,6 +114,17 @@ def test_a_salvage_is_refused_if_disks_have_lost_their_records_too(tmp_path):
     assert version_folders(tmp_path) == held
 
 
+def test_a_refused_salvage_does_not_hold_up_the_next(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    lose_rosters(tmp_path)
+    with pytest.raises(sk.StoreError, match="only 3 of 4"):
+        salvage(cluster(tmp_path, "ABCD"))
+    salvage(store := cluster(tmp_path, "ABC"))
+    assert load(store) == 1
+    save(store, 2)
+    assert load(store) == 2
+
+
 def test_a_removal_in_one_store_does_not_hide_a_save_in_the_other(tmp_path):
     two_stores(tmp_path)
     cluster(tmp_path, "AB").remove("x")

@@ -141,7 +141,7 @@ def change(
     _need(len(replies), to_write, voters)
     _need(len(tables), to_read, voters)
     if old.ancestors and not old.epoch:  # Only `salvage` begins from such a roster.
-        tables = _salvaged(replies, new)
+        tables = _salvaged(replies, members)
     installed = yield from ask(new.members, "install", new, merged_by_key(tables))
     if installed and (others := [disk for disk in present if disk not in new.members]):
         yield from ask(others, "install", new, {})  # so that no old roster outlives this one
@@ -155,10 +155,10 @@ def salvage(view: View, members: Sequence[str], nonce: str) -> Procedure[None]:
     yield from change(View(Roster(f"{nonce}+lost.0"), view.seats), members, nonce)
 
 
-def _salvaged(replies: Mapping[str, Document], new: Roster) -> list[Document]:
+def _salvaged(replies: Mapping[str, Document], members: Sequence[str]) -> list[Document]:
     """Nobody knows which disks voted, so as many must have records as could have."""
     tables = [reply["entries"] for reply in replies.values() if reply["entries"]]
-    if len(tables) < max(2, len(new.members)):
+    if len(tables) < max(2, len(members)):
         raise NoQuorum(
             f"no disk has a sound roster, and only {len(tables)} of {len(replies)} have records, "
             f"so a save might be missed. Restore each disk's records folder from a backup. To "
