@@ -166,6 +166,19 @@ def test_taking_a_place_does_not_blank_a_damaged_record(tmp_path):
             load(store)
 
 
+def test_a_refused_save_does_not_hide_a_missing_record(tmp_path):
+    with sk.Mesh(1, store=tmp_path):
+        sk.save(sk.ones(3), "x")
+        (record,) = (x for x in (tmp_path / ".skerry/records").iterdir() if x.name != "roster")
+        record.unlink()
+        with pytest.raises(TypeError, match="must be strings"):
+            sk.save({None: sk.ones(3)}, "x")
+        with pytest.raises(sk.StoreError, match="its record is missing"):
+            sk.load("x")
+        sk.save(sk.zeros(3), "x")
+        assert sk.load("x").sum() == 0
+
+
 def test_a_save_on_a_closed_mesh_makes_no_store(tmp_path):
     with sk.Mesh(1, store=f"file://{tmp_path}/store"):
         x = sk.zeros(3)

@@ -467,7 +467,9 @@ class Catalog:
     def take_place(self, name: str) -> str:
         """Reserve a first stamp for a save that cannot be written yet."""
         doing, target = f"save {name!r}", self.person.parse(name)
-        _, sharing = self._admit(doing, target)
+        latest, sharing = self._admit(doing, target)
+        if not latest["version"] and self.unrecorded({target.key}):
+            return ""  # A stamp would hide that its record is lost, and the save may be refused.
         return self._reserve(doing, target, sharing)
 
     def _admit(self, doing: str, name: Name) -> tuple[Document, Found | None]:
