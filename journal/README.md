@@ -182,9 +182,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the mends to opening files and to looks](reading-mends-to-opening-and-looks.md)
 - [A reading of the fixes to a formula's tiles, SciPy's scalars and renamed stores](reading-tiles-scalars-and-sites.md)
 - [Reading the check of openings, comparisons with zones and objects, and spill's buffers](reading-openings-and-buffers.md)
+- [Reading the fixes to the order of saves, to removals and to lost rosters](reading-places-and-salvage.md)
 
 ### Data was lost
 
+- [A store that has lost most of its rosters, but not all, cannot be repaired](bug-most-rosters-purged.md). **Open.**
+- [A salvaged store takes another's disk for its own, and its own old disk for another's](bug-salvage-cannot-tell-whose-disks.md). **Open.**
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
@@ -215,6 +218,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A machine that was paused during a write wakes, and overwrites a later one](bug-paused-worker-reaches-the-new-store.md)
 - [Repair deleted a version that a suspended driver was reading](bug-pins-are-not-repaired.md)
 - [A save that waited put a blank record in place of a damaged one](bug-place-blanked-a-damaged-record.md)
+- [A refused save hid a missing record, and a repair then deleted the chunks](bug-place-hid-a-missing-record.md)
 - [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
 - [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md)
@@ -415,7 +419,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
 - [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
+- [Two waiting saves lose their order if a later one is saved and removed](bug-outranked-saves-lose-their-order.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
+- [A load takes 32 s to fail if three disks are silent while one is being added](bug-rounds-of-lists-add-up.md). **Open.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
@@ -482,6 +488,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A script that a Slurm prologue sourced was given the pilot's arguments](bug-prologue-is-given-arguments.md)
 - [A cut shorter than `--patience` lost the machine after it had healed](bug-ray-gives-up-after-a-short-cut.md)
 - [After a group-by that imports flox, work is refused where it should spill](bug-refused-beside-a-library.md)
+- [A salvage that had been refused held up every later one](bug-refused-salvage-held-up-the-next.md)
 - [Repair began minutes late in a large store](bug-repair-begins-late.md)
 - [A recovery took more memory than its limit, and blamed a full disk on the sources](bug-replay-forgot-imports-and-blamed-sources.md)
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)

@@ -27,7 +27,7 @@ and stays below any save that began after that.
 A removal lists the store's versions, and reads its record, once more. No format or message has changed.
 
 A removal that comes once the save has begun to write still counts as coming after it, and removes it too.
-If two waiting saves have both lost their places, as above, either may win.
+If two waiting saves have both lost their places, as above, [the earlier may win](bug-outranked-saves-lose-their-order.md).
 
 ## Tests
 

@@ -1,0 +1,149 @@
+"""What is still open about lost rosters, the order of saves, and finding a store's disks."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from tests.io.store.cases_store import Servers, command, field, load, own_secret, save
+from tests.support import clusters
+from tests.support.cases import case, known_bug, main
+
+
+def lose_rosters(folder, count):
+    for roster in sorted(Path(folder).glob("*/records/roster"))[:count]:
+        roster.unlink()
+
+
+def go_back_in_time(disk):
+    shutil.rmtree(disk)
+    os.rename("backup", disk)
+
+
+@known_bug
+@case("lost")
+def store_outlives_two_of_its_three_rosters():
+    """Cause: only a store that has lost every roster is salvaged."""
+    save("x", field(0), "saves", machines=3)
+    lose_rosters("saves", 2)
+    command("repair", "saves")
+    assert np.array_equal(load("x", "saves", machines=3), field(0))
+
+
+@known_bug
+@case("lost")
+def salvage_keeps_a_save_beside_another_stores_disk():
+    """Cause: only its roster said which store a disk belongs to."""
+    for seed, store in enumerate(["saves", "other"]):
+        save("x", field(seed), store, machines=3)
+    shutil.rmtree("saves/machine-2")
+    own = list(Path("saves").glob("*/versions/*"))
+    os.rename("other/machine-2", "saves/machine-2")
+    lose_rosters("saves", 3)
+    command("repair", "saves")
+    assert all(map(Path.exists, own)), "the store's own save has been deleted"
+
+
+@known_bug
+@case("promise")
+def salvaged_store_loads_though_one_disk_is_out_of_date():
+    """P49. Cause: a salvage gives the store a new identity, so that disk is a stranger."""
+    save("x", field(0), "saves", machines=3)
+    shutil.copytree("saves/machine-2", "backup")
+    lose_rosters("saves", 3)
+    command("repair", "saves")
+    go_back_in_time("saves/machine-2")
+    assert np.array_equal(load("x", "saves", machines=3), field(0))
+
+
+@known_bug
+@case("wrong", seconds=300, long=True)
+def removed_name_stays_away_from_a_salvaged_cluster_with_a_disk_out_of_date():
+    """Cause: the same. A cluster joins the stranger, and a removal then hides none of its saves."""
+
+    @contextlib.contextmanager
+    def cluster():
+        words = "up", "--machines=3", "--cores=1", f"--data={Path('data').absolute()}"
+        with clusters.command(*words, f"--port={port}", stdout=subprocess.PIPE) as up:
+            yield up.stdout.readline().split('"')[1]
+
+    own_secret()
+    port = clusters.free_ports(600)
+    with cluster() as address, sk.Mesh(1, cluster=address):
+        for name in "kept", "removed":
+            sk.save(sk.ones(9), name)
+        shutil.copytree("data/machine-2", "backup")
+        command("rm", address, "removed")
+    lose_rosters("data", 3)
+    with cluster() as address:
+        command("repair", address)
+    go_back_in_time("data/machine-2")
+    with cluster() as address, sk.Mesh(1, cluster=address):
+        assert sk.load("kept").sum() == 9
+        with pytest.raises(FileNotFoundError):
+            sk.load("removed")
+
+
+@known_bug
+@case("promise", seconds=90)
+def the_later_of_two_waiting_saves_wins_though_a_third_was_saved_and_removed():
+    """P45. Cause: the first to arrive moves above the removal, and so above the other."""
+    folder = Path.cwd()
+    store = f"file://{folder}/store"
+
+    def wait_and_save(value):
+        def slow(block):
+            while block.size and block.flat[0] == value and not (folder / f"{value}.go").exists():
+                (folder / f"{value}.reached").touch()
+            return block
+
+        with sk.Mesh(1, store=store) as mesh:
+            x = sk.full((1000, 1000), value, device=mesh)
+            x = sk.apply_gufunc(slow, "(i)->(i)", x, output_dtypes=float)
+            diagnostic = x.max(axis=1)  # noqa: F841
+            sk.save(x, "result")
+
+    with sk.Mesh(1, store=store) as mesh, ThreadPoolExecutor() as threads:
+        saves = {}
+        for value in 1.5, 2.5:
+            saves[value] = threads.submit(wait_and_save, value)
+            while not (os.path.exists(f"{value}.reached") or saves[value].done()):
+                time.sleep(0.05)
+            time.sleep(3)
+        sk.save(sk.zeros((2, 2), device=mesh), "result")
+        command("rm", store, "result")
+        for value, saving in saves.items():
+            Path(f"{value}.go").touch()
+            saving.result()
+        assert float(sk.load("result", device=mesh)[0, 0]) == 2.5, "the earlier save has won"
+
+
+@known_bug
+@case("promise", seconds=120, measured=True, long=True)
+def load_fails_in_time_if_three_disks_are_silent_while_one_is_being_added():
+    """P6. Cause: each round of asking for the servers' lists waits out a silent one."""
+    with Servers(repair_after=600, a=1, b=2, c=3, d=4, e=5) as servers:
+        servers.start("abcd", among="abcd")
+        save("x", field(0), servers.url("ab"))
+        servers.stop("c")
+        servers.start("ce")
+        with sk.Mesh(1, store=servers.url("ab")):
+            for name in "bde":
+                servers.running[name].send_signal(signal.SIGSTOP)
+            began = time.monotonic()
+            with pytest.raises(sk.StoreError):
+                sk.load("x")
+            taken = time.monotonic() - began
+        assert taken < 30, f"told after {taken:.0f} s"
+
+
+if __name__ == "__main__":
+    main()
