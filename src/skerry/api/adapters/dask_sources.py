@@ -22,7 +22,7 @@ class _Checked:
 
     def __getitem__(self, key: Any) -> Any:
         sides = indexing.expanded_indexer(key, self.ndim)
-        positions = [np.atleast_1d(np.arange(n)[k]) for n, k in zip(self.shape, sides, strict=True)]
+        positions = list(map(xarray_files.positions_of, self.shape, sides))
         try:
             return np.asarray(self._array[key])
         finally:

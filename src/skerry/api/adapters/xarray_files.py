@@ -367,9 +367,15 @@ def _positions_below(
 ) -> list[np.ndarray]:
     """For each dimension of the array that a layer wraps, the positions that a read may reach."""
     if type(layer).__name__ == "LazilyIndexedArray":
-        chosen = [np.arange(size)[k] for size, k in zip(shape, layer.key.tuple, strict=True)]
         sides = iter(read)
-        return [p[next(sides)] if p.ndim else p[None] for p in chosen]
+
+        def reached(size: int, index: Any) -> np.ndarray:
+            if isinstance(index, slice):
+                start, _, step = index.indices(size)
+                return start + step * next(sides)
+            return positions_of(size, index[next(sides)] if np.ndim(index) else index)
+
+        return [reached(size, k) for size, k in zip(shape, layer.key.tuple, strict=True)]
     if type(layer).__name__ == "LazilyVectorizedIndexedArray":
         return [
             np.unique(k[np.ix_(*([0] if n == 1 else p for p, n in zip(read, k.shape)))]) % size
@@ -377,6 +383,14 @@ def _positions_below(
         ]
     keeps_positions = layer.shape == shape and not hasattr(layer, "key")
     return read if keeps_positions else list(map(np.arange, shape))
+
+
+def positions_of(size: int, index: Any) -> np.ndarray:
+    """`np.arange(size)[index]`, for a dimension that may be too long to be listed whole."""
+    if isinstance(index, slice):
+        return np.arange(*index.indices(size))
+    listed = np.atleast_1d(index)
+    return np.flatnonzero(listed) if listed.dtype == bool else listed.astype(np.intp) % size
 
 
 def innermost(data: Any) -> Any:
