@@ -11,6 +11,7 @@ from xarray.backends.zarr import ZarrArrayWrapper
 from xarray.core import indexing
 
 from skerry.api.adapters import xarray_files
+from skerry.errors import StoreError
 
 
 class _Checked:
@@ -29,6 +30,16 @@ class _Checked:
             self._watcher.verify(positions)
 
 
+class _Refused:
+    """The same, for one that was replaced before the move. A selection may never come to it."""
+
+    def __init__(self, reason: str) -> None:
+        self._reason = reason
+
+    def __getitem__(self, key: Any) -> Any:
+        raise StoreError(self._reason)
+
+
 def watched(array: Any) -> Any:
     """The same array, with a check on each source that its graph names."""
     from dask.highlevelgraph import HighLevelGraph
@@ -36,12 +47,21 @@ def watched(array: Any) -> Any:
     layers, checked = getattr(array.dask, "layers", {}), {}
     for name in (x for x in layers if str(x).startswith("original-")):
         source = layers[name].get(name)
-        if watcher := xarray_files.watcher_of(_as_xarrays(source)):
-            checked[name] = {name: _Checked(source, watcher)}
+        if (reader := _reader_of(source)) is not source:
+            checked[name] = {name: reader}
     if not checked:
         return array
     graph = HighLevelGraph({**layers, **checked}, array.dask.dependencies)
     return type(array)(graph, array.name, array.chunks, meta=array._meta)
+
+
+def _reader_of(source: Any) -> Any:
+    """What is to stand for it in the graph. That is itself, if it cannot be checked."""
+    try:
+        watcher = xarray_files.watcher_of(_as_xarrays(source))
+    except StoreError as error:
+        return _Refused(str(error))
+    return _Checked(source, watcher) if watcher else source
 
 
 def _as_xarrays(source: Any) -> Any:
