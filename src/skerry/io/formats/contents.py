@@ -64,7 +64,7 @@ def _in_hdf5(file: BinaryIO, variables: Iterable[str]) -> Iterator[_Described]:
 def _meaning(attributes: Any, is_axis: bool) -> str:
     """The values that are yet to be written have already been encoded as the template says. Other
     units than those of time play no part in that, and a script may still correct them."""
-    given = {name: repr(np.ravel(attributes.get(name)).tolist()) for name in classic.MEANING}
+    given = {name: _text_of(attributes.get(name)) for name in classic.MEANING}
     if is_axis:
         return repr([given["units"], given["calendar"]])
     if not _OF_TIME.search(given["units"]):
@@ -72,6 +72,12 @@ def _meaning(attributes: Any, is_axis: bool) -> str:
     if "missing_value" not in attributes:  # For older readers, one may be added that is the same.
         given["missing_value"] = given["_FillValue"]
     return repr(given)
+
+
+def _text_of(attribute: Any) -> str:
+    """h5netcdf stores text as a string, and netCDF4 may write the same again as characters."""
+    items = np.ravel(attribute).tolist()
+    return repr([x.encode(errors="surrogateescape") if isinstance(x, str) else x for x in items])
 
 
 def _spans_of(dataset: Any) -> list[tuple[int, int]]:
