@@ -12,6 +12,7 @@ from xarray.core import indexing
 
 from skerry.api.adapters import xarray_files
 from skerry.errors import StoreError
+from skerry.io.formats import zarrs
 
 
 class _Checked:
@@ -58,13 +59,15 @@ def watched(array: Any) -> Any:
 def _reader_of(source: Any) -> Any:
     """What is to stand for it in the graph. That is itself, if it cannot be checked."""
     try:
-        watcher = xarray_files.watcher_of(_as_xarrays(source))
+        watcher = xarray_files.watcher_of(ZarrArrayWrapper(source) if _is_zarrs(source) else source)
     except StoreError as error:
         return _Refused(str(error))
-    return _Checked(source, watcher) if watcher else source
+    if not watcher:
+        return source
+    direct = zarrs.portable(source) if _is_zarrs(source) else xarray_files.beneath_caches(source)
+    return _Checked(direct, watcher)
 
 
-def _as_xarrays(source: Any) -> Any:
+def _is_zarrs(source: Any) -> bool:
     """`dask.array.from_zarr` keeps zarr's own array."""
-    is_zarrs = type(source).__module__.startswith("zarr.") and type(source).__name__ == "Array"
-    return ZarrArrayWrapper(source) if is_zarrs else source
+    return type(source).__module__.startswith("zarr.") and type(source).__name__ == "Array"

@@ -449,6 +449,14 @@ def watcher_of(data: Any) -> Wrapped | None:
         return Wrapped(data, data.shape, source, None) if source else None
 
 
+def beneath_caches(data: Any) -> Any:
+    """A copy of the layers that reads a Zarr array as workers do, if it is behind fsspec's cache."""
+    is_zarrs = type(backend := innermost(data)).__name__ == "ZarrArrayWrapper"
+    if not is_zarrs or not zarrs.is_cached_by_fsspec(backend.get_array().store):
+        return data
+    return _layers_over(type(backend)(zarrs.portable(backend.get_array())), data)
+
+
 def _layers(data: Any) -> list[Any]:
     found = [data]
     while type(found[-1]).__module__.startswith("xarray.") and hasattr(found[-1], "array"):
@@ -461,6 +469,7 @@ def _backend_file(data: Any, variable: Variable | None = None) -> File | None:
     if not opening() or _remote_behind(backend):  # A file object may be of an earlier version.
         _check_is_current(data, variable)
     if kind == "ZarrArrayWrapper":
+        zarrs.check_cached_labels(backend.get_array())
         return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
     if (

@@ -4,6 +4,7 @@ import asyncio
 import atexit
 import base64
 import contextlib
+import copy
 import functools
 import json
 import math
@@ -258,6 +259,33 @@ def check_is_current(array: Any) -> None:
         raise StoreError(REPLACED.format(array.store_path)) from cause
 
 
+def check_cached_labels(array: Any) -> None:
+    """xarray reads an array's coordinates through fsspec's cache, and workers read its values
+    beneath that. So new values would be given the labels of an old version."""
+    import zarr
+
+    if not is_cached_by_fsspec(array.store):
+        return
+    names = [*dimensions_of(array), *str(array.attrs.get("coordinates", "")).split()]
+    for name in filter(None, names):
+        try:
+            root = zarr.open_group(array.store, mode="r", zarr_format=array.metadata.zarr_format)
+            cached: Any = root[posixpath.join(posixpath.dirname(array.path), name)]
+            is_label = not cached.ndim or tuple(dimensions_of(cached)) == (name,)
+            labels = np.asarray(cached[...]) if is_label else None
+        except Exception:  # A dimension need not have a coordinate.
+            continue
+        stored = portable(cached)
+        with contextlib.suppress(StoreError):
+            check_is_current(stored)
+            if labels is None or repr(labels.tolist()) == repr(np.asarray(stored[...]).tolist()):
+                continue
+        raise StoreError(
+            f"fsspec's cache has an old version of {name!r} in {array.store}. Clear the cache, or "
+            f"open the store without it"
+        )
+
+
 def elements_now(beside: Any, path: str, shape: tuple[int, ...]) -> np.ndarray | None:
     """The first elements now at `path` in the store of the array `beside`, or None."""
     import zarr
@@ -308,6 +336,12 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
 
         url = where.replace("#", "%23").replace("?", "%3F")  # they are parts of a name here
         return ObjectStore(from_url(url, **_with_environment(url, options)), read_only=read_only)
+    if "://" in where and "cache::" in where:
+        # Each thread has a cache of its own, and zarr opens a URL on the thread of its loop.
+        async def opened() -> Any:
+            return FsspecStore.from_url(where, dict(options or {}), read_only)
+
+        return sync(opened())
     if "://" in where:
         return FsspecStore.from_url(where, dict(options or {}), read_only)
     if read_only and os.path.isfile(where):
@@ -336,8 +370,16 @@ def portable_store(store: Any) -> Any:
         return LocalStore(store.root.absolute(), read_only=store.read_only)
     if (cache := fsspecs_cache(store)) is not None:  # Each worker's would keep old chunks for ever.
         beneath = cache.fs.get_mapper(store.path)
-        return type(store).from_mapper(beneath, store.read_only, store.allowed_exceptions)
+        direct = type(store).from_mapper(beneath, store.read_only, store.allowed_exceptions)
+        return portable_store(direct)
+    if is_cached_by_fsspec(store) and "_store" in vars(store):
+        (outer := copy.copy(store))._store = portable_store(store._store)
+        return outer
     return store
+
+
+def is_cached_by_fsspec(store: Any) -> bool:
+    return fsspecs_cache(_unwrapped(store)) is not None
 
 
 def fsspecs_cache(store: Any) -> Any:
