@@ -153,3 +153,52 @@ def test_a_wrapper_that_only_changes_the_bytes_is_written_through(mesh, tmp_path
     days(2, 4, sk.asarray).to_zarr(store, append_dim="time")
     xr.testing.assert_equal(stored(store), days(0, 4))
     assert sorted(os.listdir(tmp_path)) == ["time", "v", "zarr.json"]
+
+
+def on_the_mesh(store, is_moved):
+    opened = xr.open_zarr(store, chunked_array_type="dask" if is_moved else "skerry")
+    return opened.chunk(chunked_array_type="skerry").compute()
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_nor_behind_dask_or_a_wrapper(mesh, tmp_path, is_moved, is_wrapped):
+    store = zarr.storage.FsspecStore.from_url(f"simplecache::file://{tmp_path}")
+    store = WrapperStore(store) if is_wrapped else store
+    for day in 0, 2:
+        days(day, day + 2, sk.asarray).to_zarr(store, mode="w")
+        xr.testing.assert_equal(on_the_mesh(store, is_moved), days(day, day + 2))
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("what", ["labels", "units"])
+@pytest.mark.parametrize("whose", ["fsspec", "zarr"])
+def test_new_values_are_not_given_the_old_dates_of_a_cache(mesh, tmp_path, is_moved, what, whose):
+    def dated(data, month):
+        return data.assign_coords(time=data.time.assign_attrs(units=f"days since 2020-{month}-1"))
+
+    dated(days(0, 2), 1).to_zarr(tmp_path)
+    url = f"simplecache::file://{tmp_path}" if whose == "fsspec" else cached(LocalStore(tmp_path))
+    old = on_the_mesh(url, is_moved)
+    xr.decode_cf(dated(days(2, 4), 1)).to_zarr(tmp_path, append_dim="time")
+    xr.testing.assert_equal(on_the_mesh(url, is_moved), old)
+    new = dated(days(2, 4), 1) if what == "labels" else dated(-days(0, 2), 2)
+    new.to_zarr(tmp_path, mode="w")
+    with pytest.raises(sk.StoreError, match="Clear the cache"):
+        on_the_mesh(url, is_moved)
+
+
+def test_a_plain_array_is_seen_through_the_url_that_it_was_written_to(mesh, tmp_path):
+    for value in 1, 2:
+        sk.to_zarr(sk.full(8, value), url := f"simplecache::file://{tmp_path}", overwrite=True)
+        assert_array_equal(zarr.open_array(url)[:], value)
+
+
+def test_appends_through_two_of_fsspecs_caches_all_stay(mesh, tmp_path):
+    days(0, 2).to_zarr(tmp_path)
+    options = {"append_dim": "time", "storage_options": {"file": {"auto_mkdir": True}}}
+    for day in 2, 4:
+        days(day, day + 2, sk.asarray).to_zarr(
+            f"filecache::simplecache::file://{tmp_path}", **options
+        )
+    xr.testing.assert_equal(stored(tmp_path), days(0, 6))

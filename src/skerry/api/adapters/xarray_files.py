@@ -450,7 +450,7 @@ def watcher_of(data: Any) -> Wrapped | None:
 
 
 def beneath_caches(data: Any) -> Any:
-    """A copy of the layers that reads a Zarr array as workers do, if it is behind fsspec's cache."""
+    """A copy of the layers that reads beneath fsspec's cache, if a Zarr array is behind one."""
     is_zarrs = type(backend := innermost(data)).__name__ == "ZarrArrayWrapper"
     if not is_zarrs or not zarrs.is_cached_by_fsspec(backend.get_array().store):
         return data

@@ -260,11 +260,11 @@ def check_is_current(array: Any) -> None:
 
 
 def check_cached_labels(array: Any) -> None:
-    """xarray reads an array's coordinates through fsspec's cache, and workers read its values
-    beneath that. So new values would be given the labels of an old version."""
+    """xarray reads an array's coordinates through the driver's cache, which workers do not share.
+    So new values would be given the labels of an old version."""
     import zarr
 
-    if not is_cached_by_fsspec(array.store):
+    if (beneath := _beneath_caches(array.store)) is None:
         return
     names = [*dimensions_of(array), *str(array.attrs.get("coordinates", "")).split()]
     for name in filter(None, names):
@@ -275,15 +275,24 @@ def check_cached_labels(array: Any) -> None:
             labels = np.asarray(cached[...]) if is_label else None
         except Exception:  # A dimension need not have a coordinate.
             continue
-        stored = portable(cached)
+        stored = placed_at(cached, zarr.storage.StorePath(beneath, cached.path))
         with contextlib.suppress(StoreError):
             check_is_current(stored)
-            if labels is None or repr(labels.tolist()) == repr(np.asarray(stored[...]).tolist()):
+            if labels is None or np.array_equal(labels, stored[...], labels.dtype.kind in "fcmM"):
                 continue
         raise StoreError(
-            f"fsspec's cache has an old version of {name!r} in {array.store}. Clear the cache, or "
-            f"open the store without it"
+            f"the cache of {array.store} has an old version of {name!r}. Clear the cache, or open "
+            f"the store without it"
         )
+
+
+def _beneath_caches(store: Any) -> Any:
+    """None if it has no cache that we can go past. Another package's wrapper may change bytes."""
+    kinds = [type(wrapper) for wrapper in wrappers_of(store)]
+    are_zarrs = all(kind.__module__.startswith("zarr.") for kind in kinds)
+    if are_zarrs and any(kind.__name__ == "CacheStore" for kind in kinds):
+        return portable_store(_unwrapped(store))
+    return portable_store(store) if is_cached_by_fsspec(store) else None
 
 
 def elements_now(beside: Any, path: str, shape: tuple[int, ...]) -> np.ndarray | None:
