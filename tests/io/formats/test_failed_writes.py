@@ -161,6 +161,14 @@ def test_one_dataset_does_not_replace_another_of_the_same_call(mesh, tmp_path):
     assert os.listdir(tmp_path) == ["a.nc"]
 
 
+def test_nor_does_one_template_by_another_name(mesh, tmp_path):
+    (link := tmp_path / "link").symlink_to(tmp_path)
+    ours = [dataset(k * MAPS).chunk(**SKERRY) for k in (2, 3)]
+    with pytest.raises(ValueError, match="named twice"):
+        xr.save_mfdataset(ours, [tmp_path / "a.nc", link / "a.nc"], compute=False)
+    assert os.listdir(tmp_path) == ["link"]
+
+
 def test_a_tree_is_replaced_but_not_what_its_links_lead_to(damaged, tmp_path):
     target, kept = archive(tmp_path / "out"), archive(tmp_path / "kept")
     (target / "link").symlink_to(kept)

@@ -349,11 +349,15 @@ def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
         }
         given = [drafts[name] for name in names]
         if (shared := _shared_draft(given)) is not None and not _adds_to_a_file(mode):
-            raise ValueError(
-                f"{names[shared]} is named twice, so one dataset would replace the other; give "
-                f'each a path of its own, or pass mode="a"'
-            )
+            raise _named_twice(names[shared])
         yield given
+
+
+def _named_twice(name: str) -> ValueError:
+    return ValueError(
+        f"{name} is named twice, so one dataset would replace the other; give each a path of its "
+        f'own, or pass mode="a"'
+    )
 
 
 def _shared_draft(drafts: list[Any]) -> int | None:
@@ -372,6 +376,9 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
     arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)]
     if not call["compute"]:
         local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
+        for name, count in collections.Counter(map(os.path.realpath, local)).items():
+            if count > 1 and not _adds_to_a_file(call["mode"]):
+                raise _named_twice(name)
         _check_templates(arrays, datasets, local, call["mode"])
         with openers.guarding(local), file_drafts.templates_at(local):
             return original(**call)
