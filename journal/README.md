@@ -183,6 +183,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes to a formula's tiles, SciPy's scalars and renamed stores](reading-tiles-scalars-and-sites.md)
 - [Reading the check of openings, comparisons with zones and objects, and spill's buffers](reading-openings-and-buffers.md)
 - [A reading of the second reading of files, and of the guards on archives, SQLite and Arrow](reading-rereading-and-endings.md)
+- [A reading of the fixes to caches, moved Dask arrays and templates](reading-caches-and-moved-arrays.md)
 
 ### Data was lost
 
@@ -272,6 +273,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A `try` does not see an error in the data, and a scalar wraps when it is stored](bug-errors-that-never-came.md)
 - [A view's flags can be wrong just after its base has been deleted](bug-flags-of-a-lone-view.md)
 - [A script that prints its results succeeds after its mesh has failed](bug-formatting-hid-a-failure.md)
+- [fsspec's caches still give old chunks if they are reached in another way](bug-fsspecs-caches-reached-otherwise.md)
 - [A function gets other chunks than those asked for](bug-function-gets-other-chunks.md)
 - [A loop over a set adds one machine's salinity to another's temperature](bug-hash-seed.md)
 - [A folder appended to the import path hides an installed package](bug-import-path-order.md)
@@ -285,6 +287,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md)
 - [A worker took a package's files for open, and added up none of them](bug-note-shown-before-opening.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
+- [New values are given the old coordinates of a cache](bug-old-coordinates-from-a-cache.md)
 - [`save_mfdataset` writes wrong values if it names one NetCDF 3 file twice](bug-one-netcdf-3-file-named-twice.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
@@ -382,6 +385,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cancellation after `local_map` makes the next save end the mesh](bug-cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bug-cancel-cut-short-a-tidying.md)
 - [Ctrl-C could leave a function's finder of modules on a worker, or a lock held](bug-cancel-left-a-snapshot-in-place.md)
+- [The check of a moved Dask array takes memory for a whole dimension](bug-check-lists-a-whole-dimension.md)
 - [An index that is damaged in spill while it is being used fails the whole mesh](bug-damaged-index-fails-the-mesh.md)
 - [Delayed writes of several NetCDF files crashed the script](bug-delayed-netcdf-writes-crash.md)
 - [Writes that had worked failed once they went through drafts](bug-drafts-refused-sound-writes.md)
@@ -411,8 +415,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A stand-in disk's server vanished, and the save failed](bug-stand-in-server-vanished.md)
 - [Stores with unusual rights, which used to work, were refused](bug-store-refused-unusual-rights.md)
 - [A script that is suspended in a request to S3 is told that the store has stopped answering](bug-suspended-driver-blames-the-bucket.md)
+- [A template of h5netcdf's is refused once netCDF4 has written the same units in it](bug-template-units-as-characters.md)
 - [A difference of a long series took sixteen shards](bug-tiles-of-one-element.md)
 - [A drive that was no longer mounted stopped the other drives of its machine](bug-unmounted-drive-stops-its-disk.md)
+- [A Dask array cannot be moved to the mesh if a file that it does not read has been replaced](bug-unread-file-stops-a-move.md)
 - [A job whose output goes to a pager loses a worker](bug-unread-output-ends-the-mesh.md)
 
 ### Other broken promises

@@ -16,11 +16,11 @@ We publish and take stamps beneath the cache, but read through it. So an append 
 ## Fix
 
 Writes, and the workers' reads, go to the file system beneath the cache (`zarrs.portable_store`). Before and after a write, the driver deletes the store's entries from its own cache (`io/formats/caches.py`).
-What xarray reads for itself, such as coordinates, still comes through the cache, as it does without Skerry. A cache with `compression=` is left in place, since it changes the bytes.
+What xarray reads for itself, such as coordinates, still comes through the cache, as it does without Skerry, and [is compared with what is stored](bug-old-coordinates-from-a-cache.md). A cache with `compression=` is left in place, since it changes the bytes.
 
 ## Cost
 
-Workers no longer cache a Zarr store's chunks on disk, so each pass fetches them again. A write lists the whole store twice. Neither s3fs nor HTTP has been run beneath such a cache.
+Workers no longer cache a Zarr store's chunks on disk, so each pass fetches them again. A write lists the whole store twice. obstore's S3 file system has been run beneath such a cache, but neither s3fs nor HTTP.
 
 ## Tests
 

@@ -557,8 +557,21 @@ def an_append_that_fails_as_it_commits_leaves_the_old_length():
 
 @known_bug
 @case("wrong", seconds=60)
+def a_file_that_a_delayed_function_opens_is_checked_once_its_array_is_on_the_mesh():
+    """Cause: nothing in the graph tells what the function reads."""
+    import dask.array
+
+    dataset(sst=np.ones((4, 5))).to_zarr(path := os.path.abspath("ocean.zarr"))
+    read = dask.delayed(lambda: xr.load_dataset(path).sst.values)
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        moved = xr.DataArray(dask.array.from_delayed(read(), (4, 5), float)).chunk(**SKERRY)
+        dataset(sst=np.zeros((2, 5))).to_zarr(path, region={"time": slice(0, 2)})
+        assert (moved.values == 1).all(), "old and new values are mixed"
+
+
+@case("wrong", seconds=60)
 def a_file_within_the_tasks_of_a_dask_array_is_checked_once_that_is_on_the_mesh():
-    """Cause: with `inline_array=True` the graph has no layer that names its source."""
+    """With `inline_array=True` the graph has no layer that names its source."""
     dataset(sst=np.ones((4, 5))).to_zarr("ocean.zarr", encoding={"sst": {"chunks": (2, 5)}})
     with sk.Mesh(1), contextlib.suppress(sk.StoreError):
         moved = xr.open_dataset("ocean.zarr", chunks={}, inline_array=True).chunk(**SKERRY)

@@ -7,6 +7,7 @@ import dask.array
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
@@ -20,7 +21,15 @@ OPENERS = {
     "formula": lambda path: (xr.open_zarr(path).transpose() * 2).transpose() / 2,
     "selected": lambda path: xr.open_zarr(path, chunks=None).isel(t=list(range(8))).chunk(t=2),
     "from_zarr": lambda path: dataset(dask.array.from_zarr(path / "v")),
+    "inlined": lambda path: inlined(path) + 0,
+    "inlined from_zarr": lambda path: dataset(dask.array.from_zarr(path / "v", inline_array=True)),
+    "optimized": lambda path: dask.optimize(xr.open_zarr(path) + 0)[0],
+    "inlined and optimized": lambda path: dask.optimize(inlined(path) + 0)[0],
 }
+
+
+def inlined(path):
+    return xr.open_dataset(path, engine="zarr", chunks={}, inline_array=True)
 
 
 def dataset(values):
@@ -71,3 +80,35 @@ def test_a_recovery_does_not_change_a_result_that_has_been_read(store):
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         with pytest.raises(sk.StoreError, match="has changed since it was opened"):
             (total + sk.zeros(8)).to_numpy()
+
+
+def test_a_file_that_a_selection_leaves_out_may_have_been_replaced(mesh, tmp_path):
+    paths = [tmp_path / f"{k}.nc" for k in range(3)]
+    for path in paths:
+        dataset(VALUES).to_netcdf(path)
+    with xr.open_mfdataset(paths[:2], combine="nested", concat_dim="t") as opened:
+        os.replace(paths[2], paths[1])
+        assert_array_equal(opened.v[:8].chunk(**SKERRY), VALUES)
+        with pytest.raises(sk.StoreError, match="has been replaced"):
+            opened.v[8:].chunk(**SKERRY).to_numpy()
+
+
+@pytest.mark.parametrize("way", ["whole", "from_zarr"])
+def test_a_check_does_not_list_every_position_of_a_long_dimension(mesh, tmp_path, way):
+    """The list would take 512 GiB."""
+    options = {"chunks": (2**20, 1), "dimension_names": ["t", "x"], "fill_value": 1}
+    zarr.open_group(tmp_path).create_array("v", shape=(2**36, 1), dtype="i1", **options)
+    if way == "whole":
+        long = xr.open_zarr(tmp_path, chunks=None, consolidated=False).v.chunk(t=2**20)
+    else:
+        long = xr.DataArray(dask.array.from_zarr(tmp_path / "v", chunks=(2**20, 1)))
+    assert_array_equal(long[:4].chunk(**SKERRY), 1)
+
+
+def test_a_function_still_gets_the_zarr_array_that_it_was_given(mesh, store):
+    def rows(block, array):
+        return block + array.oindex[[0, 1]] * isinstance(array, zarr.Array)
+
+    mapped = inlined(store).v.data.map_blocks(rows, zarr.open_array(store / "v"), dtype=float)
+    moved = dataset(dask.optimize(mapped)[0]).chunk(**SKERRY)
+    assert_array_equal(moved.v, VALUES + np.tile(VALUES[:2], (4, 1)))

@@ -513,6 +513,18 @@ def test_a_template_may_be_given_attributes_that_leave_its_values_as_they_are(me
     xr.testing.assert_equal(xr.load_dataset(path), dated(OLD))
 
 
+def test_another_engine_may_write_the_same_units_in_a_template(mesh, tmp_path):
+    """h5netcdf stores text as a string, and netCDF4 as characters."""
+    dates = {"time": np.arange(len(OLD)).astype("M8[D]")}
+    data = xr.Dataset({"sst": (("time", "x"), OLD.reshape(len(OLD), -1))}, dates)
+    ours = data.chunk(chunked_array_type="skerry")
+    later = ours.to_netcdf(path := tmp_path / "out.nc", engine="h5netcdf", compute=False)
+    close_xarrays_files()
+    data.rename(sst="other").to_netcdf(path, mode="a", engine="netcdf4")
+    later.compute()
+    xr.testing.assert_equal(xr.load_dataset(path).sst, data.sst)
+
+
 def test_a_second_group_is_not_filled_once_it_has_been_written_over(mesh, tmp_path):
     options = {"path": tmp_path / "out.nc", "compute": False}
     first = dated(sk.asarray(OLD)).to_netcdf(group="a", **options)
