@@ -367,9 +367,15 @@ def _positions_below(
 ) -> list[np.ndarray]:
     """For each dimension of the array that a layer wraps, the positions that a read may reach."""
     if type(layer).__name__ == "LazilyIndexedArray":
-        chosen = [np.arange(size)[k] for size, k in zip(shape, layer.key.tuple, strict=True)]
         sides = iter(read)
-        return [p[next(sides)] if p.ndim else p[None] for p in chosen]
+
+        def reached(size: int, index: Any) -> np.ndarray:
+            if isinstance(index, slice):
+                start, _, step = index.indices(size)
+                return start + step * next(sides)
+            return positions_of(size, index[next(sides)] if np.ndim(index) else index)
+
+        return [reached(size, k) for size, k in zip(shape, layer.key.tuple, strict=True)]
     if type(layer).__name__ == "LazilyVectorizedIndexedArray":
         return [
             np.unique(k[np.ix_(*([0] if n == 1 else p for p, n in zip(read, k.shape)))]) % size
@@ -377,6 +383,14 @@ def _positions_below(
         ]
     keeps_positions = layer.shape == shape and not hasattr(layer, "key")
     return read if keeps_positions else list(map(np.arange, shape))
+
+
+def positions_of(size: int, index: Any) -> np.ndarray:
+    """`np.arange(size)[index]`, for a dimension that may be too long to be listed whole."""
+    if isinstance(index, slice):
+        return np.arange(*index.indices(size))
+    listed = np.atleast_1d(index)
+    return np.flatnonzero(listed) if listed.dtype == bool else listed.astype(np.intp) % size
 
 
 def innermost(data: Any) -> Any:
@@ -435,6 +449,14 @@ def watcher_of(data: Any) -> Wrapped | None:
         return Wrapped(data, data.shape, source, None) if source else None
 
 
+def beneath_caches(data: Any) -> Any:
+    """A copy of the layers that reads beneath fsspec's cache, if a Zarr array is behind one."""
+    is_zarrs = type(backend := innermost(data)).__name__ == "ZarrArrayWrapper"
+    if not is_zarrs or not zarrs.is_cached_by_fsspec(backend.get_array().store):
+        return data
+    return _layers_over(type(backend)(zarrs.portable(backend.get_array())), data)
+
+
 def _layers(data: Any) -> list[Any]:
     found = [data]
     while type(found[-1]).__module__.startswith("xarray.") and hasattr(found[-1], "array"):
@@ -447,6 +469,7 @@ def _backend_file(data: Any, variable: Variable | None = None) -> File | None:
     if not opening() or _remote_behind(backend):  # A file object may be of an earlier version.
         _check_is_current(data, variable)
     if kind == "ZarrArrayWrapper":
+        zarrs.check_cached_labels(backend.get_array())
         return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
     if (
