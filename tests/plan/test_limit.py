@@ -420,3 +420,19 @@ def test_a_read_must_fit_the_drivers_control_group(ample):
         pytest.raises(sk.PlanError, match="on the driver"),
     ):
         x.to_numpy()
+
+
+@pytest.mark.parametrize("shape", [(675_000, 2), (8000, 300)], ids=str)
+@pytest.mark.parametrize(
+    "solve",
+    [lambda a, b: np.linalg.lstsq(a, b)[0], lambda a, _: np.linalg.qr(a, mode="r")],
+    ids=["lstsq", "qr"],
+)
+def test_a_dry_run_counts_the_block_of_rows_that_is_being_factorised(solve, shape):
+    def peak(dry_run):
+        with sk.Mesh(2, dry_run=dry_run) as mesh:
+            rng = sk.random.default_rng(0)
+            solve(rng.random(shape).persist(), rng.random(shape[0]).persist()).persist()
+            return mesh.stats().peak_bytes
+
+    assert peak(False) <= peak(True) + 16 * 1024

@@ -33,8 +33,9 @@ def tall_qr(operands: Operands, policy: Policy, with_q: bool) -> Plan:
     plan, x, dtype, vectors = Draft("tall qr", operands, policy), 0, operands[0].dtype, []
     for layout, above in _levels(operands[0].layout):
         results = (Spec(above, _double(dtype)), Spec(layout, dtype))[: 1 + with_q]
-        dtype = _double(dtype)
-        x = plan.compute(Triangulate(), [plan.align(x, layout)], *results)
+        in_place, dtype = with_q and dtype == _double(dtype), _double(dtype)
+        kernel = Triangulate(0 if in_place else _block_bytes(layout, dtype))
+        x = plan.compute(kernel, [plan.align(x, layout)], *results)
         vectors += [x + 1] * with_q
     return plan.returning(_everywhere(plan, x), *vectors)
 
@@ -57,7 +58,7 @@ def projection(operands: Operands, policy: Policy) -> Plan:
     for layout, above in _levels(operands[0].layout):
         slots = [plan.align(x, layout), plan.align(b, layout.with_dim(1, whole))]
         results = Spec(above, operands[0].dtype), Spec(above.with_dim(1, whole), dtype)
-        x = plan.compute(Project(), slots, *results)
+        x = plan.compute(Project(_block_bytes(layout, operands[0].dtype)), slots, *results)
         b = x + 1
     return plan.returning(_everywhere(plan, x), _everywhere(plan, b))
 
@@ -140,6 +141,13 @@ def triangle_rows(rows: int, columns: int) -> int:
     return min(rows, _count(rows, columns) * columns)
 
 
+def _block_bytes(layout: Layout, dtype: np.dtype) -> int:
+    """The most that `_room_for` takes on any worker."""
+    rows, columns = layout.dims[0].lengths, layout.shape[1]
+    longest = max(-(-n // _count(n, columns)) for n in set(rows))
+    return longest * columns * _double(dtype).itemsize
+
+
 def _count(rows: int, columns: int) -> int:
     return max(1, -(-rows // max(8 * columns, 4 * TILE // columns)))
 
@@ -149,6 +157,7 @@ class Triangulate(Kernel):
     """Gives the blocks' triangles, stacked. A second result is their Householder vectors, with
     each one's scale in place of its leading 1."""
 
+    scratch: int = 0
     trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
@@ -168,6 +177,7 @@ class Triangulate(Kernel):
 class Project(Kernel):
     """Gives the blocks' triangles, and each one's Q* times its rows of the second operand."""
 
+    scratch: int = 0
     trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
@@ -183,6 +193,7 @@ class Project(Kernel):
             )
             steps = _joined(vectors, scales).conj().T @ inner
             out[place] = read(b, (_among(slice(0, count), rows), columns)) - vectors[:count] @ steps
+            del block, vectors  # which the next one would otherwise join
         return [triangles, out]
 
 
