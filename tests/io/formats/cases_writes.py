@@ -4,6 +4,7 @@ import contextlib
 import gc
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -137,6 +138,22 @@ def a_time_limit_is_not_swallowed_as_many_templates_are_made():
             slowed = mock.patch.object(contents, step, with_an_alarm(getattr(contents, step)))
             with slowed, pytest.raises(TimeoutError):
                 xr.save_mfdataset([dataset(sst=sk.ones((4, 5)))], [f"{step}.nc"], compute=False)
+
+
+@case("lost", seconds=60)
+def every_old_file_comes_back_if_a_later_template_cannot_be_flushed():
+    """By then the first belongs to a delayed write, which the error drops."""
+    paths, limits = [Path("small.nc"), Path("large.nc")], resource.getrlimit(resource.RLIMIT_FSIZE)
+    for path in paths:
+        dataset(rain=noise(4, 5)).to_netcdf(path)
+    before = [path.read_bytes() for path in paths]
+    with sk.Mesh(1):
+        ours = [dataset(**{f"v{k}": sk.ones((4, 5)) for k in range(n)}) for n in (1, 100)]
+        resource.setrlimit(resource.RLIMIT_FSIZE, (20_000, limits[1]))
+        with pytest.raises((RuntimeError, OSError)):
+            xr.save_mfdataset(ours, paths, engine="netcdf4", compute=False)
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert [path.read_bytes() for path in paths] == before, "an old file has gone"
 
 
 @case("lost", seconds=60)

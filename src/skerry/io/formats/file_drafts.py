@@ -200,6 +200,7 @@ class Template:
 templates: dict[str, Template] = {}  # by their paths, until a delayed write takes them
 _unfilled: "weakref.WeakValueDictionary[str, Template]" = weakref.WeakValueDictionary()
 _kept_for_good: list[Template] = []
+_being_made: dict[object, list[Template]] = {}  # for each block of `templates_at`
 
 
 @contextlib.contextmanager
@@ -220,6 +221,8 @@ def template_at(path: str, copy: bool) -> Iterator[None]:
         yield
         return
     template = templates[path] = _unfilled[path] = Template(final, copy)
+    for made in list(_being_made.values()):
+        made.append(template)
     try:
         yield
         errands.check_is_awaited()  # or nobody could ever fill it
@@ -282,6 +285,8 @@ def _reopen(holder: int, held: os.stat_result, parent: int, name: str, new: int)
 def templates_at(paths: Sequence[str]) -> Iterator[None]:
     """For a block that makes several. If it raises, nobody can fill those that it has made."""
     earlier = [_unfilled.get(path) for path in paths]
+    # An error drops the delayed writes, and a template that nobody holds deletes its old file.
+    _being_made[block := object()] = []
     try:
         yield
     except BaseException:
@@ -291,6 +296,8 @@ def templates_at(paths: Sequence[str]) -> Iterator[None]:
                     template.put_back()
                 templates.pop(path, None)
         raise
+    finally:
+        del _being_made[block]
     for template in (batch := weakref.WeakSet(filter(None, map(_unfilled.get, paths)))):
         template.batch = batch
         template.note_version()  # any change from now on is somebody else's

@@ -1,0 +1,27 @@
+# `save_mfdataset(compute=False)` lost old files when a later template could not be flushed
+
+Kind: lost. State: fixed.
+
+Found by the reader who wrote [this review](reading-moved-graphs-and-pandas.md).
+
+## How it showed
+
+The second of two templates passed a limit on the size of files, as it might fill a disk. The call raised, and the first file was left a blank template, with its old version deleted. That breaks P54.
+With `mode="a"` and one NetCDF 4 file named twice, netCDF4 itself can fail in the same place, and the file no longer opened. 212931b loses the files too.
+
+## Cause
+
+[The templates of a call that raises are taken back](bug-netcdf-template-outlives-its-failure.md), but they were found by weak references. Once xarray has asked for a file's delayed write, only that holds its template.
+The error dropped those writes, and a template that is dropped deletes its old file.
+
+## Fix
+
+`file_drafts.templates_at` holds every template that is made in its block, until that has ended.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/io/formats/cases_writes.py`: `every_old_file_comes_back_if_a_later_template_cannot_be_flushed`.
