@@ -187,6 +187,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Trying the fixes to Pint, Matplotlib, deques and Numba's tables](reading-units-and-tables.md)
 - [Reading the fixes to the order of saves, to removals and to lost rosters](reading-places-and-salvage.md)
 - [A reading of the fixes to caches, moved Dask arrays and templates](reading-caches-and-moved-arrays.md)
+- [A reading of the fixes to moved Dask graphs, caches, templates and pandas](reading-moved-graphs-and-pandas.md)
 
 ### Data was lost
 
@@ -218,6 +219,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Through fsspec's caches, appends overwrite one another and workers keep old chunks](bug-fsspecs-caches.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
+- [`save_mfdataset(compute=False)` lost old files when a later template could not be flushed](bug-later-template-loses-an-earlier-file.md)
 - [`skerry explain` committed to an Icechunk repository](bug-look-commits-to-icechunk.md)
 - [A load said that nothing is saved while the home folder was away](bug-missing-home-taken-for-a-missing-save.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
@@ -258,6 +260,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
+- [pandas misreads a list of our scalars](bug-pandas-misreads-a-list-of-scalars.md). **Open.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**

@@ -26,6 +26,7 @@ made 192 reads after a replacement. All had been wrong, and all are now refused.
 
 A file that a delayed function opens is still not checked. Nor is a file of another engine's, such as GRIB, or another library's array that was given to `dask.array.from_array`.
 An array of `dask.array.from_zarr` is not checked once `dask.optimize` has been over it: there it cannot be told from one that was passed to the script's own function, which may want more of it than slices.
+`dask.delayed` optimizes an array that it is given, with the same result. Such an array is also missed in a graph that was made into a plain dict, and any source is missed in a layer of the script's own class.
 
 No fix is possible for a function that opens files itself, short of refusing every graph or reading it whole as it is moved. The first would stop scripts that are right today, and the second those whose data does not fit.
 

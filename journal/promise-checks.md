@@ -499,6 +499,8 @@ or to a quarter, answers late, or carries out a write and answers 500. Those fau
 
 - **Seed 7122.** The analyst lists the bucket with obstore itself, in `writes.objects_beside`. That met "Slow Down", gave up after 2 s, and ended the driver. None of the library's code was in the traceback.
 - **Seed 7129.** The worker that "lived for 180.7 s more" is recorded as gone within 0.1 s of its kill. After its machine had restarted, another worker of that driver got the same process number, and `workers_stop` keeps only the last end for each number. The rule was left as it is.
+  5343f089 has since changed it to take the first end after the worker was seen. A second reader ran both rules on six forged records: the old one was wrong both ways, as it also excused a worker that never ended if an earlier one had its number, and the new one finds that and the late ends that the old one found.
+  It would miss one only if the nemesis noted the earlier worker's end after it had seen the later one, for which it would have to fall behind the record for a whole restart.
 - **The `unreached`.** `release` was never drawn in seeds 7102 and 7123, nor `main_job` in 7107, nor `redistribution` in 7130. The three writes of seeds 7133 and 7134 were each drawn once, and met a failed mesh or Ctrl-C.
 - Checked as they are, the records of seeds 7110 and 7125 give `never_hangs` for the three calls that were open in each, `complete` for each lane, and one `written` for a write among those calls. They had no audit.
 - Of the 65 cases that are marked as known bugs at d6be74a9, 63 still fail, so the promises that they touch are still broken. The two that pass are those of expired snapshots and of a link that is set back, which that commit fixed.

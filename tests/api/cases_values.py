@@ -17,7 +17,7 @@ import pandas as pd
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -517,6 +517,16 @@ def pandas_finds_every_member_of_an_array():
             members = np.arange(100, 120).astype(dtype)
             found = pd.Series(members).isin(sk.asarray(members[5:]))
             assert found.tolist() == [False] * 5 + [True] * 15, (dtype, found.sum())
+
+
+@known_bug
+@case("wrong", seconds=60)
+def pandas_finds_every_member_of_a_list_of_our_scalars():
+    """Cause: it hides the error of their hash, and calls nothing else of ours."""
+    members = np.arange(100, 200)
+    with sk.Mesh(1), refused_or():
+        found = pd.Series(members).isin(list(sk.asarray(members)))
+        assert found.all(), f"it found {found.sum()} of 100"
 
 
 @case("wrong", seconds=60)
