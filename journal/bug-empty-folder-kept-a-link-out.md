@@ -24,3 +24,4 @@ A folder that you made yourself goes too, if the last thing in it was a link. On
 ## Tests
 
 `tests/io/store/test_surroundings.py`: `test_a_removed_name_leaves_no_folder_in_the_way_of_a_shorter_one`.
+`access_list_shares_a_store_with_an_account_outside_the_group` listed the folder of two removed names, to see that it was empty. It now requires that the folder has gone.

@@ -16,6 +16,8 @@ The secret's file was read for every operation, and its error got out.
 
 The store goes on with the secret that it last read. If it has none, it raises `StoreError`. It watches the mesh as it reads.
 
+At first it read the secret too soon, so a Ray cluster with no disks was said to have no secret. `test_a_ray_cluster_that_the_user_already_has` caught that.
+
 ## Cost
 
 None.

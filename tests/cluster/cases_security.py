@@ -506,7 +506,7 @@ def access_list_shares_a_store_with_an_account_outside_the_group():
             for user, other in people, people[::-1]:
                 said = lab.skerry(user, "store", "rm", "--force", str(folder), f"run/{other}")
                 assert not said, said
-            assert not os.listdir(folder / ".skerry/versions") + os.listdir(folder / "run")
+            assert not os.listdir(folder / ".skerry/versions") and not (folder / "run").exists()
 
 
 # Writing NetCDF through xarray

@@ -2,6 +2,7 @@
 
 import os
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 
 from skerry.cluster.remote import secret
@@ -24,7 +25,7 @@ class ClusterStore(Served):
     def __init__(self, address: str) -> None:
         self.finder = Finder(address)
         self._key = b""
-        super().__init__(lambda: _disks(self._status(0.0), self._disks_key()))
+        super().__init__(lambda: _disks(self._status(0.0), self._disks_key))
 
     def disk_of(self, machine: int | str) -> str:
         return str(machine)
@@ -33,7 +34,7 @@ class ClusterStore(Served):
         """A head knows only the machines that have joined it, and all of those may be blank. So a
         store counts as new only once every host in `--head`, and two machines, have been heard."""
         status = attended(partial(self._status, patience), fleet.check)
-        fleet.relist(_disks(status, attended(self._disks_key, fleet.check)))
+        fleet.relist(_disks(status, partial(attended, self._disks_key, fleet.check)))
         heard = {machine.name for machine in status.machines if machine.silent < _GIVEN_UP}
         fleet.pass_over(fleet.addresses.keys() - heard)
         fleet.unlisted = ["{}:{} (it is in --head)".format(*x) for x in status.missing_heads]
@@ -57,7 +58,7 @@ class ClusterStore(Served):
         return self._key
 
 
-def _disks(status: Status, key: bytes) -> list[DiskAddress]:
+def _disks(status: Status, read_key: Callable[[], bytes]) -> list[DiskAddress]:
     if not (machines := [machine for machine in status.machines if machine.data]):
         raise StoreError(
             "this cluster was not started by `skerry node`, so it has no disks of its own; "
@@ -66,6 +67,7 @@ def _disks(status: Status, key: bytes) -> list[DiskAddress]:
     answering = Counter(machine.name for machine in machines if not machine.silent)
     if twice := [name for name, count in answering.items() if count > 1]:
         raise StoreError(f"two machines are called {twice[0]}; give each its own --name")
+    key = read_key()  # only now, since somebody else's Ray cluster has no secret of ours
     machines.sort(key=lambda machine: -machine.silent)  # one that moved replaces its old self
     by_name = sorted({machine.name: machine for machine in machines}.items())
     return [
