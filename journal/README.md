@@ -254,7 +254,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A Dask array that is moved to the mesh is read with no check](bug-dask-array-read-unchecked.md). **Partly fixed.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
-- [A named tuple that is replaced in a package does not reach the workers](bug-named-tuple-not-sent.md). **Open.**
+- [A named tuple that is replaced in a package did not reach the workers](bug-named-tuple-not-sent.md). **Partly fixed.**
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
@@ -438,6 +438,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A file is refused if its appender notes the new step just as it is being opened](bug-appenders-attribute-refused.md). **Open.**
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
+- [A worker does not know the units that cf-xarray has taught Pint](bug-cf-units-not-imported.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**

@@ -16,7 +16,7 @@ A function that makes a `jinja2.Template`, and that the script had called once, 
 
 If a deque lists just the keys of a dict beside it, a worker makes its own deque list its own dict's keys, both when the script's entries have been put in and when they have been taken out again.
 Keeping the dict back instead could have lost a setting in silence. The order in the deque is the worker's, which for a cache decides only what is dropped first.
-In any other deque it may decide the result, and that [turned an `IndexError` into a wrong answer](reading-units-and-tables.md). So a function that reaches a package's deque that is not empty is also tried on a sample,
+In any other deque it may decide the result, and that [turned an `IndexError` into a wrong answer](reading-units-and-tables.md). So a function that reaches a package's deque is also tried on a sample,
 with [the limits of any sample](bug-options-set-at-import.md).
 
 Jinja then raised `internal parsing error`. Its cached lexer holds a subclass of `tuple` whose `__new__` takes the items one by one, and a pickle passes them as one. A package's tuple of that kind is now rebuilt without its `__new__`.

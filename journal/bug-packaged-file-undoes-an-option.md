@@ -17,16 +17,24 @@ A path into an installation is never sent, so the worker loads again. [The check
 Whatever the loader sets to a constant, a global that is named in capitals or one of its arguments, and no other code that the function reaches writes to, is compared too. So this function is refused.
 Values that the loader works out are not, as that would refuse [any loader that notes the time](bug-opening-refused-needlessly.md). They fall under [the bug of options](bug-options-set-at-import.md).
 
+A constant is also compared if it is assigned in a tuple or a chain, by the guard, or by a helper, provided that other code reads it and the function's own code does not name it.
+An attribute that has a setter was taken for a flag, and never sent. Now it is sent and compared if the setter does nothing else, neither the package nor the function names that setter, and the package never assigns that value itself.
+
+Without the last condition, two sound packages failed, as a worker was told `state = "open"` and had no connection. Without the test for a reader, a function that never used the option was refused.
+With both, 14 of 15 shapes of loader that lose an option are refused, where 2 were. No sound function among them is newly refused, nor any of 14 loaders that keep a time, a count, a cache or a state.
+
 ## What is left
 
-The option is still undone if the class also has a setter for it and the function's sample does not show the difference, if it is assigned as part of a tuple, or if the guard assigns it and not the loader.
-To compare all that the opening writes is the general check, and that refuses loaders that keep a count or a time. It was not tried for setters alone: each value that is compared adds to the cost below.
+The option is still undone, if the function's sample does not show it, in these cases: the loader works the value out, the setter does more than set, the option is a `bool` with a setter, or the function's own code names the option or its setter.
+So is one whose loader opens something that is no packaged file, under a constant name. To compare all that an opening writes is the general check, and that refuses loaders that keep a count or a time.
 
 ## Cost
 
-A function is refused needlessly if it has the file loaded and then sets that option itself, once the script has called it too. That ran at 212931b.
+A function is refused needlessly if the script has changed an option that the loader plainly resets, and the function sets that option itself after loading, or never reads it. That ran at 212931b.
+To let it pass would give a wrong answer to one that reads the option before it sets it, or that reads a table which the loader has scaled by it.
 
 ## Tests
 
-`tests/api/cases_shipping.py`: `loading_a_packaged_file_on_a_worker_does_not_undo_another_option`, `loading_a_packaged_file_does_not_put_back_an_arguments_default`,
-`loading_a_packaged_file_does_not_put_back_a_named_constant`, and `loading_a_packaged_file_does_not_undo_an_option_that_has_a_setter`, which is expected to fail.
+`tests/api/test_replaced_values.py`. In `tests/api/cases_shipping.py`: `loading_a_packaged_file_on_a_worker_does_not_undo_another_option`, `loading_a_packaged_file_does_not_put_back_an_arguments_default`,
+`loading_a_packaged_file_does_not_put_back_a_named_constant` and `loading_a_packaged_file_does_not_undo_an_option_that_has_a_setter`.
+Expected to fail: `loading_a_packaged_file_does_not_undo_an_option_that_it_works_out` and `function_may_set_an_option_after_a_packaged_file_is_loaded`.

@@ -887,16 +887,14 @@ def order_of_a_packages_deque_is_not_lost_in_silence():
     assert answer_of_workers(lambda: tables.gain()) in (2, None)
 
 
-@known_bug
 @case("wrong")
 def named_tuple_that_is_replaced_in_a_package_holds():
-    """Cause: it is taken for an object, whose attributes are compared, and it has none."""
     tables = installed(
         "import collections\nConstants = collections.namedtuple('Constants', 'g rho')\n"
         "constants = Constants(10, 1025)\ndef gravity(): return constants.g"
     )
     tables.constants = tables.constants._replace(g=4)
-    assert answer_of_workers(lambda: tables.gravity()) in (4, None)
+    assert answer_of_workers(lambda: tables.gravity()) == 4
 
 
 @case("wrong")
@@ -936,18 +934,80 @@ def loading_a_packaged_file_does_not_put_back_a_named_constant():
     assert answer_of_workers(lambda: tables.table.gain()) in (3, None)
 
 
-@known_bug
-@case("wrong")
-def loading_a_packaged_file_does_not_undo_an_option_that_has_a_setter():
-    """Cause: what other code of the package writes to is taken for a counter or a cache."""
-    tables = package_that_resets_its_scale("1", " def set(s, scale): s.scale = scale\n")
+def answer_at_depth(answer):
+    """None if the function is refused."""
 
-    def gain_at_depth(depths):  # No sample of made-up data has this one.
-        return depths * 0 + (tables.table.gain() if (depths == 6000).any() else 0)
+    def at_depth(depths):  # No sample of made-up data has this one.
+        return depths * 0 + (answer() if (depths == 6000).any() else 0)
 
     with sk.Mesh(1), contextlib.suppress(RuntimeError):
-        gains = sk.apply_gufunc(gain_at_depth, "()->()", sk.full(4, 6000.0), output_dtypes=float)
-        assert float(gains.max()) == 3
+        y = sk.apply_gufunc(at_depth, "()->()", sk.full(4, 6000.0), output_dtypes=float)
+        return float(y.max())
+
+
+@case("wrong")
+def loading_a_packaged_file_does_not_undo_an_option_that_has_a_setter():
+    tables = package_that_resets_its_scale("1", " def set(s, scale): s.scale = scale\n")
+    assert answer_at_depth(lambda: tables.table.gain()) in (3, None)
+
+
+@known_bug
+@case("wrong")
+def loading_a_packaged_file_does_not_undo_an_option_that_it_works_out():
+    """Cause: such a value may be a time or a count, so it is not compared."""
+    tables = package_that_resets_its_scale("scale / 1")
+    assert answer_at_depth(lambda: tables.table.gain()) in (3, None)
+
+
+@known_bug
+@case("promise")
+def function_may_set_an_option_after_a_packaged_file_is_loaded():
+    """Cause: the option is compared as the file is loaded, before the function sets it."""
+    table = package_that_resets_its_scale("1").table
+
+    def gain():
+        table.gain()
+        table.scale = 3
+        return table.gain()
+
+    assert answer_of_workers(gain) == 3
+
+
+@case("wrong")
+def other_data_that_is_replaced_in_a_package_is_tried_on_a_sample():
+    tables = installed(
+        "import collections, functools, types, numpy\nclass Sub(list): pass\n"
+        "def all_with(n): return [Sub([n]), types.MappingProxyType({0: n}), numpy.ma.array([n]),"
+        " functools.partial(max, n), collections.deque([0] * (n - 4))]\n"
+        "a, b, c, d, e = all_with(5)"
+    )
+    answers = [lambda: tables.a[0], lambda: tables.b[0], lambda: tables.c[0]]
+    answers += lambda: tables.d(0), lambda: len(tables.e)
+    with sk.Mesh(1):
+        assert [answer_of_open_mesh(x) for x in answers] == [5, 5, 5, 5, 1]
+        tables.a, tables.b, tables.c, tables.d, tables.e = tables.all_with(4)
+        for answer in answers:
+            with contextlib.suppress(RuntimeError):
+                assert answer_of_open_mesh(answer) == answer()
+
+
+@known_bug
+@case("wrong")
+def series_that_is_replaced_in_a_package_holds():
+    """Cause: it is not sent, and no sample shows the difference."""
+    tables = installed("import pandas\ngains = pandas.Series([1])\ndef gain(): return gains[0]")
+    tables.gains = tables.gains * 3
+    assert answer_at_depth(lambda: tables.gain()) in (3, None)
+
+
+@known_bug
+@case("promise")
+def unit_in_the_spelling_of_cf_is_understood_by_workers():
+    """Cause: nothing has a worker import the module that puts its own registry in Pint's place."""
+    pint = imported("pint")
+    imported("cf_xarray.units")
+    assert pint.Quantity(3, "m s-1").magnitude == 3
+    assert answer_of_workers(lambda: pint.Quantity(3, "m s-1").magnitude) == 3
 
 
 @known_bug

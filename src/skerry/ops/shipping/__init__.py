@@ -15,7 +15,8 @@ The user's own modules are those that are not installed.
 Installed packages are always imported, and are then given the driver's state.
 
 - `reach` follows the function into their code, and `settings` describes the state that it meets,
-  in whatever `holders` and `singletons`. A worker makes its own `openings`, and checks them.
+  in whatever `holders` and `singletons`, and their `contents`. A worker makes its own `openings`,
+  and checks them.
   Their own objects go by name (`residents`), and so do their
   `constants` if a worker has the same.
 - `options` are those of well-known packages, which go with every function. So do the `patches`

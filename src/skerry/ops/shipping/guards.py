@@ -4,6 +4,7 @@ Such a note is true only of the process that made it, so a worker keeps its own.
 it would skip a set-up that it has never done, or take an old table for a new one.
 """
 
+import builtins
 import contextlib
 import dis
 import functools
@@ -23,6 +24,7 @@ import numpy as np
 from skerry.ops.shipping.fingerprints import SCALARS
 from skerry.ops.shipping.holders import CACHED
 from skerry.ops.shipping.owners import attributes_of, is_installed, locals_in, mentions_of
+from skerry.ops.shipping.reach import stores_of
 
 _CHANGING = {
     *("add", "append", "extend", "insert", "update", "setdefault"),
@@ -166,7 +168,7 @@ def _opening(
         return None
     if not (is_default or all(_needs(x, opener, name, made, functions) for x in guards)):
         return None
-    indirect = (_assigned_with(x, opener, name, functions, read) for x in guards)
+    indirect = [_assigned_with(x, opener, name, functions, read) for x in guards]
     written = _writes_of(opener.__code__).names.union(*indirect)
     named = {full_name_of(x): _may_reopen(x, opener, name) for x in guards}
     # Code that is no guard may test the note too, and would take the script's for "open".
@@ -175,6 +177,8 @@ def _opening(
     module = opener.__globals__["__name__"]
     changed = (_writes_of(x.__code__).names for x in functions if x is not opener)
     reset = (_set_to_constants(opener) | _writes_of(opener.__code__).given).difference(*changed)
+    # The function may set one that it names, and then the script's value does not matter.
+    reset |= {x for x in set[str]().union(*indirect) - {*read} if _is_reset(x, opener, functions)}
     return Opening(module, named, written, frozenset(made), reset, is_default, is_shown)
 
 
@@ -182,6 +186,41 @@ def _set_to_constants(function: FunctionType) -> frozenset[str]:
     steps, back = [*dis.get_instructions(function)], {"STORE_GLOBAL": 1, "STORE_ATTR": 2}
     stores = ((x, steps[k - back[x.opname]]) for k, x in enumerate(steps) if x.opname in back)
     return frozenset(x.argval for x, y in stores if _loads_a_constant(y))
+
+
+def _is_reset(name: str, opener: FunctionType, functions: list[FunctionType]) -> bool:
+    """Whether they assign it only constants, or the opener's arguments."""
+    code = opener.__code__
+    arguments = {*code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]}
+    stores = (x for x in dis.get_instructions(code) if x.opname.startswith("STORE"))
+    arguments.difference_update(*map(locals_in, stores))
+    return all(
+        _loads_a_constant(step) or (x is opener and not arguments.isdisjoint(locals_in(step)[:1]))
+        for x in functions
+        for step in _values_assigned(x.__code__, name)
+    )
+
+
+def _values_assigned(code: CodeType, name: str) -> Iterator[dis.Instruction]:
+    """The step that gives each value of a global or an attribute, also in `a, b = c, 1`."""
+    stack: list[dis.Instruction] = []
+    for step in dis.get_instructions(code) if name in code.co_names else ():
+        count, effect = step.arg or 0, dis.stack_effect(step.opcode, step.arg)
+        stack = [step] * 32 + ([] if step.is_jump_target else stack[-32:])  # The rest is unknown.
+        if step.opname in ("STORE_GLOBAL", "STORE_ATTR") and step.argval == name:
+            yield stack[effect]
+        if step.opname == "SWAP" and count < 32:
+            stack[-1], stack[-count] = stack[-count], stack[-1]
+        elif step.opname == "COPY" and count < 32:
+            stack.append(stack[-count])
+        elif step.opname == "UNPACK_SEQUENCE":
+            stack += stack[-1:] * effect
+        elif step.opname.startswith(("STORE", "POP", "EXTENDED_ARG")) and effect <= 0:
+            del stack[len(stack) + effect :]
+        elif effect > 0:
+            stack += [step] * effect
+        else:
+            stack[effect - 1 :] = [step]
 
 
 def _loads_a_constant(step: dis.Instruction) -> bool:
@@ -381,14 +420,47 @@ def is_set_from_outside(module: str, name: str, value: Any) -> bool:
     constants. Then it is no flag or counter. Zero and -1 are what those begin with."""
     if type(value) not in (int, float) or value in (0, -1):
         return False
-    sources = _sources_of(module, name)
-    return bool(sources) and all(x.opname == "LOAD_CONST" and x.argval != value for x in sources)
+    sources = [x for steps in _sources_of(module, name).values() for x in steps]
+    return bool(sources) and all(_is_another_constant(x, module, value) for x in sources)
+
+
+def setters_of(module: str, name: str, value: Any) -> set[str]:
+    """The functions that may have given an attribute this value, if only users call them, and they
+    do nothing else."""
+    if type(value) not in (int, float, str):
+        return set()
+    sources = _sources_of(module, name).items()
+    codes = [k for k, xs in sources if not all(_is_another_constant(x, module, value) for x in xs)]
+    names = {x.co_name for x in codes} if all(map(_only_sets, codes)) else set()
+    is_called = names and any(names & {*x.__code__.co_names} for x in functions_in(module))
+    return set() if is_called else names
+
+
+def _only_sets(code: CodeType) -> bool:
+    loads = (x for x in dis.get_instructions(code) if x.opname in _LOADS)
+    stores = stores_of(code)
+    is_alone = all(x.opname == "LOAD_GLOBAL" and hasattr(builtins, x.argval) for x in loads)
+    return is_alone and code.co_name[0] != "_" and not (stores.fixed or stores.counted)
+
+
+def _is_another_constant(step: dis.Instruction, module: str, value: Any) -> bool:
+    if not _loads_a_constant(step):
+        return False
+    is_named = step.opname == "LOAD_GLOBAL"
+    constant = attributes_of(module).get(step.argval, value) if is_named else step.argval
+    choices = constant if type(constant) is tuple else [constant]  # It may be unpacked.
+    return all(type(x) in SCALARS and x != value for x in choices)
 
 
 @functools.cache
-def _sources_of(module: str, name: str) -> list[dis.Instruction]:
-    codes = (x.__code__ for x in functions_in(module) if name in x.__code__.co_names)
-    return [x for code in codes for x in _sources_in([*dis.get_instructions(code)], name)]
+def _sources_of(module: str, name: str) -> dict[CodeType, list[dis.Instruction]]:
+    codes = (x.__code__ for x in functions_in(module))
+    return {code: steps for code in codes if (steps := [*_values_assigned(code, name)])}
+
+
+def is_read(name: str, functions: Iterable[FunctionType]) -> bool:
+    steps = (y for x in functions if name in x.__code__.co_names for y in dis.get_instructions(x))
+    return any(x.opname in _LOADS and x.argval == name for x in steps)
 
 
 def _sources_in(steps: list[dis.Instruction], name: str) -> list[dis.Instruction]:

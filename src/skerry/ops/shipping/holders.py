@@ -112,6 +112,9 @@ class Change:
     def __init__(self, holder: Any, key: Any, value: Any) -> None:
         self._holder, self._key, self._value = holder, key, value
 
+    def is_to(self, holder: Any) -> bool:
+        return self._holder is holder
+
     def make(self, undo: contextlib.ExitStack) -> None:
         if type(self._holder) is contextvars.ContextVar:
             undo.callback(self._holder.reset, self._holder.set(self._value))

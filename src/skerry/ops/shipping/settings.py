@@ -7,6 +7,7 @@ its own ends, which rightly differs: flags, counters, addresses, and what cannot
 
 import contextlib
 import contextvars
+import datetime
 import dis
 import enum
 import functools
@@ -20,13 +21,13 @@ import sys
 import threading
 import weakref
 from collections import ChainMap, deque
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping import guards, openings, refusals, singletons
+from skerry.ops.shipping import contents, guards, openings, refusals, singletons
 from skerry.ops.shipping.fingerprints import SCALARS, Digester, is_drawn_from
 from skerry.ops.shipping.holders import (
     CACHED,
@@ -65,6 +66,7 @@ _HOLDERS = dict, threading.local, contextvars.ContextVar, SimpleNamespace, Chain
 _WEAK = weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary
 _COLLECTIONS = dict, list, set, np.ndarray
 _OF_VALUES = {"datetime", "decimal", "fractions", "pathlib", "re", "zoneinfo"}
+_VALUES = enum.Enum, np.dtype, range, slice, datetime.date, datetime.timedelta
 _CODE = FunctionType, type, BuiltinFunctionType, ModuleType, np.ufunc
 _UNCHANGED = sys.stdlib_module_names - {"math"}  # Most of their data describes the process.
 
@@ -121,6 +123,7 @@ class _Holder(NamedTuple):
     home: _Name | None = None  # see `_home_of`
     is_needed: bool = False  # The function is refused by a worker that has something else there.
     kept: tuple[tuple[singletons.Place, "_Holder"], ...] = ()  # its singletons
+    items: dict[Any, Any] | None = None  # see `contents.of`
 
 
 Settings = dict[str, dict[str, Any]]  # by module and global
@@ -220,7 +223,7 @@ class Survey:
         """A flag may say that a collection beside it has been filled, so those go together."""
         names = [x for x in parts if type(x) is str and (x[:2] != "__" or x == "__version__")]
         kept = {x for x in names if x in own.kept or (module, x) in self._kept}
-        kept = {x for x in kept if not guards.is_set_from_outside(module, x, parts[x])}
+        kept = {x for x in kept if not self._is_option(module, x, parts[x])}
         is_exact = is_exact and not any(type(parts[name]) is bool for name in kept)
         states = {}
         for name in (x for x in names if not self._notes.has(module, x, parts[x])):
@@ -235,6 +238,15 @@ class Survey:
         if not all(_arrives(parts[name], states.get(name)) for name in names):
             self.doubtful.add(self._package)
         return states | dict(self._notes_among(states, parts, module)) | _orders(states, parts)
+
+    def _is_option(self, module: str, name: str, value: Any) -> bool:
+        """For what is set to a constant: whether that is an option's default. If the function may
+        call its setter or assign to it, the script's value may not matter."""
+        if guards.is_set_from_outside(module, name, value):
+            return True
+        setters = guards.setters_of(module, name, value)
+        is_left = name not in self._reach.users_names and self._reach.names.isdisjoint(setters)
+        return bool(setters) and is_left and guards.is_read(name, self._reach.functions)
 
     def _notes_among(
         self, states: dict[str, Any], parts: dict[Any, Any], module: str
@@ -262,12 +274,13 @@ class Survey:
                 return None
         if _is_users(x):
             return self._of_users(x)
-        if issubclass(kind, enum.Enum | np.dtype) or package_of(kind.__module__) in _OF_VALUES:
+        if issubclass(kind, _VALUES) or package_of(kind.__module__) in _OF_VALUES:
             return _Value(x, process=guards.process_in(x)) if _pickled(x) else None
         state = None
         if depth and id(x) not in self._within and _is_holder(x):
             self._within[id(x)] = x
             state = self._holder(x, depth, is_exact, may_be_new)
+            state = state._replace(items=self._contents(key, x, depth, is_exact, may_be_new))
             del self._within[id(x)]
         if issubclass(kind, _CODE):
             name = _name_of(x)
@@ -275,10 +288,23 @@ class Survey:
             return state if not name or (has_state and name.path == key) else name
         return state or (_opaque(x) if may_be_new else None)
 
+    def _contents(
+        self, key: Any, x: Any, depth: int, is_exact: bool, may_be_new: bool
+    ) -> dict[Any, Any] | None:
+        """All or none, as one item may say what another, which cannot be sent, has opened."""
+        if not may_be_new or (items := contents.of(x, key)) is None:
+            return None
+        states = self._items(items, depth, is_exact)
+        are_whole = (type(y) is object or _is_whole(y, states.get(k)) for k, y in items.items())
+        if all(are_whole) and _Packaged not in map(type, states.values()):
+            return {k: states.get(k) for k in items}
+        self.doubtful.add(self._package)
+        return None
+
     def _doubt_if_unsent(self, x: Any) -> None:
-        """A bare object that is met twice may be an option's value, and a weak collection or a
-        deque may be more than a cache."""
-        if id(x) in self._sentinels or (type(x) in (*_WEAK, deque) and len(x)):
+        """A bare object that is met twice may be an option's value, and a weak collection may be
+        more than a cache."""
+        if id(x) in self._sentinels or (type(x) in _WEAK and len(x)) or contents.are_unseen(x):
             self.doubtful.add(self._package)
         self._sentinels |= {id(x)} if type(x) is object else set()
 
@@ -782,6 +808,8 @@ def _within(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iter
         return
     if type(ours) is CACHED and not state.parts:  # Asking for its parts would call it.
         return
+    if state.items is not None:
+        ours = yield from _of_contents(holder, key, ours, state, path)
     parts = parts_of(ours)
     if type(ours) is list and _is_reordered(ours, state):
         return
@@ -799,6 +827,33 @@ def _within(holder: Any, key: Any, ours: Any, state: _Holder, path: str) -> Iter
         yield singletons.Singletons(ours, later)
     if state.length is not None:
         yield from (Change(ours, k, MISSING) for k in reversed(range(state.length, len(parts))))
+
+
+def _of_contents(
+    holder: Any, key: Any, ours: Any, state: _Holder, path: str
+) -> Generator[Change, None, Any]:
+    """Returns the object that is then in that place. It keeps those of our items that are right."""
+    states, items = state.items or {}, contents.of(ours, key) or {}
+    is_other = items.keys() != states.keys()
+    for name, inner in ((k, x) for k, x in states.items() if x):
+        for change in list(_changes(items, name, items.get(name, MISSING), inner, path)):
+            if change.is_to(items):
+                change.make(contextlib.ExitStack())
+            elif type(inner) is _Value and inner.is_exact:  # Another tuple may share ours.
+                items[name] = inner.value
+            else:
+                yield change
+                continue
+            is_other = True
+    if not is_other:
+        return ours
+    try:
+        made = contents.rebuilt(type(ours), [items[name] for name in states])
+    except (KeyError, TypeError):  # An item is new and has no copy, or its class is written in C.
+        if (made := _made(state)) is MISSING:
+            return ours
+    yield Change(holder, key, made)
+    return made
 
 
 def _is_reordered(ours: list[Any], state: _Holder) -> bool:
