@@ -19,6 +19,7 @@ A function that has been compiled with an array is tried on a sample, and is ref
 It is not done if a ufunc of `vectorize` or `guvectorize` is involved. We tried that, and two sound ufuncs that look their data up in a table were then refused, since [the made-up data reads past its end](bug-sample-reads-past-a-table.md).
 Nor is it done if the function calls a helper of `register_jitable` or `overload`, or a `jitclass`. A worker keeps a helper's machine code, unchecked, and so [refused a sound function](reading-units-and-tables.md) when it was applied again.
 For the same reason a difference counts only if a try with checks of the bounds has ended within its 5 s. A function that is slower to compile goes unchecked.
+One with `parallel=True` [was not refused either](reading-units-and-tables.md).
 The frozen values cannot be read back either, since the compiler may fold them into the code.
 
 ## Cost

@@ -9,7 +9,7 @@ We read those fixes, and the guard on attached SQLite databases. We ran about 40
 | A Numba function with a table was refused when applied again, if it called a registered helper or took 7 s to compile | [Fixed](bug-numba-array-changed-in-place.md) |
 | One that reads its table through `flat` is refused | [Open](bug-sample-reads-past-a-table.md) |
 | A package's deque had the worker's order, and gave a wrong answer | [Refused if a sample shows it](bug-cache-sent-without-its-order.md) |
-| A named tuple that is replaced in a package is lost | [Open](bug-named-tuple-not-sent.md) |
+| A named tuple that is replaced in a package is lost | [Fixed](bug-named-tuple-not-sent.md) |
 | A quantity is refused though nothing converts it | [Open](bug-quantity-refused-needlessly.md) |
 
 ## What the samples cost
@@ -23,10 +23,15 @@ Paths, colour maps, contours, dates and saved figures, with no stray file. The e
 
 An attached database kept its rows, through a link and in WAL mode too, and so did rows that were not committed. Attaching with `mode=ro` allows scratch tables only while no other connection has that file open for writing.
 
+## Trying the mends
+
+Another developer tried the mends to Numba's tables and to deques on two workers, and ran the same at e7555b1 and 212931b. Eleven shapes of Numba function with a table ran twice each, and none was refused needlessly.
+With the table changed in place, all eleven were wrong before, and nine are now refused. One with `parallel=True`, and one that is called beside an unrelated ufunc, are [still wrong](bug-numba-array-changed-in-place.md).
+A deque that is rotated, nested or used as a stack is refused where it was wrong, and a log and a pool still run. An emptied deque and a subclass are [now tried too](bug-named-tuple-not-sent.md).
+The unit `m s-1` [raises on a worker](bug-cf-units-not-imported.md) unless the function imports `cf_xarray.units`.
+
 ## Leads
 
-- A function that gives pint-xarray the unit `m s-1` raises on a worker, with or without the fixes. It seems that the worker never imports `cf_xarray.units`.
-- A deque that the script has emptied is not tried on a sample.
 - A unit of another registry with a prefix, such as `mSv`, seems to be left to the sample alone.
 - A function that the script had not compiled before its first application needs no sample for its arrays, as later changes are seen by their digests.
 - MetPy was not installed.
