@@ -301,6 +301,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md)
 - [A worker took a package's files for open, and added up none of them](bug-note-shown-before-opening.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
+- [NumPy dropped or replaced what the read of a scalar raised](bug-numpy-drops-a-scalars-error.md)
 - [New values are given the old coordinates of a cache](bug-old-coordinates-from-a-cache.md)
 - [`save_mfdataset` writes wrong values if it names one NetCDF 3 file twice](bug-one-netcdf-3-file-named-twice.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
@@ -475,6 +476,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
 - [A first folder that was copied to a new drive dropped its further drives without a word](bug-copied-first-folder-dropped-its-drives.md)
 - [A sound disk was given up because 512 workers called it at once](bug-crowd-gives-up-a-disk.md)
+- [One Ctrl-C in a hundred was lost in a loop of NumPy's functions](bug-ctrl-c-in-numpys-look-up.md)
 - [Ctrl-C in xarray's first import of Dask broke every later `to_netcdf`](bug-ctrl-c-left-half-of-dask.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
 - [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)

@@ -8,12 +8,14 @@ import contextlib
 import gc
 import importlib
 import os
+import signal
 import sys
 import warnings
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
+import pytest
 import xarray as xr
 
 import skerry as sk
@@ -560,6 +562,61 @@ def pandas_does_not_take_bits_for_truth_values():
         ours = sk.asarray(bits)
         assert (flags & ours).tolist() == (ours & flags).tolist() == (flags & bits).tolist()
         assert (flags.to_frame() ^ ours[0]).equals(flags.to_frame() ^ 3)
+
+
+def _interrupt_the_next_read(error):
+    def handler(*_):
+        raise error
+
+    def at_read(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "download":
+            sys.setprofile(None)
+            signal.raise_signal(signal.SIGUSR1)
+
+    signal.signal(signal.SIGUSR1, handler)
+    sys.setprofile(at_read)
+
+
+@case("wrong", seconds=90)
+def an_interruption_is_not_lost_while_numpy_reads_a_scalar_as_an_index():
+    """NumPy drops whatever `__index__` raises, and then takes a copy where it would take a view."""
+    with sk.Mesh(2):
+        for error in KeyboardInterrupt, TimeoutError:
+            best, table = sk.arange(3).argmax(), np.zeros((4, 4))
+            _interrupt_the_next_read(error)
+            with pytest.raises(error):
+                table[best][0] = 5
+            table[best][0] = 5
+            assert table[2, 0] == table.sum() == 5
+
+
+@case("promise", seconds=90)
+def an_error_keeps_its_type_while_numpy_stores_a_scalar():
+    with sk.Mesh(2) as mesh:
+        results, mean = np.zeros(3), sk.ones(4).mean()
+        _interrupt_the_next_read(KeyboardInterrupt)
+        with pytest.raises(KeyboardInterrupt):
+            results[0] = mean
+        results[0] = mean
+        assert results[0] == 1
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        with pytest.raises(sk.MeshError):
+            while True:
+                mesh.stats()
+        for target in results, results.astype(int), results.astype(complex), results > 0:
+            with pytest.raises(sk.MeshError):
+                target[0] = mean
+
+
+@case("promise", seconds=60)
+def no_signal_can_land_while_numpy_looks_for_the_array_function():
+    """NumPy drops whatever that raises, and a handler can run wherever any Python code does."""
+    with sk.Mesh(2):
+        x, called = sk.arange(4), []
+        sys.setprofile(lambda frame, event, _: called.extend([frame] * (event == "call")))
+        type(x).__array_function__  # noqa: B018
+        sys.setprofile(None)
+        assert not called and isinstance(np.empty_like(x), sk.Array)
 
 
 if __name__ == "__main__":

@@ -153,7 +153,7 @@ def test_xarray_is_adjusted_if_it_first_meets_us_inside_a_quantity():
     run(
         """
         import pint_xarray, xarray as xr, skerry as sk
-        with sk.Mesh(2, dry_run=True):
+        with sk.Mesh(2):  # A dry run would adjust it anyway.
             x = xr.DataArray(pint_xarray.unit_registry.Quantity(sk.ones(4), "m"), dims="x")
             assert isinstance(x.chunk(x=2).data.magnitude, sk.Array)
         """

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import catching, copies, forms
+from skerry.api import catching, copies, forms, tracebacks
 from skerry.api import chunks as labels
 from skerry.api.calls import operands_of, operation, value_of
 from skerry.api.chunks import chunks_of
@@ -29,7 +29,7 @@ from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
 from skerry.layout import Placement
-from skerry.net.catching import insist
+from skerry.net.catching import insist, keep_from_compiled_code
 from skerry.plan.operation import Rule
 from skerry.units import MiB, format_bytes
 
@@ -229,7 +229,11 @@ class Array(Handle, Methods):
     def _scalar(self) -> np.ndarray:
         if self.ndim:
             raise TypeError("only 0-dimensional arrays can be converted to Python scalars")
-        return self.to_numpy()
+        try:
+            return self.to_numpy()
+        except BaseException as error:
+            _keep_from_numpys_conversions(error)
+            raise
 
     def __bool__(self) -> bool:
         if self.size != 1:
@@ -238,8 +242,10 @@ class Array(Handle, Methods):
             )
         try:
             return bool(self.item())
-        except (TypeError, AttributeError) as error:
-            _keep_from_xarrays_comparisons(error)
+        except BaseException as error:
+            if isinstance(error, (TypeError, AttributeError)):
+                _keep_from_xarrays_comparisons(error)
+            _keep_from_numpys_conversions(error)
             raise
 
     def __int__(self) -> int:
@@ -420,6 +426,13 @@ def _names_in_xarray(x: Array) -> tuple[str, ...]:
     is_shown = frame.f_code.co_name.startswith("short_data_repr")
     names = getattr(frame.f_locals.get("array"), "dims", ()) if is_shown else ()
     return tuple(map(str, names)) if len(names) == x.ndim else ()
+
+
+def _keep_from_numpys_conversions(error: BaseException) -> None:
+    frame = sys._getframe()
+    while frame.f_back and frame.f_globals.get("__name__") in (__name__, tracebacks.__name__):
+        frame = frame.f_back
+    keep_from_compiled_code(error, frame)
 
 
 def _keep_from_numpys_comparisons(error: Exception) -> None:

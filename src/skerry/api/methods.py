@@ -203,6 +203,7 @@ class Methods:
     ) -> Any:
         if any(map(is_wrapper, types)):
             return NotImplemented
+        _notice_xarray()
         return counterpart(func)(*args, **kwargs)
 
     def to_device(self: Array, device: Mesh, /, *, stream: None = None) -> Array:
@@ -372,15 +373,34 @@ for _name, _attribute in vars(Methods).items():
 _array_function = tracebacks.shorten(dict(vars(Methods)))["__array_function__"]
 
 
-class _NoticingXarray:
+def _notice_xarray() -> None:
+    is_first = not adapters.for_xarray.stays_on and "xarray" in sys.modules
+    if is_first and (is_called_by("xarray") or is_called_by("pint")):
+        adapters.for_xarray.turn_on(for_good=True)
+
+
+class _NoticingXarray(property):
     """`Array.__array_function__`. xarray looks for that on whatever it is given, and so tells us
-    that it is time to adjust it. So does Pint, whose quantities would hide us from xarray."""
+    that it is time to adjust it. NumPy looks on the class and drops any error, even Ctrl-C's.
+    There a property runs no Python, and NumPy calls the property itself."""
+
+    __call__ = staticmethod(_array_function)
+
+
+def _bound_array_function(array: Array) -> Any:
+    _notice_xarray()
+    return _array_function.__get__(array)
+
+
+class _NoticingPint:
+    """An attribute that we lack. Pint, whose quantities would hide us from xarray, looks for it on
+    the class of whatever it is to hold."""
 
     def __get__(self, array: Array | None, owner: type) -> Any:
-        is_first = not adapters.for_xarray.stays_on and "xarray" in sys.modules
-        if is_first and (is_called_by("xarray") or is_called_by("pint")):
-            adapters.for_xarray.turn_on(for_good=True)
-        return _array_function.__get__(array, owner)
+        if array is None:
+            _notice_xarray()
+        raise AttributeError("an array has no attribute '_magnitude'")
 
 
-Array.__array_function__ = _NoticingXarray()  # type: ignore[method-assign, assignment]
+Array.__array_function__ = _NoticingXarray(_bound_array_function)  # type: ignore[method-assign]
+Array._magnitude = _NoticingPint()  # type: ignore[attr-defined]

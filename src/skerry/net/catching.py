@@ -53,6 +53,29 @@ def insist(error: BaseException, frames: Sequence[FrameType]) -> Callable[[], No
     return _Insistence(error, frames).end if frames else lambda: None
 
 
+def keep_from_compiled_code(error: BaseException, frame: FrameType) -> None:
+    """See to it that `error` itself reaches a frame that is in a call to compiled code.
+
+    NumPy drops what `__index__` raises and tries `__array__`, and it puts a `ValueError` in the
+    place of what `__float__` raises. If it does, a debugger stops following the script.
+    """
+    pending, earlier = [error], (sys.gettrace(), frame.f_trace, frame.f_trace_opcodes)
+
+    def trace(frame: FrameType, event: str, raised: Any) -> None:
+        sys.settrace(earlier[0])
+        frame.f_trace, frame.f_trace_opcodes = earlier[1:]
+        if pending and not (event == "exception" and raised[1] is pending[0]):
+            raise pending.pop()
+        pending.clear()
+
+    def on_call(called: FrameType, *_: Any) -> None:
+        if called.f_code.co_name == "__array__" and called.f_back:
+            trace(called.f_back, "call", None)
+
+    frame.f_trace, frame.f_trace_opcodes = trace, True
+    sys.settrace(on_call)
+
+
 class _Insistence:
     def __init__(self, error: BaseException, frames: Sequence[FrameType]) -> None:
         self._error, self._last, self._has_raised = error, id(frames[-1]), list[FrameType]()
