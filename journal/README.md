@@ -217,6 +217,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [`skerry explain` deletes the tags of expired Icechunk snapshots](bug-explain-expires-icechunk-tags.md)
 - [Through fsspec's caches, appends overwrite one another and workers keep old chunks](bug-fsspecs-caches.md)
+- [A function read a plain dataset from whatever had its name later](bug-held-dataset-read-later.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
 - [`save_mfdataset(compute=False)` lost old files when a later template could not be flushed](bug-later-template-loses-an-earlier-file.md)
@@ -247,6 +248,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Opening a folder another way hid every save in it](bug-two-kinds-in-one-folder.md)
 - [`verify` passed a store that one more lost machine would destroy](bug-verify-passes-a-store-at-risk.md)
 - [A colleague could have my Zarr or NetCDF write replace, delete or publish my closed files](bug-write-led-to-closed-files.md)
+- [`to_zarr(mode="w")` deleted every save of the mesh's own store](bug-write-over-a-store-of-saves.md)
 - [A Zarr write went to another place than the one that was named](bug-zarr-write-goes-elsewhere.md)
 - [A late, slow or doubled Zarr write destroyed a good one](bug-zarr-writes-spoil-each-other.md)
 

@@ -26,6 +26,7 @@ from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
 
 _THROUGH_DRIVER = 64 * MiB  # at a time, for a target that only the driver can write
+held_by_functions: set[str] = set()  # the locations that any function has been sent to read
 
 
 @operation
@@ -320,7 +321,8 @@ def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
 
 def refuse_a_template_over_a_source(arrays: Sequence[Array], location: str) -> None:
     """A template takes the place of what is at `location` at once, and the values come later."""
-    if are_read_from(arrays, location, ANYWHERE):
+    is_held = any(x.startswith(location) for x in list(held_by_functions))
+    if are_read_from(arrays, location, ANYWHERE, *[sinks.IN_A_FUNCTION] * is_held):
         raise template_over_a_source(location)
 
 

@@ -1,7 +1,11 @@
 """xarray's chunk manager, and what xarray needs beyond it. Importing them changes nothing."""
 
+import sys
+from typing import Any
+
 from skerry.api.adapters.patching import Switch
 from skerry.driver import looks
+from skerry.ops.shipping import pickling
 
 # These patches make xarray's indexing and writing right for our arrays, which is no gain that was
 # measured. They are off at first since they slow xarray for every array: `isel` takes 13.2
@@ -17,4 +21,13 @@ def guard_writers() -> None:
     for_xarray.turn_on(for_good=True)
 
 
+def _reducer_of_held_files() -> Any:
+    if "xarray" not in sys.modules:
+        return None
+    from skerry.api.adapters import held_files
+
+    return held_files.Reducer()
+
+
 looks.guards.append(guard_writers)
+pickling.reducers.append(_reducer_of_held_files)

@@ -198,6 +198,8 @@ class _Parts:
                 arrays.append((sk.asarray(v.data), v.dims))
                 self.variables[name] = (v.dims, v.attrs)
                 self.taken.append(name)
+            elif v.size < 2**16 and not v._in_memory and v.chunks is None:  # Its file may change.
+                self.variables[name] = v.copy(deep=False).load()
         return arrays
 
     def indexes_within(self, box: Mapping[Hashable, slice]) -> dict[Hashable, Any]:

@@ -33,6 +33,7 @@ from skerry.driver import interrupts
 from skerry.driver.data import sinks
 from skerry.io.formats import errands, file_drafts, groups, openers, zarrs
 from skerry.io.formats.base import location_of_file
+from skerry.io.store import kinds
 
 _WRITERS = "xarray.backends.writers"
 
@@ -152,6 +153,7 @@ def _write_at(
     store.is_template, call["storage_options"] = not call["compute"], None
     if mode == "w":
         refuse_to_clear_a_source(arrays, target)
+        _refuse_to_clear_saves(target)
         if not call["compute"] and not replacing.is_vacant(target):
             refuse_a_template_over_a_source(arrays, location)
             _spare_sources([data], location)
@@ -168,6 +170,19 @@ def _write_at(
             _spare_sources([data], overwritten)
         store.commit()
     return result
+
+
+def _refuse_to_clear_saves(target: Any) -> None:
+    """A mesh's `store` is easily taken for the argument of `to_zarr` that has the same name."""
+    from skerry.io.formats import trees
+
+    names = trees.tree_of(target.store).names(target.path)
+    disks = (x for x in names if x == kinds.INSIDE or kinds.STAND_IN.fullmatch(x))
+    if any(zarrs.sync((target / f"{x}/records/roster").exists()) for x in disks):
+        raise ValueError(
+            f'{target} holds arrays that sk.save wrote, and mode="w" would delete them all; write '
+            f"to another place"
+        )
 
 
 def _folder_of(store: Any) -> str | None:

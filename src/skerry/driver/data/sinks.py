@@ -25,6 +25,7 @@ from skerry.worker.chunked import BLOCK
 _CHUNK, _SLAB = 8 * MiB, 64 * MiB
 _CHUNKS_PER_SHARD = 8
 _SLABS = 8  # in which a value is moved to its writers, at most
+IN_A_FUNCTION = "<function>"  # It stands for the location of whatever a user's function holds.
 
 
 class Job(NamedTuple):
@@ -91,8 +92,12 @@ def is_read_from(value: Value, locations: Sequence[str], or_was: bool = True) ->
     # The write will rely on the answer, so nothing that was made from there may be given up now.
     value.program.graph.targets.append((next_serial(), tuple(locations)))
     needed = (x for x in ancestors([value.node], is_kept) if or_was or not is_kept(x))
-    sources = (source for x in needed for source in getattr(x.step, "locations", ()))
+    sources = (source for x in needed for source in _locations_of(x))
     return any(source.startswith(tuple(locations)) for source in sources)
+
+
+def _locations_of(node: Node) -> Sequence[str]:
+    return (IN_A_FUNCTION,) if node.step.foreign else getattr(node.step, "locations", ())
 
 
 def unread_files(value: Value) -> set[Node]:

@@ -24,7 +24,7 @@ import sys
 import threading
 import warnings
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple, NewType, TypeVar
 
@@ -96,6 +96,8 @@ _HOSTS = {
     "xarray": ("DataArray", "Dataset", "DataTree"),
     "pandas": ("DataFrame", "Series", "Index"),
 }
+# For each pickle, these make functions that may reduce another package's object, or give None.
+reducers: list[Callable[[], Callable[[Any], Any] | None]] = []
 
 
 def dumps(function: Any) -> tuple[bytes, list[Any], bool, bool]:
@@ -213,6 +215,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._sets: dict[int, tuple[Any, _Call]] = {}
         self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
+        self._reducers = [reducer for make in reducers if (reducer := make())]
         self._may_import = not by_value or any(map(serves_others, map(package_of, self._users)))
 
     def pickled(self, function: Any, held: dict[int, Constant] | None = None) -> bytes:
@@ -460,7 +463,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not self._sends(home):
             self._note_parents(home)
             self._natives |= {package_of(home)} if is_native(obj) else set()
-            return NotImplemented
+            return next(filter(None, (x(obj) for x in self._reducers)), NotImplemented)
         if type(obj) is NewType:
             return NewType, (obj.__name__, obj.__supertype__)
         if isinstance(reduced := obj.__reduce_ex__(self.proto), str) and self._by_value:

@@ -1,0 +1,105 @@
+"""A dataset that xarray has opened without us, and that a function is given or holds."""
+
+import os
+import shutil
+
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+LONG = 2**16 + 2  # too long to be sent with the function
+
+
+def minus(block, ref):
+    return block - ref.clim.values[:6]
+
+
+WAYS = {
+    "args": lambda x, ref: x.map_blocks(minus, args=[ref.rename(x="y")], template=x),
+    "coordinate": lambda x, ref: x.assign_coords(c=ref.clim[:6]).map_blocks(lambda b: b - b.c),
+    "kwargs": lambda x, ref: x.map_blocks(minus, kwargs={"ref": ref}, template=x),
+    "closure": lambda x, ref: xr.apply_ufunc(
+        lambda b: minus(b, ref), x, dask="parallelized", output_dtypes=[float]
+    ),
+}
+
+
+@pytest.fixture
+def sst(mesh):
+    return xr.DataArray(sk.full((8, 6), 20.0), dims=("t", "x")).chunk(t=2)
+
+
+def climate(value, length=6):
+    return xr.Dataset({"clim": ("x", np.full(length, float(value)))})
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_small_one_has_the_values_that_it_had_when_the_function_was_applied(sst, tmp_path, way):
+    results = []
+    for value in 1, 2, 3:
+        climate(value).to_netcdf(tmp_path / "clim.nc")
+        with xr.open_dataset(tmp_path / "clim.nc") as ref:
+            results.append(WAYS[way](sst, ref))
+    assert [float(x.mean()) for x in results] == [19, 18, 17]
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_delayed_write_may_replace_a_small_one(sst, tmp_path, way):
+    climate(5).to_zarr(tmp_path)
+    new = WAYS[way](sst, xr.open_zarr(tmp_path, chunks=None))
+    new.to_dataset(name="clim").to_zarr(tmp_path, mode="w", compute=False).compute()
+    assert_array_equal(xr.open_zarr(tmp_path).clim, np.full((8, 6), 15))
+
+
+@pytest.mark.parametrize(("writer", "name"), [("to_zarr", "a.zarr"), ("to_netcdf", "a.nc")])
+def test_but_not_a_large_one(sst, tmp_path, writer, name):
+    getattr(climate(5, LONG), writer)(path := tmp_path / name)
+    with xr.open_dataset(path) as ref:
+        new = WAYS["closure"](sst, ref).to_dataset(name="clim")
+    with pytest.raises(ValueError, match="compute=False would overwrite"):
+        getattr(new, writer)(path, mode="w", compute=False)
+    assert xr.load_dataset(path).equals(climate(5, LONG))
+
+
+@pytest.mark.parametrize(("way", "chunks"), [("kwargs", None), ("closure", None), ("closure", {})])
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4", "h5netcdf"])
+def test_a_large_one_is_refused_once_it_has_changed(sst, tmp_path, engine, chunks, way):
+    def write(value):
+        if engine == "zarr":
+            return climate(value, LONG).to_zarr(path, mode="w")
+        climate(value, LONG).to_netcdf(tmp_path / "new")
+        return os.replace(tmp_path / "new", path)
+
+    path = tmp_path / "clim"
+    write(5)
+    with xr.open_dataset(path, engine=engine, chunks=chunks) as ref:
+        assert float(WAYS[way](sst, ref).mean()) == 15
+        with sst.data.mesh._program.lock:  # or the idle workers would read it in time
+            result = WAYS[way](sst, ref)
+            write(6)
+        with pytest.raises(sk.StoreError, match=r"changed|replaced"):
+            result.compute()
+
+
+def test_one_that_has_gone_does_no_harm_if_it_is_not_read(sst, tmp_path):
+    climate(5, LONG).assign_attrs(offset=4).to_zarr(tmp_path / "clim")
+    ref = xr.open_zarr(tmp_path / "clim", chunks=None)
+    shutil.rmtree(tmp_path / "clim")
+    assert float(sst.map_blocks(lambda b: b - ref.offset, template=sst).mean()) == 16
+    with pytest.raises(sk.StoreError):
+        WAYS["closure"](sst, ref).compute()
+
+
+@pytest.mark.filterwarnings("ignore:this store is one folder")
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_write_does_not_take_the_place_of_a_store_of_saves(tmp_path, machines):
+    with sk.Mesh(2, machines=machines, store=tmp_path):
+        sk.save(sk.arange(4), "thesis")
+        with pytest.raises(ValueError, match="would delete them all"):
+            xr.Dataset({"q": ("i", sk.zeros(3))}).to_zarr(tmp_path, mode="w")
+        assert sk.load("thesis").tolist() == [0, 1, 2, 3]
