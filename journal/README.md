@@ -187,6 +187,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Trying the fixes to Pint, Matplotlib, deques and Numba's tables](reading-units-and-tables.md)
 - [Reading the fixes to the order of saves, to removals and to lost rosters](reading-places-and-salvage.md)
 - [A reading of the fixes to caches, moved Dask arrays and templates](reading-caches-and-moved-arrays.md)
+- [Reading the fixes to drives, cuts and damaged records](reading-drives-cuts-and-records.md)
 
 ### Data was lost
 
@@ -222,6 +223,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A load said that nothing is saved while the home folder was away](bug-missing-home-taken-for-a-missing-save.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
 - [A NetCDF write to a temporary file's descriptor went to another file](bug-netcdf-to-a-nameless-file.md)
+- [A server's old command took back a drive that another store was using](bug-old-command-took-a-drive-back.md)
 - [After a rollback, unevenly cut saves were not repaired](bug-older-servers-left-uneven-saves-unrepaired.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
@@ -238,6 +240,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
 - [A slow write to a region brought back a value that another had replaced](bug-shared-chunk-changed-back.md)
+- [A repair wrote an earlier save's record over a damaged one](bug-stale-record-over-a-damaged-one.md)
 - [A delayed write that was stopped as it checked its template lost the old file](bug-stopped-as-it-checks-its-template.md)
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
 - [A colleague could have a write or a look delete your closed folder](bug-swapped-folder-is-deleted.md)
@@ -485,6 +488,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [To explain a delayed NetCDF write took its template away](bug-explaining-undid-a-template.md)
 - [A mesh says that it has failed, and then carries on without a recovery](bug-failed-mesh-carries-on-after-a-cancel.md)
 - [A node that failed the site's prolog stopped a mesh that should have recovered](bug-failed-prolog-taken-for-a-cancellation.md)
+- [A save that failed for want of inodes took the one that was put by](bug-failed-save-took-the-spare-inode.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)

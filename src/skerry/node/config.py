@@ -108,7 +108,11 @@ def claim_all(folders: Sequence[Path]) -> Path:
         if folder != first and (folder / "records").exists():
             raise ValueError(f"{folder} has a disk's records, so it must be the first --data")
     for gone in Folders(first, is_private=True).add(others, _claim_remembered):
-        _log.warning("%s now belongs to another disk, so %s no longer uses it", gone, first)
+        _log.warning(
+            "%s now belongs to another disk, so %s no longer uses it. If that is a mistake, give "
+            "it as a further --data again",
+            *(gone, first),
+        )
     return first
 
 

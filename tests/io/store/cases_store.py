@@ -827,6 +827,34 @@ def record_on_a_bad_sector_is_mended_from_the_other_disks():
         assert not record.stat().st_mode & 0o1000
 
 
+def pass_an_error_beside_a_stale_disk(spoilt, away):
+    customise(BAD_SECTORS)
+    with Servers(repair_after=600, a=1, b=2, c=3) as servers:
+        servers.start("abc")
+        save("x", field(0), url := servers.url("abc"))
+        servers.stop("c")
+        save("x", field(1), url)
+        servers.stop(away)
+        records = list(map(spoil_the_record_in, spoilt))
+        servers.start("c")
+        repair = command("repair", url)
+        for record in records:
+            record.chmod(0o600)
+        servers.start(away)
+        assert np.array_equal(load("x", url), field(1))
+        assert repair.returncode and "may be an earlier save's" in repair.stderr
+
+
+@case("lost")
+def error_in_a_record_brings_back_no_earlier_save_while_a_disk_is_away():
+    pass_an_error_beside_a_stale_disk(spoilt="a", away="b")
+
+
+@case("lost")
+def errors_in_two_records_bring_back_no_earlier_save():
+    pass_an_error_beside_a_stale_disk(spoilt="ab", away="")
+
+
 @known_bug
 @case("promise")
 def record_on_a_bad_sector_hides_no_other_name_in_a_folder():

@@ -256,6 +256,9 @@ def remove_without_inodes():
         with pytest.raises(OSError, match="No space"):
             for k in range(100):
                 Path(f"store/{name}-{k}").touch()
+        if name == "y":  # A new name's record must not take what was put by.
+            with sk.Mesh(1, store="store"), pytest.raises(sk.StoreError, match="No space"):
+                sk.save(sk.ones(3), "new")
         remove = [sys.executable, "-m", "skerry", "store", "rm", "store", name]
         subprocess.run(remove, check=True, timeout=60)
     assert not os.listdir("store/.skerry/versions")

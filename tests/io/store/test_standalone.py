@@ -629,6 +629,19 @@ def test_a_remembered_drive_is_refused_to_another_server(servers):
     assert refused.returncode and "would be cleared away" in refused.stderr
 
 
+def test_an_old_command_does_not_take_back_a_drive_that_was_given_away(servers):
+    drive = servers.root / "drive"
+    for k in (0, 1):
+        shutil.rmtree(drive, ignore_errors=True)
+        servers.start(k, more=lambda _: [drive])
+        servers.stop(k)
+    (drive / "versions/a-save").mkdir(parents=True)
+    serve = [sys.executable, *CLI, "store", "serve", f"--data={servers.root / 'disks/machine-0'}"]
+    serve += [f"--data={drive}", f"--disks=machine-0=127.0.0.1:{servers.ports[0]}"]
+    refused = subprocess.run(serve, capture_output=True, text=True, timeout=30)
+    assert refused.returncode and "would be cleared away" in refused.stderr
+
+
 @pytest.mark.parametrize("harm", ["a purge", "a backup without hidden files"])
 def test_further_drives_outlast_the_loss_of_old_files(servers, harm):
     servers.start(0, 1, 2, more=drive_of(servers.root))

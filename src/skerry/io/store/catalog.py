@@ -253,8 +253,30 @@ class Catalog:
                 return self.view().roster
             if not view.roster.epoch:
                 self.store.found(self.fleet)
+            elif away := [x for x in view.absent if x not in dead]:
+                self._need_no_doubts(view.roster, away)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
+
+    def _need_no_doubts(self, roster: Roster, away: Sequence[str]) -> None:
+        """A change of the roster writes over every damaged record."""
+        try:
+            census = self.fleet.run(records.look_up_all(roster))
+        except NoQuorum:
+            return  # The change says what it lacks.
+        if keys := self.in_doubt(census):
+            raise NoQuorum(
+                f"records/{min(keys)} is damaged, and only {', '.join(away)} may have that of its "
+                f"latest save. Start that again, or if it is gone for good, run `skerry store "
+                f"repair STORE --forget {away[0]}`"
+            )
+
+    def in_doubt(self, census: records.Census) -> set[str]:
+        """The keys whose damaged record must not be mended yet. The few sound copies may be out of
+        date, as there are chunks of a later save."""
+        held = self.fleet.ask(list(self.view().seats), "versions") if census.doubtful else {}
+        versions = (split_version(folder) for folders in held.values() for folder in folders)
+        return {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}
 
     def _enrol(self, view: View) -> None:
         """Tell new disks that have no vote whose they are, or another store would take their
@@ -614,6 +636,12 @@ class Catalog:
                 advice = " on the disks that answer"
             raise StoreError(
                 f"cannot {doing}: its record is damaged{advice}{self.fleet.troubles()}"
+            )
+        if census and name.key in self.persist(doing, lambda: self.in_doubt(census)):
+            raise StoreError(
+                f"cannot {doing}: its record is damaged, and the sound copies may be an earlier "
+                f"save's. Start any disk that is away. If that does not help, delete the damaged "
+                f"files, which gives up any later save{self.fleet.troubles()}"
             )
 
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:

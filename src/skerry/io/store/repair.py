@@ -93,13 +93,14 @@ def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
     if not roster.epoch:
         return False
     held, pinned, has_drafts = fleet.ask(list(seats), "versions"), catalog.pinned(), False
-    entries, uneven, _ = fleet.run(records.look_up_all(roster))
+    census = fleet.run(records.look_up_all(roster))
+    entries, uneven = census.entries, census.uneven
     ages: dict[str, dict[str, float]] = defaultdict(dict)
     for folders in held.values():
         for folder, age in folders.items():
             key, stamp = split_version(folder)
             ages[key][stamp] = min(age, ages[key].get(stamp, math.inf))
-    for key in sorted({*uneven, *ages} & set(entries)):
+    for key in sorted(({*uneven, *ages} & set(entries)) - catalog.in_doubt(census)):
         at, record = entries[key]["stamp"], entries[key]["record"] or records.NOTHING
         others = ages[key].keys() - {record["version"]}
         others = {stamp for stamp in others if version_folder(key, stamp) not in pinned}

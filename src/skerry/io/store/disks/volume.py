@@ -121,6 +121,8 @@ class Folder:
     def replace(self, key: str, data: Bytes) -> None:
         def write(draft: str) -> None:
             try:
+                if turn and not os.path.lexists(self._root / key):
+                    self._put_by_spare()  # A new record keeps its inode, so it may not have this.
                 self.create(draft, data)
                 with self._place(draft) as (source, old), self._place(key) as (target, new):
                     os.rename(old, new, src_dir_fd=source, dst_dir_fd=target)
@@ -245,9 +247,7 @@ class Folder:
     def _put_by(self, size: int) -> None:
         with self._entry(_BALLAST) as (root, name):
             with contextlib.suppress(OSError):
-                if _is_to_be_made(root, _SPARE):
-                    with self._for_writing(_SPARE):
-                        pass
+                self._put_by_spare()
             with contextlib.suppress(FileNotFoundError):
                 if os.lstat(name, dir_fd=root).st_size >= size:
                     return
@@ -257,6 +257,16 @@ class Folder:
                 os.rename(draft, name, src_dir_fd=root, dst_dir_fd=root)
             except OSError:
                 beneath.remove(root, draft)
+
+    def _put_by_spare(self) -> None:
+        """It raises only if there is no room."""
+        try:
+            if not os.path.lexists(self._root / _SPARE):
+                with self._for_writing(_SPARE):
+                    pass
+        except OSError as error:
+            if error.errno in FULL:
+                raise
 
     def _take_turn(self, patience: float) -> str:
         self._using_ballast(partial(self.make_folder, _WRITERS))
@@ -505,8 +515,11 @@ class Folders(Folder):
         has_original = owner and os.path.exists(os.path.join(owner, _OTHERS))
         if not is_ours and not (has_original and len(given) >= len(listed)):
             self._refuse_doubtful(listed, given)
-        for path in set(map(os.path.realpath, given)) - set(map(os.path.realpath, listed)):
-            self._refuse_in_use(Folder(path, self._is_private))
+        for path in map(os.path.realpath, given):
+            part = Folder(path, self._is_private)
+            is_listed = path in map(os.path.realpath, listed)
+            if not is_listed or (is_ours and self._is_named_otherwise(_owner_of(part))):
+                self._refuse_in_use(part)
         locked = set(map(os.path.realpath, [str(self._root), *given]))
         gone = []
         for path in filter(os.path.isdir, listed * is_ours):
@@ -550,6 +563,13 @@ class Folders(Folder):
                     f"{part._root} has chunks of the disk in {owner}, which would be cleared away. "
                     f"If that disk no longer needs them, delete {part._root / _OTHERS}"
                 )
+
+    def _is_named_otherwise(self, first: str | None) -> bool:
+        """Whether that folder is surely another disk's, and not this one or a copy of it."""
+        with contextlib.suppress(OSError):
+            names = [Folder(x).read(NODE_FILE) for x in (self._root, first or self._root)]
+            return all(names) and names[0] != names[1]
+        return False
 
     def _is_anothers(self, part: Folder) -> bool:
         """Whether a listed folder has become part of another disk, whose versions are not ours."""

@@ -5,6 +5,7 @@ is *settled*, on a majority, no version with a lower stamp can ever be current, 
 """
 
 import contextlib
+from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -110,20 +111,22 @@ class Census(NamedTuple):
     entries: dict[str, Document]  # of every name
     uneven: set[str]  # some disk that answered lacks the record, or has a damaged one
     ruined: set[str]  # there are only damaged copies of the entry
+    doubtful: set[str]  # there are too few sound ones for a read
 
 
 def look_up_all(roster: Roster) -> Procedure[Census]:
     replies = yield from ask(roster.members, "entries", roster)
     _check_read(roster, replies)
     tables = [reply["entries"] for reply in replies.values()]
-    damaged = {key for reply in replies.values() for key in reply.get("damaged", ())}
+    damaged = Counter(key for reply in replies.values() for key in reply.get("damaged", ()))
     entries = merged_by_key(tables)
     uneven = {
         key
         for key, entry in entries.items()
         if key in damaged or any(x.get(key, {}).get("stamp", "") < entry["stamp"] for x in tables)
     }
-    return Census(entries, uneven, damaged - entries.keys())
+    doubtful = {key for key in entries if len(tables) - damaged[key] < roster.to_read}
+    return Census(entries, uneven, damaged.keys() - entries.keys(), doubtful)
 
 
 def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
