@@ -46,6 +46,7 @@ def test_it_loads_exactly_verifies_and_takes_saves(tmp_path, monkeypatch, reques
                 shutil.rmtree(tmp_path / "disks")
                 folder.rename(tmp_path / "disks")
             servers = Servers(tmp_path, monkeypatch)
+            stack.enter_context(servers.held)
             stack.callback(lambda: servers.stop(*servers.processes))
             servers.start(0, 1, 2)
             servers.become("ann")

@@ -43,16 +43,18 @@ class Servers:
         (secret := root / "secret").touch(0o600)
         secret.write_text(SECRET)
         monkeypatch.setenv("SKERRY_SECRET_FILE", str(secret))
-        self.ports = []
+        self.ports, self.held = [], contextlib.ExitStack()
         self.add(3)
         self.url = self.url_of(0, 1)
 
     def add(self, count):
         """Lengthen the list of the servers that are started from now on."""
-        with contextlib.ExitStack() as stack:
-            for _ in range(count):
-                sock = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-                self.ports.append(sock.getsockname()[1])
+        for _ in range(count):
+            # It is bound but never listens, so a server can use the port and no other is given it.
+            sock = self.held.enter_context(socket.socket())
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            sock.bind(("127.0.0.1", 0))
+            self.ports.append(sock.getsockname()[1])
         self._entries = [f"machine-{k}=127.0.0.1:{port}" for k, port in enumerate(self.ports)]
 
     def url_of(self, *which):
@@ -87,6 +89,7 @@ class Servers:
 def servers(tmp_path, monkeypatch):
     yield (found := Servers(tmp_path, monkeypatch))
     found.stop(*found.processes)
+    found.held.close()
 
 
 def test_a_repair_makes_every_roster_again(servers):
