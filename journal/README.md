@@ -464,6 +464,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bug-xarray-scalars-on-the-default-mesh.md). **Open.**
+- [Both kinds of store could win the race to found one](bug-both-kinds-won-a-race.md)
 - [A file that was given as bytes took four times its size to open](bug-bytes-taken-for-a-name.md)
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md)
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)

@@ -7,6 +7,8 @@ All three are mended.
 - New for EIO, and older for a wrong checksum: [a repair wrote an earlier save's record over a damaged one](bug-stale-record-over-a-damaged-one.md). The EIO came from a preloaded `read`, in unchanged servers.
 - Not covered by their fixes: [a failed save took the spare inode](bug-failed-save-took-the-spare-inode.md), and [an old command took back a drive](bug-old-command-took-a-drive-back.md).
 
+Besides, running the tests showed that [both kinds of store could win a race](bug-both-kinds-won-a-race.md), and that the ports of their servers could be taken. Those are mended too.
+
 ## What held
 
 - Twenty saves, seven with recorded cuts, were made on servers of 212931b. That release, e7555b1 and this one each refilled an emptied disk, verified, shared and loaded them, and each reported a lost chunk.

@@ -77,6 +77,20 @@ def test_only_one_kind_wins_a_race_to_found_a_store(tmp_path):
             assert (kinds.kind_of(root) is kinds.Kind.PLAIN) == plain.result()
 
 
+def test_stand_ins_that_are_made_during_a_look_are_seen(tmp_path, monkeypatch):
+    from skerry.io.store import kinds
+
+    def list_and_be_overtaken(root, real=kinds.stand_ins):
+        names = real(root)
+        (tmp_path / "machine-0").mkdir(exist_ok=True)
+        (tmp_path / ".skerry").unlink(missing_ok=True)
+        return names
+
+    (tmp_path / ".skerry").touch()
+    monkeypatch.setattr(kinds, "stand_ins", list_and_be_overtaken)
+    assert kinds.kind_of(str(tmp_path)) is kinds.Kind.STAND_INS
+
+
 def test_a_folder_with_both_kinds_or_with_a_part_of_one_is_refused(tmp_path):
     for machines in 1, 2:
         with contextlib.closing(open_store(tmp_path / str(machines), machines)) as store:

@@ -50,7 +50,8 @@ def kind_of(root: str) -> Kind | None:
             f"{root} is only a part of a store. Give the folder that it is in, or the address of "
             f"the machines that serve it"
         )
-    return Kind.STAND_INS if disks else None
+    # Their folders may have been made, and the file removed, since they were listed.
+    return Kind.STAND_INS if disks or stand_ins(root) else None
 
 
 def check(root: str, kind: Kind) -> bool:
