@@ -43,16 +43,18 @@ class Servers:
         (secret := root / "secret").touch(0o600)
         secret.write_text(SECRET)
         monkeypatch.setenv("SKERRY_SECRET_FILE", str(secret))
-        self.ports = []
+        self.ports, self.held = [], contextlib.ExitStack()
         self.add(3)
         self.url = self.url_of(0, 1)
 
     def add(self, count):
         """Lengthen the list of the servers that are started from now on."""
-        with contextlib.ExitStack() as stack:
-            for _ in range(count):
-                sock = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-                self.ports.append(sock.getsockname()[1])
+        for _ in range(count):
+            # It is bound but never listens, so a server can use the port and no other is given it.
+            sock = self.held.enter_context(socket.socket())
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            sock.bind(("127.0.0.1", 0))
+            self.ports.append(sock.getsockname()[1])
         self._entries = [f"machine-{k}=127.0.0.1:{port}" for k, port in enumerate(self.ports)]
 
     def url_of(self, *which):
@@ -87,6 +89,7 @@ class Servers:
 def servers(tmp_path, monkeypatch):
     yield (found := Servers(tmp_path, monkeypatch))
     found.stop(*found.processes)
+    found.held.close()
 
 
 def test_a_repair_makes_every_roster_again(servers):
@@ -625,6 +628,19 @@ def test_a_remembered_drive_is_refused_to_another_server(servers):
     servers.stop(0)
     (servers.root / "drive-0/versions/a-save").mkdir(parents=True)
     serve.insert(-2, f"--data={servers.root / 'other'}")
+    refused = subprocess.run(serve, capture_output=True, text=True, timeout=30)
+    assert refused.returncode and "would be cleared away" in refused.stderr
+
+
+def test_an_old_command_does_not_take_back_a_drive_that_was_given_away(servers):
+    drive = servers.root / "drive"
+    for k in (0, 1):
+        shutil.rmtree(drive, ignore_errors=True)
+        servers.start(k, more=lambda _: [drive])
+        servers.stop(k)
+    (drive / "versions/a-save").mkdir(parents=True)
+    serve = [sys.executable, *CLI, "store", "serve", f"--data={servers.root / 'disks/machine-0'}"]
+    serve += [f"--data={drive}", f"--disks=machine-0=127.0.0.1:{servers.ports[0]}"]
     refused = subprocess.run(serve, capture_output=True, text=True, timeout=30)
     assert refused.returncode and "would be cleared away" in refused.stderr
 
