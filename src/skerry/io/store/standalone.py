@@ -17,7 +17,7 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from skerry.cluster.remote import secret
 from skerry.errors import StoreError
@@ -32,7 +32,7 @@ from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import Awaited
 from skerry.net import tls
 from skerry.net.connections import address_of
-from skerry.net.threads import in_background
+from skerry.net.threads import in_background, in_parallel
 
 _log = logging.getLogger("skerry")
 
@@ -77,7 +77,10 @@ class Listed(Served):
         return None
 
     def _listed(self) -> list[DiskAddress]:
-        return [DiskAddress(x.name, "", (x.host, x.port), self._key) for x in self._places]
+        return list(map(self._address, self._places))
+
+    def _address(self, place: Place) -> DiskAddress:
+        return DiskAddress(place.name, "", (place.host, place.port), self._key)
 
     def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
         fleet.relist(addresses := self._listed())
@@ -117,21 +120,40 @@ class Standalone(Listed):
     def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
         """The servers are asked for their list each time, as machines may have been added."""
         super().locate(fleet)
-        while not (lists := fleet.ask(list(fleet.addresses), "disks").values()):
+        asked = set[DiskAddress]()
+        while not (lists := self._lists(fleet, list(fleet.addresses), asked)):
             if not (fleet.ask_again(patience) or fleet.may_restart(patience)):
                 is_refused = any(isinstance(x, PermissionError) for x in fleet.errors.values())
                 hint = f"\nSpell each host as the servers' list does. {_ASK}" * is_refused
                 raise StoreError(f"no disk of {self._url} answers{fleet.troubles()}{hint}")
             time.sleep(_RETURNING)
-        # Those that were asked may be yet to be restarted with a longer list, which others have.
-        asked, found = set(fleet.addresses.values()), dict[str, Place]()
+        found = dict[str, Place]()
         while lists:
             found = {x[0]: Place(*x) for listed in lists for x in listed} | found
             self._places = list(found.values())
             fleet.relist(self._listed())
             unasked = [name for name, x in fleet.addresses.items() if x not in asked]
-            asked.update(fleet.addresses.values())
-            lists = fleet.ask(unasked, "disks").values()
+            lists = self._lists(fleet, unasked, asked)  # They have moved.
+
+    def _lists(self, fleet: Fleet, names: list[str], asked: set[DiskAddress]) -> list[Any]:
+        """The lists of these servers, after those of any that they lead to.
+
+        One may be yet to be restarted with a longer list, which others have. Each is asked as soon
+        as it has been named, so that the waits for silent ones do not add up.
+        """
+
+        def follow(name: str) -> None:
+            asked.add(fleet.addresses[name])
+            lists[name] = fleet.call(name, "disks")
+            with lock:
+                new = [Place(*x) for x in lists[name] if x[0] not in fleet.addresses]
+                if new:
+                    fleet.relist([*fleet.addresses.values(), *map(self._address, new)])
+            in_parallel(follow, [place.name for place in new])
+
+        lists, lock = dict[str, Any](), threading.Lock()
+        in_parallel(follow, names, waiting=fleet.check)
+        return [lists[x] for x in (*sorted(lists.keys() - set(names)), *names) if x in lists]
 
     def recognise(self, fleet: Fleet, view: View) -> None:
         if self._seen not in ("", view.roster.store):
