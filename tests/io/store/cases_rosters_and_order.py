@@ -1,4 +1,4 @@
-"""What is still open about lost rosters, the order of saves, and finding a store's disks."""
+"""Lost rosters, the order of saves, and finding a store's disks."""
 
 import contextlib
 import os
@@ -28,20 +28,18 @@ def go_back_in_time(disk):
     os.rename("backup", disk)
 
 
-@known_bug
 @case("lost")
 def store_outlives_two_of_its_three_rosters():
-    """Cause: only a store that has lost every roster is salvaged."""
+    """Only a store that had lost every roster was salvaged."""
     save("x", field(0), "saves", machines=3)
     lose_rosters("saves", 2)
     command("repair", "saves")
     assert np.array_equal(load("x", "saves", machines=3), field(0))
 
 
-@known_bug
 @case("lost")
 def salvage_keeps_a_save_beside_another_stores_disk():
-    """Cause: only its roster said which store a disk belongs to."""
+    """Only its roster said which store a disk belongs to."""
     for seed, store in enumerate(["saves", "other"]):
         save("x", field(seed), store, machines=3)
     shutil.rmtree("saves/machine-2")
@@ -52,10 +50,9 @@ def salvage_keeps_a_save_beside_another_stores_disk():
     assert all(map(Path.exists, own)), "the store's own save has been deleted"
 
 
-@known_bug
 @case("promise")
 def salvaged_store_loads_though_one_disk_is_out_of_date():
-    """P49. Cause: a salvage gives the store a new identity, so that disk is a stranger."""
+    """P49. A salvage gives the store a new identity, so that disk passed for a stranger."""
     save("x", field(0), "saves", machines=3)
     shutil.copytree("saves/machine-2", "backup")
     lose_rosters("saves", 3)
@@ -64,10 +61,9 @@ def salvaged_store_loads_though_one_disk_is_out_of_date():
     assert np.array_equal(load("x", "saves", machines=3), field(0))
 
 
-@known_bug
 @case("wrong", seconds=300, long=True)
 def removed_name_stays_away_from_a_salvaged_cluster_with_a_disk_out_of_date():
-    """Cause: the same. A cluster joins the stranger, and a removal then hides none of its saves."""
+    """A cluster joined that stranger, and a removal then hid none of its saves."""
 
     @contextlib.contextmanager
     def cluster():
@@ -126,10 +122,9 @@ def the_later_of_two_waiting_saves_wins_though_a_third_was_saved_and_removed():
         assert float(sk.load("result", device=mesh)[0, 0]) == 2.5, "the earlier save has won"
 
 
-@known_bug
 @case("promise", seconds=120, measured=True, long=True)
 def load_fails_in_time_if_three_disks_are_silent_while_one_is_being_added():
-    """P6. Cause: each round of asking for the servers' lists waits out a silent one."""
+    """P6. Each round of asking for the servers' lists waited out a silent one."""
     with Servers(repair_after=600, a=1, b=2, c=3, d=4, e=5) as servers:
         servers.start("abcd", among="abcd")
         save("x", field(0), servers.url("ab"))

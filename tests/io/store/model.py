@@ -12,16 +12,20 @@ is a crash, and in every state a load is tried with each disk that may be missin
 A scenario may begin with two stores, which have each saved the name. A load then joins them if it
 can, and must find both saves.
 
+Or it may begin with disks that have lost their rosters. In every state a repair must then succeed,
+and a load after it. The first disk may go back to before the loss, once the store is salvaged.
+
 Clocks stand still, and later savers draw lower nonces, so neither helps.
 """
 
+import contextlib
 import json
 from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import cache
 from typing import Any, NamedTuple
 
-from skerry.io.store.protocol import joining, membership, records
-from skerry.io.store.protocol.terms import Divided, NoQuorum, Roster, Round, stamp
+from skerry.io.store.protocol import joining, membership, records, salvaging
+from skerry.io.store.protocol.terms import Busy, Divided, NoQuorum, Roster, Round, stamp
 from skerry.io.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
 
 KEY, FIRST, RIVAL = "name", stamp(1, "5"), stamp(1, "6")
@@ -42,6 +46,7 @@ class Scenario(NamedTuple):
     refused: tuple[str, ...] = ()  # the methods that the first disk has no room for
     rivals: str = ""  # the members of a later store, which may have been the first one's before
     purged: bool = False  # the only disk forgets nothing but its roster
+    unseated: str = ""  # the disks that have lost their roster at the start
 
 
 class History(NamedTuple):
@@ -127,6 +132,28 @@ def restorer(disk: str, nonce: str) -> Actor:
     return act
 
 
+def repairer(disks: Sequence[str], nonce: str, attempts: int = 2) -> Actor:
+    """It looks at the disks as `Catalog.view` does for a repair, and again after a change."""
+
+    def attempt() -> Generator[Any, Any, None]:
+        try:
+            view = yield from membership.survey(disks)
+        except Divided as error:
+            yield from salvaging.drop_old_rosters(error.seats)
+            raise
+        if len(view.seats) == len(disks):
+            yield from salvaging.give_up_roster(view, disks)
+        if not view.roster.epoch:
+            yield from salvaging.salvage(view, disks, nonce)
+
+    def act() -> Generator[Any, Any, None]:
+        for _ in range(attempts):
+            with contextlib.suppress(Busy):
+                return (yield from attempt())
+
+    return act
+
+
 def chooser(disks: str, nonce: str, unfit: str = "", together: str = "") -> Actor:
     """It chooses the members as a save does. The disks in `together` are on one machine."""
 
@@ -169,12 +196,14 @@ def _first_contents(scenario: Scenario, disk: str) -> str:
 def explore(scenario: Scenario) -> int:
     """The number of states. Raises `Violation`, with the steps that lead to it."""
     look = _problem_of_joining if scenario.rivals else _problem
+    look = _problem_of_salvage if scenario.unseated else look
+    first = {disk: _first_contents(scenario, disk) for disk in scenario.disks}
     start = State(
-        tuple(_first_contents(scenario, disk) for disk in scenario.disks),
+        tuple(_without_seat(x) if disk in scenario.unseated else x for disk, x in first.items()),
         (Process(),) * len(scenario.actors),
     )
-    stack = [(start, (start.disks[0],), ())]
-    seen = {(start, (start.disks[0],))}
+    pasts = (first[scenario.disks[0]],)
+    stack, seen = [(start, pasts, ())], {(start, pasts)}
     while stack:
         state, pasts, path = stack.pop()
         if problem := look(scenario.disks, scenario.always_loads, *state[:1], *state[2:]):
@@ -196,7 +225,8 @@ def _pasts(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> tuple[st
 
 def _steps(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> Iterator[tuple[str, State]]:
     # A disk whose message was lost counts as down until that round ends.
-    if not state.forgot and all(p.lost in (None, scenario.disks[0]) for p in state.processes):
+    may_forget = not (state.forgot or (scenario.unseated and not _is_salvaged(state)))
+    if may_forget and all(p.lost in (None, scenario.disks[0]) for p in state.processes):
         for past in [_without_seat(state.disks[0])] if scenario.purged else (*pasts, _text({})):
             after = state._replace(disks=_with(state.disks, 0, past), forgot=scenario.disks[0])
             yield f"{scenario.disks[0]} goes back to {past}", after
@@ -210,6 +240,11 @@ def _steps(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> Iterator
                 yield from _messages(scenario, state, who, request)
             elif request is not None:
                 yield f"{who}: {request}", _noted(state, who, *request)
+
+
+def _is_salvaged(state: State) -> bool:
+    seats = (json.loads(disk).get(SEAT, BLANK_SEAT) for disk in state.disks)
+    return all(seat["caught_up"] and Roster.of(seat["roster"]).ancestors for seat in seats)
 
 
 def _without_seat(disk: str) -> str:
@@ -330,6 +365,19 @@ def _problem_of_joining(
     return None
 
 
+@cache
+def _problem_of_salvage(
+    names: str, _: bool, disks: tuple[str, ...], history: History, forgot: str | None
+) -> str | None:
+    present = dict(zip(names, disks))
+    _run(repairer(names, "z", attempts=4)(), present)
+    if (version := _load(present, is_alone=False)) is None:
+        return "a load fails after a repair"
+    if version in history.outdated or version not in history.chunks:
+        return f"a load after a repair gives {version!r}, which is outdated or has no chunks"
+    return None
+
+
 def _load(disks: dict[str, str], is_alone: bool) -> str | None:
     def load() -> Generator[Any, Any, records.Found]:
         if is_alone and disks:
@@ -396,8 +444,8 @@ def _canonical(actor: Actor, past: tuple[str, ...]) -> tuple[str, ...]:
     """One past for all that led to the same requests. A procedure keeps nothing of a round's
     answers that its later requests or its result do not show, so their futures are alike."""
     requests = [_next(actor, past[:count]) for count in range(len(past) + 1)]
-    if isinstance(requests[-1], Round) and requests[-1].method == "seal":
-        return past  # But a join keeps what it has heard while it seals each store in turn.
+    if isinstance(requests[-1], Round) and requests[-1].method in ("seal", "contents", "resign"):
+        return past  # But a join and a salvage keep what they have heard for several rounds.
     return _alike.setdefault((actor, _text(requests)), past)
 
 
@@ -423,6 +471,6 @@ def _unwound(path: Any) -> list[str]:
 
 def forget() -> None:
     """Empty the caches, which a test that alters the protocol would otherwise share."""
-    for function in (_problem, _problem_of_joining, _deliver, _next, _canonical):
+    for function in _problem, _problem_of_joining, _problem_of_salvage, _deliver, _next, _canonical:
         function.cache_clear()
     _alike.clear()

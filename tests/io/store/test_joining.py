@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -66,9 +67,10 @@ def test_a_name_that_both_have_saved_keeps_both_saves(tmp_path, capsys, caplog):
     assert saves_in(store) == {"x": 3} and len(version_folders(tmp_path)) == 1
 
 
-def lose_rosters(root):
-    for roster in root.glob("*/records/roster"):
-        roster.unlink()
+def lose_rosters(root, but=""):
+    for roster in root.glob("?/records/roster"):
+        if roster.parent.parent.name != but:
+            roster.unlink()
 
 
 def salvage(store):
@@ -89,16 +91,121 @@ def test_a_joined_store_that_has_lost_every_roster_keeps_both_saves(tmp_path):
     assert saves_in(store) == {"x": 3, "kept": 1}
 
 
+def save_as(name, store, number):
+    save(SimpleNamespace(save=lambda _, *more: store.save(name, *more)), number)
+
+
+def files_in(root):
+    return {x: x.read_bytes() for x in root.rglob("*") if x.is_file()}
+
+
 def test_a_salvage_brings_the_newest_record_to_a_disk_that_missed_it(tmp_path):
+    save_as("y", cluster(tmp_path, "ABC"), 0)  # It shows that A is no stranger.
     save(cluster(tmp_path, "ABC"), 1)
     save(cluster(tmp_path, "BC"), 2)
     lose_rosters(tmp_path)
     with cluster(tmp_path, "ABC").catalog() as catalog:
         catalog.salvages = True
         catalog.answering()
-    (name,) = {x.name for x in tmp_path.glob("*/records/*")} - {"roster"}
-    assert len({(tmp_path / disk / "records" / name).read_bytes() for disk in "ABC"}) == 1
+    first, second = {x.name for x in tmp_path.glob("*/records/*")} - {"roster"}
+    for name in first, second:
+        assert len({(tmp_path / disk / "records" / name).read_bytes() for disk in "ABC"}) == 1
     assert load(cluster(tmp_path, "AB")) == 2
+
+
+@pytest.mark.parametrize("stores", [("ABC", "DEF"), ("DEF", "ABC")])
+@pytest.mark.parametrize("met", ["ABD", "AD", "ABCDEF"])
+def test_a_salvage_changes_nothing_if_a_disk_is_a_stranger(tmp_path, stores, met):
+    for number, disks in enumerate(stores):
+        save(cluster(tmp_path, disks), number)
+    lose_rosters(tmp_path)
+    before = files_in(tmp_path)
+    with pytest.raises(sk.StoreError, match=r"different stores \(A[, BC]*; D[, EF]*\)"):
+        salvage(cluster(tmp_path, met))
+    assert files_in(tmp_path) == before
+    for number, disks in enumerate(stores):
+        salvage(store := cluster(tmp_path, disks))
+        assert load(store) == number
+
+
+def test_a_salvage_takes_a_disk_that_missed_everything_once_it_is_given_records(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "BC"), 2)
+    lose_rosters(tmp_path)
+    with pytest.raises(sk.StoreError, match=r"\(A; B, C\).* replace its records folder"):
+        salvage(cluster(tmp_path, "ABC"))
+    shutil.rmtree(tmp_path / "A/records")
+    shutil.copytree(tmp_path / "B/records", tmp_path / "A/records")
+    salvage(store := cluster(tmp_path, "ABC"))
+    assert saves_in(store) == {"x": 2}
+
+
+def put_back(root, disk):
+    shutil.rmtree(root / disk)
+    (root / "backup").rename(root / disk)
+
+
+@pytest.mark.parametrize("joins", [False, True])
+@pytest.mark.parametrize("since", ["a removal", "a salvage", "a save after the salvage"])
+@pytest.mark.parametrize("disks", ["AB", "ABC"])
+def test_a_disk_from_before_a_salvage_is_brought_up_to_date(tmp_path, disks, since, joins):
+    save(store := cluster(tmp_path, disks), 1)
+    shutil.copytree(tmp_path / "A", tmp_path / "backup")
+    if since == "a removal":
+        save_as("y", store, 0)
+        store.remove("x")
+    for _ in range(1 + (since == "a salvage")):
+        lose_rosters(tmp_path)
+        salvage(store)
+    if since.startswith("a save"):
+        save(store, 2)
+    expected, store.joins_others = saves_in(store), joins
+    put_back(tmp_path, "A")
+    assert saves_in(store) == expected
+    mend(store)
+    assert saves_in(cluster(tmp_path, disks[:-1])) == expected
+
+
+@pytest.mark.parametrize("is_a_copy", [False, True])
+def test_a_salvaged_store_keeps_the_save_of_another_that_it_meets(tmp_path, is_a_copy):
+    """A copy shares the store's history, but has a later save."""
+    save(cluster(tmp_path / "other", "AB"), 1)
+    if is_a_copy:
+        shutil.copytree(tmp_path / "other", tmp_path / "own")
+        save(cluster(tmp_path / "other", "AB"), 2)
+    else:
+        save(cluster(tmp_path / "own", "AB"), 2)
+    lose_rosters(tmp_path / "own")
+    salvage(store := cluster(tmp_path / "own", "AB"))
+    shutil.rmtree(tmp_path / "own/A")
+    (tmp_path / "other/A").rename(tmp_path / "own/A")
+    assert saves_in(store) == {"x": 2, "kept": 1}
+
+
+@pytest.mark.parametrize("left", ["A", "C"])
+def test_a_repair_does_without_the_last_roster_and_finds_the_newest_save(tmp_path, left):
+    save_as("y", cluster(tmp_path, "ABC"), 0)
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "AB"), 2)
+    lose_rosters(tmp_path, but=left)
+    with pytest.raises(sk.StoreError):
+        save(cluster(tmp_path, "ABC"), 3)
+    salvage(store := cluster(tmp_path, "ABC"))
+    assert saves_in(store) == {"x": 2, "y": 0}
+
+
+@pytest.mark.parametrize("trouble", ["empty", "away", "a stranger"])
+def test_the_last_roster_stays_unless_a_salvage_would_succeed(tmp_path, trouble):
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "DE"), 2)
+    lose_rosters(tmp_path, but="C")
+    shutil.rmtree(tmp_path / "A")
+    if trouble == "a stranger":
+        (tmp_path / "D").rename(tmp_path / "A")
+    held = version_folders(tmp_path)
+    with pytest.raises(sk.StoreError):
+        salvage(cluster(tmp_path, "BC" if trouble == "away" else "ABC"))
+    assert Disk(f"{tmp_path}/C").call("seat")["caught_up"] and version_folders(tmp_path) == held
 
 
 def test_a_salvage_is_refused_if_disks_have_lost_their_records_too(tmp_path):

@@ -45,6 +45,11 @@ def purging():
     return Scenario("A", "A", actors, always_loads=False, purged=True)
 
 
+def salvaging(disks, unseated, other):
+    second = saver(disks, "9") if other == "save" else model.repairer(disks, "y")
+    return Scenario(disks, disks, (model.repairer(disks, "x"), second), unseated=unseated)
+
+
 def meeting(other, disks="ABC", first="AC", second="AB"):
     """A was a member of the first store, and was blank when it founded the second with B."""
     actors = {
@@ -69,6 +74,8 @@ SMALL = {
     "a second attempt and a cleaner, on 2": lambda: retrying("AB", "cleaner"),
     "a save and a refilling": lambda: changing("AB", "AB", "AB"),
     "two saves, and an only disk that loses its roster": purging,
+    "a salvage and a save": lambda: salvaging("ABC", "ABC", "save"),
+    "a salvage of two rosters in three, and a save": lambda: salvaging("ABC", "AB", "save"),
 }
 LARGE = {
     "a join and a save in the first store": lambda: meeting("a save in the first", "ABCD", "ACD"),
@@ -91,6 +98,8 @@ LARGE = {
     "a save and a newcomer with no room for the records": lambda: choosing("BC", ("install",)),
     "a save and the end of a machine's second vote": lambda: choosing("ABC", together="BC"),
     "two evictions at once": lambda: changing("ABC", "ABC", "AB", "BC"),
+    "two salvages at once, on 2": lambda: salvaging("AB", "AB", "repair"),
+    "two salvages at once, of two rosters in three": lambda: salvaging("ABC", "AB", "repair"),
 }
 
 

@@ -106,6 +106,32 @@ def test_a_repair_makes_every_roster_again(servers):
         assert same_bits(sk.load("x"), field(1))
 
 
+def test_a_guest_loads_though_a_disk_is_from_before_most_rosters_were_lost(servers):
+    @contextlib.contextmanager
+    def running():
+        servers.ports = []  # Another program may take a port while its server is stopped.
+        servers.add(3)
+        servers.url = servers.url_of(0, 1)
+        servers.start(0, 1, 2)
+        yield
+        servers.stop(0, 1, 2)
+
+    with running(), servers.mesh("ann"):
+        sk.save(sk.asarray(field(0)), "x")
+    backup = shutil.copytree(disk := servers.root / "disks/machine-0", servers.root / "backup")
+    for k in 1, 2:
+        (servers.root / f"disks/machine-{k}/records/roster").unlink()
+    with running():
+        servers.become(None)
+        assert main(["store", "repair", servers.url]) == 0
+        with servers.mesh("ann"):
+            sk.save(sk.asarray(field(1)), "x")
+    shutil.rmtree(disk)
+    backup.rename(disk)
+    with running(), servers.mesh("ann"):
+        assert same_bits(sk.load("x"), field(1))
+
+
 def test_names_belong_to_their_owners_who_may_share_them(servers, capsys):
     servers.start(0, 1, 2)
     with servers.mesh("bob") as bob, servers.mesh("ann") as ann:

@@ -29,7 +29,7 @@ from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Record, name_in_header
 from skerry.io.store.owners import VARIABLE, Name, Person, readers_in_force
-from skerry.io.store.protocol import joining, membership, records, terms
+from skerry.io.store.protocol import joining, membership, records, salvaging, terms
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import (
@@ -125,7 +125,11 @@ class Catalog:
 
     def view(self) -> View:
         if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
-            view = self._survey()
+            view, fleet = self._survey(), self.fleet
+            is_whole = view.seats.keys() == fleet.addresses.keys() and not fleet.unlisted
+            if self.salvages and is_whole:
+                members = View(Roster(), view.seats).wanted(machine_of=fleet.machine_of)
+                fleet.run(salvaging.give_up_roster(view, members))
             if not view.roster.epoch:
                 self.store.check_kind(self.fleet)
             self.store.recognise(self.fleet, view)
@@ -141,7 +145,7 @@ class Catalog:
             self._restore_only_roster(view)
         elif self.salvages:
             members = view.wanted(machine_of=self.fleet.machine_of)
-            self.fleet.run(membership.salvage(view, members, nonce()))
+            self.fleet.run(salvaging.salvage(view, members, nonce()))
         else:
             raise NoQuorum(
                 "its disks hold chunks, but none has a sound roster. See that all its disks are "
@@ -174,6 +178,10 @@ class Catalog:
         try:
             return fleet.run(membership.survey(list(fleet.addresses), fleet.unlisted))
         except Divided as error:
+            if not self.person.is_guest:
+                fleet.run(salvaging.drop_old_rosters(error.seats))
+            elif salvaging.salvaged_among(error.seats):  # A server does it, for the next attempt.
+                fleet.ask([random.choice(list(error.seats))], "convene")
             if not self.store.joins_others:
                 raise
             keys = joining.Keys(_set_aside, readers_key)

@@ -66,6 +66,9 @@ class Disk:
             return self._volume.read(_path(arguments[0]), into)
         if method in self._METHODS:
             return getattr(self, method)(*arguments)
+        if method == "contents":
+            versions = filter(VERSION.fullmatch, self._volume.sizes("versions"))
+            return self._voter.contents() | {"versions": list(map(split_version, versions))}
         if method in Voter.READS:
             return self._voter.answer(method, *arguments)
         if method not in Voter.WRITES:

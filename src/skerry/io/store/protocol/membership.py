@@ -20,9 +20,10 @@ from skerry.io.store.protocol.terms import (
     counter_of,
     stamp,
 )
-from skerry.io.store.protocol.voter import is_behind, is_sealed, merged_by_key
+from skerry.io.store.protocol.voter import is_behind, is_sealed, merged, merged_by_key
 
 MOST_MEMBERS = 7  # any number of disks hold chunks, but only so many vote
+LOST = "lost.0"  # the ancestor of a store that has been salvaged
 
 
 class View(NamedTuple):
@@ -140,22 +141,14 @@ def change(
     tables = [reply["entries"] for reply in replies.values() if reply["caught_up"]]
     _need(len(replies), to_write, voters)
     _need(len(tables), to_read, voters)
-    if old.ancestors and not old.epoch:  # Only `salvage` begins from such a roster.
-        tables = _salvaged(replies, members)
+    if old.ancestors and not old.epoch:  # Only a salvage begins from such a roster.
+        tables = [{k: _heir(x) for k, x in table.items()} for table in salvaged(replies, members)]
     installed = yield from ask(new.members, "install", new, merged_by_key(tables))
     if installed and (others := [disk for disk in present if disk not in new.members]):
         yield from ask(others, "install", new, {})  # so that no old roster outlives this one
 
 
-def salvage(view: View, members: Sequence[str], nonce: str) -> Procedure[None]:
-    """Found a store again whose disks have all lost their roster, from the records on all of them.
-
-    It is given an ancestor, as it may have been a joined store, with saves that were set aside.
-    """
-    yield from change(View(Roster(f"{nonce}+lost.0"), view.seats), members, nonce)
-
-
-def _salvaged(replies: Mapping[str, Document], members: Sequence[str]) -> list[Document]:
+def salvaged(replies: Mapping[str, Document], members: Sequence[str]) -> list[Document]:
     """Nobody knows which disks voted, so as many must have records as could have."""
     tables = [reply["entries"] for reply in replies.values() if reply["entries"]]
     if len(tables) < max(2, len(members)):
@@ -165,6 +158,13 @@ def _salvaged(replies: Mapping[str, Document], members: Sequence[str]) -> list[D
             f"begin again, move their folders away"
         )
     return tables
+
+
+def _heir(entry: Document) -> Document:
+    """The save is remembered once it has been replaced, to know a disk from before the salvage."""
+    if not entry["record"] or entry["record"]["arrays"] is None:
+        return entry
+    return merged([entry, entry | {"inherited": [entry["record"]["version"]]}])
 
 
 def _catch_up(view: View) -> Procedure[None]:

@@ -40,8 +40,10 @@ class Documents(Protocol):
 
 
 class Voter:
-    READS = frozenset({"seat", "read", "entries"})
-    WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install", "seal"})
+    READS = frozenset({"seat", "read", "entries", "contents"})
+    WRITES = frozenset(
+        {"reserve", "promise", "accept", "prepare", "propose", "install", "seal", "resign"}
+    )
 
     def __init__(self, documents: Documents) -> None:
         self._documents = documents
@@ -115,6 +117,16 @@ class Voter:
         if seated.epoch and asked.follows(seated):
             self._put(SEAT, seat | {"sealed": sorted({*seat.get("sealed", ()), asked.store})})
         return {"seat": seat, "entries": self._entries() if has_records_of(seat, asked) else {}}
+
+    def contents(self) -> Document:
+        """Whatever is here, of whichever store; see salvaging.py."""
+        return {"seat": self.seat(), "entries": self._entries()}
+
+    def resign(self, roster: Sequence[Any]) -> bool:
+        """Count as empty from now on, if it still has this roster. The records stay."""
+        if Roster.of(self.seat()["roster"]) == Roster.of(roster):
+            self._put(SEAT, BLANK_SEAT)
+        return True
 
     def _is_current(self, roster: Sequence[Any]) -> bool:
         """False for a disk that has yet to hear of this epoch, and so has missed all of it."""
