@@ -194,12 +194,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
-- [A store that has lost most of its rosters, but not all, cannot be repaired](bug-most-rosters-purged.md). **Open.**
 - [A job whose account could not be looked up was told that nothing is saved](bug-nameless-account-finds-nothing-saved.md). **Partly fixed.**
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
-- [A salvaged store takes another's disk for its own, and its own old disk for another's](bug-salvage-cannot-tell-whose-disks.md). **Open.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Appends through zarr's `CacheStore` overwrite one another](bug-appends-through-a-cache.md)
@@ -220,6 +218,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
 - [`skerry explain` committed to an Icechunk repository](bug-look-commits-to-icechunk.md)
 - [A load said that nothing is saved while the home folder was away](bug-missing-home-taken-for-a-missing-save.md)
+- [A store that has lost most of its rosters, but not all, cannot be repaired](bug-most-rosters-purged.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
 - [A NetCDF write to a temporary file's descriptor went to another file](bug-netcdf-to-a-nameless-file.md)
 - [After a rollback, unevenly cut saves were not repaired](bug-older-servers-left-uneven-saves-unrepaired.md)
@@ -234,6 +233,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
+- [A salvaged store takes another's disk for its own, and its own old disk for another's](bug-salvage-cannot-tell-whose-disks.md)
 - [A running save began a renamed store again](bug-save-began-a-renamed-store-again.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
@@ -447,6 +447,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
+- [A disk from well before a salvage is taken for another store's](bug-old-disk-shares-no-stamp.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
 - [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
@@ -455,7 +456,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bug-quantity-refused-needlessly.md). **Open.**
 - [One record on a bad sector took its whole disk out of every listing](bug-record-on-a-bad-sector.md). **Partly fixed.**
-- [A load takes 32 s to fail if three disks are silent while one is being added](bug-rounds-of-lists-add-up.md). **Open.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
@@ -487,6 +487,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A node that failed the site's prolog stopped a mesh that should have recovered](bug-failed-prolog-taken-for-a-cancellation.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)
+- [A server's pause while it was asked for its list used up the wait for its next](bug-first-pause-used-up-the-second.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
 - [A full spill disk lets workers grow without bound](bug-full-spill-disk.md)
 - [A new HDF5 file whose scale is a half float was taken to have been replaced](bug-half-float-scale-refused.md)
@@ -528,6 +529,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A recovery took more memory than its limit, and blamed a full disk on the sources](bug-replay-forgot-imports-and-blamed-sources.md)
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)
 - [A save failed at once if a server that it needed was being restarted](bug-restarting-server-fails-a-save.md)
+- [A load takes 32 s to fail if three disks are silent while one is being added](bug-rounds-of-lists-add-up.md)
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md)
 - [Only five of the driver's `AWS_*` variables reached the workers](bug-s3-variables-not-sent.md)
 - [A dataset of scalars in a writable Icechunk session was refused](bug-scalars-of-a-writable-session.md)

@@ -14,7 +14,8 @@ Two saves of a name were waiting for their workers. A third began later and retu
 
 ## What a fix needs
 
-None was tried. A record would have to keep the place that its save first had. To let the removal take both saves would lose them, which is worse.
+A record would have to keep the place that its save first had, and earlier releases refuse a record with a field that they do not know.
+To put that place in the stamp was weighed, and not built: the last part of a stamp is random, so an ordinary save could pass for one that had moved, and lose to an earlier one. To let the removal take both saves would lose them, which is worse.
 
 ## Tests
 

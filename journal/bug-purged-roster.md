@@ -21,7 +21,7 @@ A disk that accepts a record writes its roster again, if that is over an hour ol
 A folder or a bucket is one disk, which has every record. A save, a load or a command that finds its roster missing or damaged founds it again, by the usual change of roster, which keeps the records,
 and logs a warning. The model checker has that fault now. No format or message has changed.
 
-A store of several disks that has lost the roster on every one is refused until `skerry store repair` founds it again (`membership.salvage`).
+A store of several disks that has lost the roster on every one is refused until `skerry store repair` founds it again (`salvaging.salvage`).
 Nobody knows any longer which disks voted, so every known disk must answer, and the new voters start from the records of them all. As many disks must have
 records as there will be voters. Only a person can know that no disk has been left out, so jobs and servers never do this by themselves.
 
@@ -35,6 +35,6 @@ If a disk has lost its records as well as its roster, the repair is refused, sin
 ## Tests
 
 `tests/io/store/test_surroundings.py`: the tests of a purge and of a lost roster.
-`tests/io/store/test_protocol_model.py`: "two saves, and an only disk that loses its roster". The model has no scenario of a salvage.
+`tests/io/store/test_protocol_model.py`: "two saves, and an only disk that loses its roster".
 `tests/io/store/cases_store.py`: `store_of_several_disks_outlives_every_roster`.
 `tests/io/store/test_joining.py`: the tests of a salvage. `tests/io/store/test_standalone.py`: `test_a_repair_makes_every_roster_again`.

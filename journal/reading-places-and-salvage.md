@@ -24,6 +24,7 @@ The fixes to nameless accounts, missing home folders, silent DNS, `verify`, Slur
 ## Leads
 
 - A removal's stamp no longer comes from the clock, so it now rests on one read. Try a disk that is out of date while another misses just that request.
-- A disk that was silent when asked for its list keeps that time in `Fleet._silences` though it answers again, so a second pause in the same call may not be waited for.
+  That was tried later, for each request of a removal in turn, and the name was always removed. The folders of chunks show the stamp too.
+- A disk that was silent when asked for its list keeps that time in `Fleet._silences` though it answers again, so a second pause in the same call may not be waited for. [That is mended](bug-first-pause-used-up-the-second.md).
 - A place that is still being taken after its save has returned could begin a store again that has just been deleted.
 - No bucket was tried, and no person with credentials.

@@ -61,6 +61,19 @@ def salvaged_store_loads_though_one_disk_is_out_of_date():
     assert np.array_equal(load("x", "saves", machines=3), field(0))
 
 
+@known_bug
+@case("promise")
+def salvaged_store_loads_though_one_disk_has_missed_every_last_save():
+    """P49. Cause: it has no stamp in common with the others, and nor has a stranger."""
+    save("x", field(0), "saves", machines=3)
+    shutil.copytree("saves/machine-2", "backup")
+    save("x", field(1), "saves", machines=3)
+    lose_rosters("saves", 3)
+    command("repair", "saves")
+    go_back_in_time("saves/machine-2")
+    assert np.array_equal(load("x", "saves", machines=3), field(1))
+
+
 @case("wrong", seconds=300, long=True)
 def removed_name_stays_away_from_a_salvaged_cluster_with_a_disk_out_of_date():
     """A cluster joined that stranger, and a removal then hid none of its saves."""

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -19,6 +20,7 @@ import skerry as sk
 from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.disk import Disk
+from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of, pin_name, readers_key, split_version
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.format.codec import Codec
@@ -797,3 +799,21 @@ def test_servers_with_the_old_list_lead_to_those_that_have_been_added(servers):
     with sk.Mesh(2, store=servers.url_of(1, 2)):
         assert same_bits(sk.load("x"), field(0))
         sk.save(sk.ones(3), "y")
+
+
+def test_a_pause_while_asked_for_its_list_is_not_counted_towards_the_next(servers, monkeypatch):
+    def pause_during(method):
+        servers.processes[0].send_signal(signal.SIGSTOP)
+        eventually(lambda: not fleet.ask(["machine-0"], method) and bool(fleet.silent))
+        since = fleet.still_silent()["machine-0"]
+        servers.processes[0].send_signal(signal.SIGCONT)
+        return since
+
+    servers.start(0)
+    servers.become(None)
+    monkeypatch.setattr("skerry.net.rpc.SILENCE", 1.0)
+    with contextlib.closing(Fleet(standalone.Standalone(servers.url_of(0)).addresses())) as fleet:
+        pause_during("disks")
+        eventually(lambda: fleet.ask_again(math.inf) and fleet.ask(["machine-0"], "seat"))
+        answered = time.monotonic()
+        assert pause_during("seat") >= answered

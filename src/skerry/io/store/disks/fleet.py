@@ -131,7 +131,8 @@ class Fleet:
                 self._refusals.setdefault(disk, began)
             raise
         self._refusals.pop(disk, None)
-        if self._silences.get(disk, (0, ""))[1] == method:
+        # No stuck disk holds up the list of disks, so any answer ends a silence that began there.
+        if self._silences.get(disk, (0, ""))[1] in (method, "disks"):
             self._silences.pop(disk, None)
         return result
 
