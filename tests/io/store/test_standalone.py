@@ -295,6 +295,8 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("propose", roster, high, roster),
             ("install", [roster.store, 99, roster.members], {}),
             ("seal", roster),
+            ("resign", roster),
+            ("contents",),
             ("note_scrub",),
             ("since_scrub",),
         ]
