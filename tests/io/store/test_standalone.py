@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -19,6 +20,7 @@ import skerry as sk
 from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.disk import Disk
+from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of, pin_name, readers_key, split_version
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.format.codec import Codec
@@ -106,6 +108,32 @@ def test_a_repair_makes_every_roster_again(servers):
     with servers.mesh("ann"):
         assert same_bits(sk.load("x"), field(0))
         sk.save(sk.asarray(field(1)), "x")
+        assert same_bits(sk.load("x"), field(1))
+
+
+def test_a_guest_loads_though_a_disk_is_from_before_most_rosters_were_lost(servers):
+    @contextlib.contextmanager
+    def running():
+        servers.ports = []  # Another program may take a port while its server is stopped.
+        servers.add(3)
+        servers.url = servers.url_of(0, 1)
+        servers.start(0, 1, 2)
+        yield
+        servers.stop(0, 1, 2)
+
+    with running(), servers.mesh("ann"):
+        sk.save(sk.asarray(field(0)), "x")
+    backup = shutil.copytree(disk := servers.root / "disks/machine-0", servers.root / "backup")
+    for k in 1, 2:
+        (servers.root / f"disks/machine-{k}/records/roster").unlink()
+    with running():
+        servers.become(None)
+        assert main(["store", "repair", servers.url]) == 0
+        with servers.mesh("ann"):
+            sk.save(sk.asarray(field(1)), "x")
+    shutil.rmtree(disk)
+    backup.rename(disk)
+    with running(), servers.mesh("ann"):
         assert same_bits(sk.load("x"), field(1))
 
 
@@ -270,6 +298,8 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("propose", roster, high, roster),
             ("install", [roster.store, 99, roster.members], {}),
             ("seal", roster),
+            ("resign", roster),
+            ("contents",),
             ("note_scrub",),
             ("since_scrub",),
         ]
@@ -787,3 +817,21 @@ def test_servers_with_the_old_list_lead_to_those_that_have_been_added(servers):
     with sk.Mesh(2, store=servers.url_of(1, 2)):
         assert same_bits(sk.load("x"), field(0))
         sk.save(sk.ones(3), "y")
+
+
+def test_a_pause_while_asked_for_its_list_is_not_counted_towards_the_next(servers, monkeypatch):
+    def pause_during(method):
+        servers.processes[0].send_signal(signal.SIGSTOP)
+        eventually(lambda: not fleet.ask(["machine-0"], method) and bool(fleet.silent))
+        since = fleet.still_silent()["machine-0"]
+        servers.processes[0].send_signal(signal.SIGCONT)
+        return since
+
+    servers.start(0)
+    servers.become(None)
+    monkeypatch.setattr("skerry.net.rpc.SILENCE", 1.0)
+    with contextlib.closing(Fleet(standalone.Standalone(servers.url_of(0)).addresses())) as fleet:
+        pause_during("disks")
+        eventually(lambda: fleet.ask_again(math.inf) and fleet.ask(["machine-0"], "seat"))
+        answered = time.monotonic()
+        assert pause_during("seat") >= answered
