@@ -200,6 +200,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
+- [`persist()` left a variable that had no chunks in its file](bug-persist-leaves-a-plain-variable.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Appends through zarr's `CacheStore` overwrite one another](bug-appends-through-a-cache.md)
@@ -346,6 +347,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A timestamp's time zone is dropped in a comparison](bug-time-zone-dropped.md)
 - [A file's dates wrapped round, or were cut short](bug-times-cast-unsafely.md)
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md)
+- [A store's URL was taken for a folder under the current one](bug-url-taken-for-a-folder.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
 - [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)
 - [Values that were packed for one Zarr store were written into its replacement](bug-write-packed-for-another-store.md)

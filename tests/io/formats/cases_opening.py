@@ -162,6 +162,21 @@ def nor_do_they_if_xarray_has_so_far_chunked_only_for_dask():
     scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone()
 
 
+@known_bug
+@case("promise", seconds=60)
+def a_huge_variable_without_chunks_outlives_its_store_once_persisted():
+    """Cause: it is on no mesh, and is too large to be read on the driver unasked."""
+    import zarr
+
+    group = zarr.create_group("grid")
+    group.create_array("area", shape=(2**26,), dtype=float, dimension_names=["x"])[0] = 3
+    with sk.Mesh(1):
+        grid = xr.open_zarr("grid", chunks=None, consolidated=False)
+        kept = grid.assign(sst=("t", sk.ones(4))).persist()
+        shutil.rmtree("grid")
+        assert kept.area[0] == 3
+
+
 @case("promise", seconds=60)
 def a_new_file_whose_scale_is_a_half_float_can_be_opened():
     """Cause: it is described again by NetCDF's library, which does not see such an attribute."""

@@ -6,6 +6,7 @@ import shutil
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
@@ -103,3 +104,25 @@ def test_a_write_does_not_take_the_place_of_a_store_of_saves(tmp_path, machines)
         with pytest.raises(ValueError, match="would delete them all"):
             xr.Dataset({"q": ("i", sk.zeros(3))}).to_zarr(tmp_path, mode="w")
         assert sk.load("thesis").tolist() == [0, 1, 2, 3]
+
+
+def beside_the_mesh(path, length):
+    """A dataset with one variable on the mesh, and one that is still in its store."""
+    group = zarr.create_group(path)
+    area = group.create_array("area", shape=(length,), dtype=float, dimension_names=["x"])
+    area[0] = 3
+    return xr.open_zarr(path, chunks=None, consolidated=False).assign(sst=("t", sk.ones(4)))
+
+
+def test_persist_reads_a_variable_that_has_no_chunks(mesh, tmp_path):
+    kept = beside_the_mesh(tmp_path / "grid", LONG).persist()
+    shutil.rmtree(tmp_path / "grid")
+    assert kept.area[0] == 3
+
+
+def test_or_else_has_its_reads_checked(mesh, tmp_path):
+    kept = beside_the_mesh(tmp_path / "grid", 2**26).persist().persist()
+    assert kept.area[0] == kept.chunk(chunked_array_type="skerry").area[0] == 3
+    shutil.rmtree(tmp_path / "grid")
+    with pytest.raises(sk.StoreError):
+        kept.area[:2].load()

@@ -8,6 +8,7 @@ import copy
 from typing import Any
 
 import numpy as np
+from xarray import Variable
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
@@ -88,6 +89,12 @@ class Reducer:
             return None
         self._room -= elements.nbytes
         return elements if elements.shape == x.shape else None
+
+
+def check_reads_of(variable: Variable) -> None:
+    """For one that stays in its file though its dataset has been persisted."""
+    if watcher := xarray_files.watcher_of(backend := xarray_files.innermost(variable._data)):
+        variable._data = xarray_files.layers_over(_Checked(backend, watcher), variable._data)
 
 
 def _is_xarrays_backend(x: Any) -> bool:

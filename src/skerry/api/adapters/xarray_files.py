@@ -57,6 +57,7 @@ _USE_HDF5 = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper")
 _HOLD_DESCRIPTORS = (*_USE_HDF5, "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
 _MOST_COMPARED = 2**22  # of those, in a file that may have been written over
+_MOST_PERSISTED = 256 * MiB  # on the driver, of one dataset
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
 _FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"}
 _FROM_FILES = ("ZarrArrayWrapper", *_HOLD_DESCRIPTORS)
@@ -191,10 +192,10 @@ def _unscrambled(data: Any) -> Any:
     is_netcdf = type(backend).__name__ == "NetCDF4ArrayWrapper"
     if not is_netcdf or len(backend.shape) < 2 or backend.datastore.is_remote:
         return data
-    return _layers_over(_Unscrambled(backend), data)
+    return layers_over(_Unscrambled(backend), data)
 
 
-def _layers_over(below: Any, data: Any) -> Any:
+def layers_over(below: Any, data: Any) -> Any:
     """A copy of the layers of `data`, with `below` in place of its backend's array."""
     for layer in map(copy.copy, reversed(_layers(data)[:-1])):
         layer.array, below = below, layer
@@ -349,17 +350,24 @@ def _lazy_array_of(variable: Variable) -> Any:
     return indexing.ImplicitToExplicitIndexingAdapter(variable._data, indexing.OuterIndexer)
 
 
-def persist_on_driver(data: Any) -> None:
-    """Read the names, dates and scalars of a dataset or a tree, which xarray has not chunked."""
+def persist_on_driver(data: Any) -> list[Variable]:
+    """Read the variables of a dataset or a tree that have no chunks. Returns any that are too
+    large for that, and so are still in their files."""
     nodes = data.subtree if isinstance(data, DataTree) else [data]
-    variables = [x for node in nodes for x in node.variables.values()]
+    variables = sorted((x for node in nodes for x in node.variables.values()), key=lambda x: x.size)
     backends = [innermost(x._data) for x in variables]
     is_ours = any(isinstance(x, OnDriver) or array_in([x]) is not None for x in backends)
+    room, left = _MOST_PERSISTED, list[Variable]()
     for variable, backend in zip(variables, backends, strict=True):
         # Nothing tells whose a dataset of scalars is, but reading those harms nobody.
-        is_small = variable.size <= _READ_AT_ONCE if is_ours else not variable.ndim
-        if isinstance(backend, OnDriver) or (is_small and isinstance(backend, BackendArray)):
+        if not isinstance(backend, BackendArray) or (variable.ndim and not is_ours):
+            continue
+        is_small = variable.size <= _READ_AT_ONCE
+        if isinstance(backend, OnDriver) or is_small or (room := room - variable.nbytes) >= 0:
             variable.load()
+        else:
+            left.append(variable)
+    return left
 
 
 def _positions_below(
@@ -454,7 +462,7 @@ def beneath_caches(data: Any) -> Any:
     is_zarrs = type(backend := innermost(data)).__name__ == "ZarrArrayWrapper"
     if not is_zarrs or not zarrs.is_cached_by_fsspec(backend.get_array().store):
         return data
-    return _layers_over(type(backend)(zarrs.portable(backend.get_array())), data)
+    return layers_over(type(backend)(zarrs.portable(backend.get_array())), data)
 
 
 def _layers(data: Any) -> list[Any]:
@@ -766,7 +774,7 @@ def _has_units_of(variable: Variable, backend: Any, path: str) -> bool:
 def _decoded(data: Any, stored: np.ndarray | None) -> np.ndarray:
     """What the layers of `data` make of these elements, or else of those that its handle gives."""
     if stored is not None:
-        data = _layers_over(indexing.NumpyIndexingAdapter(stored), data)
+        data = layers_over(indexing.NumpyIndexingAdapter(stored), data)
     return np.asarray(_unscrambled(data))
 
 

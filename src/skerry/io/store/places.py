@@ -511,6 +511,11 @@ def open_store(
         raise ValueError(
             f"store must be a folder, or a file://, s3:// or disks:// URL; got {text!r}"
         )
+    # Earlier releases took both of these for relative folders, and may have saved there.
+    if text.startswith(("s3:/", "disks:/", "file:/")) and not (is_url or os.path.isdir(text)):
+        raise ValueError(f"{text!r} is a URL that has lost a slash in a Path; give it as a string")
+    if rest.startswith("localhost/") and not os.path.isdir(rest):
+        raise ValueError(f"leave the host out of {text!r}, as in file:///path")
     root = os.path.abspath(os.path.expanduser(rest if is_url else text))
     if is_url and not os.path.isdir(root):  # Earlier releases took a URL's escapes literally.
         root = unquote(root)

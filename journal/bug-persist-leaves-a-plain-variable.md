@@ -1,0 +1,30 @@
+# `persist()` left a variable that had no chunks in its file
+
+Kind: lost. State: partly fixed.
+
+Found by a tester of files and connectors.
+
+## How it showed
+
+A dataset had `sst` on the mesh, and an `area` of 360 by 720 that xarray had opened without chunks. It was persisted and its store was removed. `area` then read as zeros, with no error. 212931b does the same at any size, and so does Dask.
+
+## Cause
+
+`persist_on_driver` read such a variable only if it had at most 65,536 elements.
+
+## Fix
+
+It now reads up to 256 MiB of them, smallest first. Each read of any other is checked, and raises if its file has changed.
+
+## What is left
+
+A larger one still needs its file. To read it on the driver, or to move it to the mesh, would take memory that a script which never uses it does not need today, and it may be terabytes.
+
+## Cost
+
+Up to 256 MiB on the driver for each dataset that is persisted.
+
+## Tests
+
+`tests/io/formats/test_held_datasets.py`: `test_persist_reads_a_variable_that_has_no_chunks` and `test_or_else_has_its_reads_checked`.
+Expected to fail, in `tests/io/formats/cases_opening.py`: `a_huge_variable_without_chunks_outlives_its_store_once_persisted`.

@@ -1,0 +1,25 @@
+# A store's URL was taken for a folder under the current one
+
+Kind: wrong. State: fixed.
+
+Found by a tester of the operator's tools.
+
+## How it showed
+
+`Path("s3://bucket/lab")`, as `argparse` gives it, saved into `./s3:/bucket/lab`. `file://localhost/scratch/lab` saved into `./localhost`. The same script in another folder was told that nothing is saved. 212931b does the same.
+
+## Cause
+
+`open_store` knew a URL only by `://`, and took its host for a folder.
+
+## Fix
+
+Both are refused. If the mistaken folder is already there it is still used, so that no save is hidden.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/io/store/test_urls.py`.

@@ -1,0 +1,24 @@
+"""A store's URL is never taken for a folder under the current one."""
+
+from pathlib import Path
+
+import pytest
+
+import skerry as sk
+
+
+@pytest.mark.filterwarnings("ignore:this store is one folder")
+@pytest.mark.parametrize("url", ["s3://bucket/lab", "disks://n1,n2", "file:///scratch/lab"])
+def test_one_that_has_been_made_a_path_is_refused(url, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(ValueError, match="as a string"), sk.Mesh(1, store=Path(url)):
+        sk.save(sk.ones(3), "x")
+    assert not list(tmp_path.iterdir())
+
+
+def test_so_is_a_files_that_names_this_machine(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    url = f"file://localhost{tmp_path}/lab"
+    with pytest.raises(ValueError, match="leave the host out"), sk.Mesh(1, store=url):
+        sk.save(sk.ones(3), "x")
+    assert not list(tmp_path.iterdir())
