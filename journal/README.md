@@ -188,6 +188,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes to the order of saves, to removals and to lost rosters](reading-places-and-salvage.md)
 - [A reading of the fixes to caches, moved Dask arrays and templates](reading-caches-and-moved-arrays.md)
 - [A reading of the fixes to moved Dask graphs, caches, templates and pandas](reading-moved-graphs-and-pandas.md)
+- [Trying the fixes to named tuples and to packages' loaders](reading-replaced-values.md)
 
 ### Data was lost
 
@@ -253,6 +254,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
+- [A worker's copy of a package's state loses its ties to other state](bug-copied-state-loses-its-ties.md). **Partly fixed.**
 - [A Dask array that is moved to the mesh is read with no check](bug-dask-array-read-unchecked.md). **Partly fixed.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**

@@ -22,6 +22,10 @@ A worker whose own differ makes a new object, and keeps those of its items that 
 Nothing of a tuple is sent if one item cannot be, or describes the process, since a path may say what the connection beside it has opened. Nor is a tuple of the standard library's or of psutil's, such as `sys.version_info`.
 A package's own tuple that notes the number of processors is sent, as a plain number would be.
 
+That [made right answers wrong](reading-replaced-values.md). A worker was given the script's key of what a package had opened, beside its own connection. A new tuple also held a copy of a dict that code changed by another name, or was no longer the constant that `is` tests for.
+So these are only tried on a sample: a value under a name or a constant key that the reached code assigns to, one that shares a collection with a global or with its owner, and one with an attribute that cannot be sent.
+So is a constant in capitals that is tested by `is`. An option that is set to one, and that no such code assigns to, gets the worker's own.
+
 ## What is left
 
 Other data is only tried on a sample, with [the limits of any sample](bug-options-set-at-import.md). That is a subclass of `list`, `set` or `ndarray`, a set of objects, a deque, a `bytearray`, a view of a dict, a `partial`, a polynomial,

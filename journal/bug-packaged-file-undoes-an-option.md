@@ -21,6 +21,7 @@ A constant is also compared if it is assigned in a tuple or a chain, by the guar
 An attribute that has a setter was taken for a flag, and never sent. Now it is sent and compared if the setter does nothing else, neither the package nor the function names that setter, and the package never assigns that value itself.
 
 Without the last condition, two sound packages failed, as a worker was told `state = "open"` and had no connection. Without the test for a reader, a function that never used the option was refused.
+So did one whose getter, inner function or base class [assigned that state](reading-replaced-values.md), and now all the code that is reached is read for it.
 With both, 14 of 15 shapes of loader that lose an option are refused, where 2 were. No sound function among them is newly refused, nor any of 14 loaders that keep a time, a count, a cache or a state.
 
 ## What is left

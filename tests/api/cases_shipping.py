@@ -1000,6 +1000,29 @@ def series_that_is_replaced_in_a_package_holds():
     assert answer_at_depth(lambda: tables.gain()) in (3, None)
 
 
+def package_whose_tuple_holds_its_options():
+    tables = installed(
+        "options = {'n': 0}\nboth = options, 1\n"
+        "def get(n):\n options['n'] = n\n return both[0]['n']"
+    )
+    assert tables.get(2) == 2
+    return tables
+
+
+@case("wrong")
+def copy_of_a_dict_that_a_package_changes_is_tried_on_a_sample():
+    tables = package_whose_tuple_holds_its_options()
+    assert answer_of_workers(lambda: tables.get(5)) in (5, None)
+
+
+@known_bug
+@case("wrong")
+def dict_that_a_package_holds_twice_stays_one():
+    """Cause: the tuple is replaced by a copy, which holds a copy of the dict."""
+    tables = package_whose_tuple_holds_its_options()
+    assert answer_at_depth(lambda: tables.get(5)) in (5, None)
+
+
 @known_bug
 @case("promise")
 def unit_in_the_spelling_of_cf_is_understood_by_workers():

@@ -170,3 +170,89 @@ def test_what_a_loader_keeps_for_itself_is_no_option(answer, install, kind):
     table = install(with_loader(**NO_OPTIONS[kind])).table
     assert table.gain() == 3
     assert answer(lambda: table.gain()) == 3
+
+
+KEYS = "Pair(n, 1)", "Text(n)", "range(n)", "slice(n)", "pd.Timestamp(2000, 1, n)"
+PLACES = {
+    "a global": ("key, db = make(1), opened(1)", "global key, db", "key", "db"),
+    "an attribute": ("s = Any(); s.key, s.db = make(1), opened(1)", "pass", "s.key", "s.db"),
+    "an entry": ("s = {'key': make(1), 'db': opened(1)}", "pass", "s['key']", "s['db']"),
+}
+OPENED = """
+class Text(str): pass
+class Any: pass
+def opened(n):
+ db = sqlite3.connect(':memory:', check_same_thread=False)
+ db.execute(f'create table t as select {n}')
+ return db
+def read(db): return db.execute('select * from t').fetchone()[0]
+"""
+
+
+@pytest.mark.parametrize("place", PLACES)
+@pytest.mark.parametrize("made", KEYS)
+def test_a_key_that_says_what_a_package_has_opened_stays(answer, install, made, place):
+    start, scope, key, db = PLACES[place]
+    package = install(
+        f"{OPENED}def make(n): return {made}\n{start}\ndef get(n):\n {scope}\n"
+        f" if {key} != make(n): {key} = make(n); {db} = opened(n)\n return read({db})"
+    )
+    assert package.get(2) == 2
+    assert answer(lambda: package.get(2)) == 2
+
+
+TIES = {
+    "a dict with a name of its own": (
+        "options = {'n': 0}\npair = Pair(options, 1)\n"
+        "def get(n):\n options['n'] = n\n return pair.a['n']"
+    ),
+    "a list that its owner holds too": (
+        "class Log:\n def __init__(s): s.all = [0]; s.pair = Pair(s.all, 1)\nlog = Log()\n"
+        "def get(n):\n log.all.append(n)\n return log.pair.a[-1]"
+    ),
+    "a constant that holds a cache": (
+        "now = USUAL = Pair({}, 1)\ndef get(n):\n now.a[n] = n\n return n * (now is USUAL)"
+    ),
+    "an attribute that cannot be sent": (
+        "class Start(float): pass\nstart = Start(time.time())\nstart.read = lambda n: n\n"
+        "def get(n): return start.read(n)"
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", TIES)
+def test_no_copy_takes_the_place_of_what_is_tied_to_other_state(answer, install, kind):
+    package = install(TIES[kind])
+    assert package.get(2) == 2
+    assert answer(lambda: package.get(5)) == 5
+
+
+def test_an_option_is_the_very_constant_that_it_was_set_to(answer, install):
+    package = install(
+        "class Mode(str): pass\nMode.__module__ = 'attrs'\nA, B = Mode('a'), Mode('b')\nmode = A\n"
+        "def get(): return 1 if mode is A else 2 if mode is B else 3"
+    )
+    package.mode = package.B
+    assert answer(lambda: package.get()) == 2
+
+
+def test_a_constant_that_says_what_a_package_has_opened_stays(answer, install):
+    package = install(
+        f"{OPENED}Text.__module__ = 'attrs'\nSHUT, OPEN = Text('a'), Text('b')\nstate = SHUT\n"
+        "def get(n):\n global state, db\n if state is not OPEN: db = opened(n); state = OPEN\n"
+        " return read(db)"
+    )
+    assert package.get(2) == 2
+    assert answer(lambda: package.get(2)) == 2
+
+
+def test_a_state_that_a_getter_sets_is_no_option(answer, install):
+    package = install(
+        f"{OPENED}class Source:\n def __init__(s): s.state, s.held = 'closed', None\n"
+        " def close(s): s.state = 'closed'\n def set_state(s, x): s.state = x\n"
+        " @property\n def db(s):\n"
+        "  if s.state == 'closed': s.held = opened(3); s.state = 'open'\n  return s.held\n"
+        "source = Source()\ndef get(): return read(source.db)"
+    )
+    assert package.get() == 3
+    assert answer(lambda: package.get()) == 3

@@ -458,6 +458,27 @@ def _sources_of(module: str, name: str) -> dict[CodeType, list[dis.Instruction]]
     return {code: steps for code in codes if (steps := [*_values_assigned(code, name)])}
 
 
+def is_assigned(name: str, value: Any, functions: Iterable[FunctionType]) -> bool:
+    """Whether they assign it that constant. `_sources_of` misses getters, inner functions and the
+    classes of other modules."""
+
+    def assigns(code: CodeType, module: str) -> bool:
+        steps = filter(_loads_a_constant, _values_assigned(code, name))
+        inner = (assigns(x, module) for x in code.co_consts if type(x) is CodeType)
+        return not all(_is_another_constant(x, module, value) for x in steps) or any(inner)
+
+    others = (x for x in functions if not is_constructor(x))
+    return any(assigns(x.__code__, x.__globals__["__name__"]) for x in others)
+
+
+@functools.lru_cache(maxsize=8192)
+def keys_assigned(code: CodeType) -> frozenset[str]:
+    """As by `state["grid"] = grid`."""
+    pairs = itertools.pairwise(dis.get_instructions(code))
+    keys = (x.argval for x, y in pairs if (x.opname, y.opname) == ("LOAD_CONST", "STORE_SUBSCR"))
+    return frozenset(x for x in keys if type(x) is str)
+
+
 def is_read(name: str, functions: Iterable[FunctionType]) -> bool:
     steps = (y for x in functions if name in x.__code__.co_names for y in dis.get_instructions(x))
     return any(x.opname in _LOADS and x.argval == name for x in steps)

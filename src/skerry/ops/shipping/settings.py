@@ -66,7 +66,7 @@ _HOLDERS = dict, threading.local, contextvars.ContextVar, SimpleNamespace, Chain
 _WEAK = weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary
 _COLLECTIONS = dict, list, set, np.ndarray
 _OF_VALUES = {"datetime", "decimal", "fractions", "pathlib", "re", "zoneinfo"}
-_VALUES = enum.Enum, np.dtype, range, slice, datetime.date, datetime.timedelta
+_SPANS = range, slice, datetime.date, datetime.timedelta
 _CODE = FunctionType, type, BuiltinFunctionType, ModuleType, np.ufunc
 _UNCHANGED = sys.stdlib_module_names - {"math"}  # Most of their data describes the process.
 
@@ -154,11 +154,14 @@ class Survey:
             if not guards.is_constructor(x)
         ]
         self._assigned = {name for _, x in stores for names in x for name in names}
+        keys = (guards.keys_assigned(x.__code__) for x in reach.functions)
+        self._set = self._assigned.union(*keys)  # with the keys of dicts
         fixed = {(home, name) for home, x in stores for name in x.fixed}
         self._kept = {(home, name) for home, x in stores for name in x.counted}
         self._kept |= {x for x in fixed if not _has_default(*x)}
         self._notes, self._names = guards.Notes(reach.functions), tuple(sorted(reach.names))
         self._homes = _constant_collections(reach)
+        self._tested = _tested_constants(reach)
         self._constants = tuple(name for names in self._homes.values() for name in names)
         bases = reach.classes if "__subclasses__" in reach.names else ()
         below = dict.fromkeys(x for base in bases for x in _descendants_of(base))
@@ -246,7 +249,9 @@ class Survey:
             return True
         setters = guards.setters_of(module, name, value)
         is_left = name not in self._reach.users_names and self._reach.names.isdisjoint(setters)
-        return bool(setters) and is_left and guards.is_read(name, self._reach.functions)
+        if not (setters and is_left and guards.is_read(name, self._reach.functions)):
+            return False
+        return not guards.is_assigned(name, value, self._reach.functions)
 
     def _notes_among(
         self, states: dict[str, Any], parts: dict[Any, Any], module: str
@@ -274,13 +279,16 @@ class Survey:
                 return None
         if _is_users(x):
             return self._of_users(x)
-        if issubclass(kind, _VALUES) or package_of(kind.__module__) in _OF_VALUES:
+        if self._is_value(key, x):
             return _Value(x, process=guards.process_in(x)) if _pickled(x) else None
+        if may_be_new and self._is_set_to_a_constant(key, x):
+            return self._tested[id(x)]
         state = None
         if depth and id(x) not in self._within and _is_holder(x):
             self._within[id(x)] = x
             state = self._holder(x, depth, is_exact, may_be_new)
-            state = state._replace(items=self._contents(key, x, depth, is_exact, may_be_new))
+            if may_be_new:
+                state = state._replace(items=self._contents(key, x, state, depth, is_exact))
             del self._within[id(x)]
         if issubclass(kind, _CODE):
             name = _name_of(x)
@@ -288,18 +296,43 @@ class Survey:
             return state if not name or (has_state and name.path == key) else name
         return state or (_opaque(x) if may_be_new else None)
 
+    def _is_set_to_a_constant(self, key: Any, x: Any) -> bool:
+        """But for one that a worker finds by its home."""
+        is_option = id(x) in self._tested and key not in self._set and not str(key).isupper()
+        return is_option and not _home_of(x)
+
+    def _is_value(self, key: Any, x: Any) -> bool:
+        kind = type(x)
+        if issubclass(kind, enum.Enum | np.dtype) or package_of(kind.__module__) in _OF_VALUES:
+            return True
+        return issubclass(kind, _SPANS) and self._may_replace(key, x)
+
     def _contents(
-        self, key: Any, x: Any, depth: int, is_exact: bool, may_be_new: bool
+        self, key: Any, x: Any, state: _Holder, depth: int, is_exact: bool
     ) -> dict[Any, Any] | None:
         """All or none, as one item may say what another, which cannot be sent, has opened."""
-        if not may_be_new or (items := contents.of(x, key)) is None:
+        if (items := contents.of(x, key)) is None or not self._may_replace(key, x):
             return None
         states = self._items(items, depth, is_exact)
         are_whole = (type(y) is object or _is_whole(y, states.get(k)) for k, y in items.items())
-        if all(are_whole) and _Packaged not in map(type, states.values()):
+        attributes = (_is_whole(y, state.parts.get(k)) for k, y in parts_of(x).items())
+        is_sent = all(are_whole) and all(attributes) and _Packaged not in map(type, states.values())
+        if is_sent and not any(map(self._is_held_elsewhere, items.values())):
             return {k: states.get(k) for k in items}
         self.doubtful.add(self._package)
         return None
+
+    def _may_replace(self, key: Any, x: Any) -> bool:
+        """What the package's code assigns to may say what it has opened or worked out."""
+        if is_own := key in self._set or id(x) in self._tested:
+            self.doubtful.add(self._package)
+        return not is_own
+
+    def _is_held_elsewhere(self, x: Any) -> bool:
+        """Whether it is a collection that code may change by another name, and a copy would not."""
+        owners = (y for y in self._within.values() if not issubclass(type(y), dict | list))
+        beside = (y for owner in owners for y in parts_of(owner).values())
+        return type(x) in _COLLECTIONS and (id(x) in self._homes or any(y is x for y in beside))
 
     def _doubt_if_unsent(self, x: Any) -> None:
         """A bare object that is met twice may be an option's value, and a weak collection may be
@@ -313,6 +346,9 @@ class Survey:
         items = [*x.copy().values()] if type(x) is dict else x if type(x) in (list, tuple) else ()
         names = {name.path for y in (x, *items) for name in self._homes.get(id(y), ())} - {key}
         if names and any(names & tested_by_identity(y.__code__) for y in self._reach.functions):
+            self.doubtful.add(self._package)
+        inner = {name.path for y in items for name in self._homes.get(id(y), ())}
+        if inner and guards.written_with(inner, self._reach.functions):
             self.doubtful.add(self._package)
         if type(x) not in _COLLECTIONS or not state.is_exact:
             return state
@@ -424,6 +460,17 @@ def _constant_collections(reach: Reach) -> dict[int, tuple[_Name, ...]]:
             if type(x := attributes.get(name)) in _COLLECTIONS:
                 homes[id(x)] = *homes.get(id(x), ()), _Name(module, name)
     return homes
+
+
+def _tested_constants(reach: Reach) -> dict[int, _Name]:
+    """By their `id`s, the globals that `is` would tell from the copies that `contents` makes."""
+    tested = {name for x in reach.functions for name in tested_by_identity(x.__code__)}
+    found: dict[int, _Name] = {}
+    for module in sorted(filter(is_followed, reach.places)):
+        for name in sorted(filter(str.isupper, tested & reach.places[module])):
+            if contents.of(x := attributes_of(module).get(name), name) and _is_instance(x):
+                found.setdefault(id(x), _Name(module, name))
+    return found
 
 
 def _arrives(x: Any, state: Any) -> bool:
