@@ -21,6 +21,7 @@ A function is tried on a sample if such data hold a global collection that the r
 The sample has [the limits of any sample](bug-options-set-at-import.md). These were wrong or raised, with a plain tuple or a named one, and are not tried:
 an array of which the package keeps a view, and a list that was made from a set and lies beside a list of connections in the same order.
 So was a plain tuple that holds a temporary folder or a list of its owner's, and a named tuple with a descriptor under a name that does not say so. The named tuples were right at e7555b1, which sent none.
+A key that says what a package has worked out can still be sent without the result, if it is a plain tuple or begins as `None`. That is tried on a sample, as at e7555b1.
 To leave all such data behind would lose the script's settings in silence. To try every function that reaches any would cost each application some 0.4 s.
 
 ## Cost

@@ -17,7 +17,7 @@ We left the last alone, since the same reading of the code takes `self.scale = s
 
 ## What held
 
-Of 64 functions that use real packages, 63 gave the script's answer, and none took over a second longer than at e7555b1. The other holds a registry of Pint's, which e7555b1 cannot pickle either.
+With the mends, 63 of 64 functions that use real packages gave the script's answer, and none took over 1.3 s longer than at e7555b1. The other holds a registry of Pint's, which e7555b1 cannot pickle either.
 `_values_assigned` raised for none of about 1,500 functions of the standard library, on each of Python 3.11, 3.12 and 3.13.
 
 ## Leads
