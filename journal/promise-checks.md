@@ -624,3 +624,61 @@ copies of a store by `cp` and `tar`, and a read-only one; and a released mesh wh
 - **Only a part:** P35 for versions of Skerry, and not processors; P65 for an exception that would run code if it were unpickled; P82 without the choice of the cheapest plan; P88 without its fairness; P89 without a Ray cluster of one's own;
   P98 without a real requeueing; P101 without `skerry explain`; P102 without the count of calls; P103 for flox and xrft; P104 for five functions.
 - Power was not cut. The cases that are marked as known bugs were not run again, and the promises that they touch must be taken to be still broken.
+
+## The check at 77776d9e
+
+It was made by someone who wrote none of the library, with the harness unchanged. Two runs at a time shared six cores with the further checks below.
+There were no burners, and no seed was repeated. Every world was run with all five drivers, and so was every kind of lane with its usual ones. Each had four minutes of faults.
+
+| Seed | World, or lanes | Calls | Faults | Violations |
+|---|---|---|---|---|
+| 9001 | `cluster` | 899 | 72 | None |
+| 9002 | `servers` | 1,043 | 82 | None |
+| 9003 | `pair` | 846 | 62 | None |
+| 9004 | `rivals` | 876 | 56 | None |
+| 9005 | `standins`, `folder` | 527, 537 | 52, 40 | None |
+| 9006 | `bucket` | 700 | 70 | None |
+| 9007 | `slurm` | 1,298 | 31 | None |
+| 9011 | The campaign: `cluster` | 487 | 9 | `unreached`: 1 |
+| 9012 | The campaign: `local`, `s3` | 665 | 18 | `unreached`: 1 |
+| 9013 | The campaign: `files`, `spill` | 783 | 16 | `unreached`: 2 |
+| 9014 | The campaign: `slurm` | 534 | 14 | `unreached`: 2 |
+| 9015 | The campaign: `cluster-mpi` | 385 | 7 | `unreached`: 2 |
+| 9016 | The campaign: `mpi` | 417 | 9 | None |
+
+**The `unreached`.** Never drawn were `redistribution` in seed 9011, `main_job` and `release` in 9013, and `release` in 9015. The other four were writes that were each drawn once.
+That of seed 9012 lost its driver, the two of 9014 met Ctrl-C, and that of 9015 lost a worker.
+
+### Power cuts and the operator's work
+
+These ran by scripts that are not in the repository. Two or three drivers save, load and remove seven names, and a checker looks for a load that is wrong or out of date.
+Each drive is an ext4 image. A *cut* shuts it down without writing its journal, so what was not synced is lost. Each server has two drives, and its drivers have a person's certificate.
+Servers are cut singly and all at once, paused, emptied, restored from an older copy or moved to another folder. They also lose a drive, or all lose their rosters. `repair` and `verify` follow each loss.
+
+| Seed | Store | Minutes | Calls | Faults, and cuts among them | Violations |
+|---|---|---|---|---|---|
+| 9021 | Three servers | 6 | 720 | 29, 9 | 92, all the script's |
+| 9022 | Three servers, which begin at 212931b and move among that, e7555b1 and this commit. One driver is of 212931b | 7 | 749 | 25, 6 | None |
+| 9023 | A folder | 3 | 759 | 14, 14 | None |
+| 9024 | Four servers | 6 | 630 | 14, 4 | None |
+| 9025 | Three stand-in disks, which were seldom up for long | 3 | 65 | 15, 15 | None |
+| 9026 | Two servers | 5 | 827 | 21, 5 | None |
+
+In seed 9021 the script looked for `NotSavedError` under a wrong name, and dropped the tools' exit status. It was mended, and that seed was not run again. The checker found an old version that was planted in the record of seed 9022.
+
+### Promises that were shown to be broken
+
+Each was shown at least twice on unchanged programs, and passed with its trigger left out. None was a known issue, and 212931b has them all.
+
+| Promise | What happened |
+|---|---|
+| P4, P92 | One of two voters crashed while a third was being taken in. The other two went on saving. When only the first could be reached, a load gave an old version, or said that nothing is saved |
+| P4 | While every server had lost its roster, a person with whom a save was shared, and who had none of their own, was told that nothing is saved |
+| P4 | xarray's `to_zarr(mode="w")`, given the folder of the mesh's own store, deleted every save in it |
+| P4, P5 | A store that was given as `Path("s3://…")`, `Path("disks://…")` or `file://localhost/…` was made in the working folder |
+
+All 74 cases that are marked as known bugs were run, and failed as expected. So the promises that they touch are still broken.
+
+### What this record says nothing of
+
+P11 at its size, and P97. The promises that only the further checks at e7555b1 reached were not tried again, nor was an upgrade of a whole cluster of nodes.
