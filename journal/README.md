@@ -467,6 +467,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
 - [Two waiting saves lose their order if a later one is saved and removed](bug-outranked-saves-lose-their-order.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
+- [Assigning values at points takes memory for every element](bug-points-take-a-table.md). **Open.**
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bug-quantity-refused-needlessly.md). **Open.**
 - [One record on a bad sector took its whole disk out of every listing](bug-record-on-a-bad-sector.md). **Partly fixed.**

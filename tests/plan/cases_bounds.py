@@ -426,6 +426,16 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
 
 
 @known_bug
+@case("promise", seconds=60)
+def values_can_be_assigned_at_two_points_of_a_spilled_array():
+    """Cause: the table of which write is the latest has an entry for every element."""
+    with sk.Mesh(2, memory_limit=64 * MiB, dry_run=True) as mesh:
+        x = sk.ones((400, 500, 500)).persist()
+        x[[1, 2], [3, 4], [5, 6]] = [7.0, 8.0]
+        mesh.wait()
+
+
+@known_bug
 @case("promise", seconds=90, measured=True)
 def huge_chunks_in_fortran_order_stay_within_the_limit():
     """Cause: plans count two copies of a chunk that is read to spill, and this takes four."""
