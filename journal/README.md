@@ -244,6 +244,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
 - [A colleague could have a write or a look delete your closed folder](bug-swapped-folder-is-deleted.md)
 - [A temporary file that was still open read as empty after `to_netcdf`](bug-temporary-file-reads-as-empty.md)
+- [`to_zarr(STORE, mode="w")` deleted every save in that store](bug-to-zarr-deleted-a-store-of-saves.md)
 - [Opening a folder another way hid every save in it](bug-two-kinds-in-one-folder.md)
 - [`verify` passed a store that one more lost machine would destroy](bug-verify-passes-a-store-at-risk.md)
 - [A colleague could have my Zarr or NetCDF write replace, delete or publish my closed files](bug-write-led-to-closed-files.md)
@@ -273,11 +274,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function that changes an argument spoils later blocks](bug-blocks-share-their-arguments.md)
 - [Ctrl-C left a package half imported on the workers](bug-cancel-left-half-a-package.md)
 - [A chunk that is missing for a moment reads as the fill value](bug-chunk-away-for-a-moment.md)
+- [A colleague was told that nothing is saved, when the store had lost its records](bug-colleague-told-nothing-is-saved.md)
 - [A file that was copied over as it was opened kept its old units, names and dates](bug-copied-over-while-opening.md)
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
 - [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md)
 - [A link that is set back is read with the other file's scale](bug-description-kept-under-another-stamp.md)
+- [A disk that missed the end of a change of roster answered loads with an old version](bug-disk-missed-the-end-of-a-change.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
 - [Matplotlib's epoch did not reach the workers](bug-epoch-not-sent.md)
@@ -340,6 +343,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A timestamp's time zone is dropped in a comparison](bug-time-zone-dropped.md)
 - [A file's dates wrapped round, or were cut short](bug-times-cast-unsafely.md)
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md)
+- [Some URLs of a store were taken for a folder in the working one](bug-url-taken-for-a-folder.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
 - [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)
 - [Values that were packed for one Zarr store were written into its replacement](bug-write-packed-for-another-store.md)

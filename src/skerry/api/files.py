@@ -22,6 +22,7 @@ from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import ANYWHERE, File, opening, span
 from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.targets import Target, ZarrTarget
+from skerry.io.store import kinds
 from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
 
@@ -311,6 +312,11 @@ def ranges_of(region: Box, shape: tuple[int, ...], target: Any) -> tuple[range, 
 def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
     """For a writer that deletes whatever is at `place`, in a Zarr store."""
     sinks.refuse_if_saved(location := zarrs.location(place))
+    if zarrs.local_root(place.store) and kinds.has_roster(location):
+        raise ValueError(
+            f"this would delete the store at {location.rstrip('/')}, with all that sk.save has put "
+            f"there; write to another place"
+        )
     if are_read_from(arrays, location):
         raise ValueError(
             f"this would delete {place} before the data that comes from it had been read; write "

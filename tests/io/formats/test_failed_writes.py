@@ -613,6 +613,18 @@ def test_a_saved_array_is_not_written_over(tmp_path):
         assert sk.load("kept").sum() == 3
 
 
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_store_of_saves_is_not_written_over(tmp_path, machines):
+    with sk.Mesh(2, machines=machines, store=tmp_path / "lab"):
+        sk.save(sk.ones(3), "kept")
+        ds = xr.Dataset({"machine-1": ("i", sk.zeros(3))})
+        with pytest.raises(ValueError, match="would delete the store"):
+            ds.to_zarr(tmp_path / "lab", mode="w")
+        for _ in range(2):
+            ds.to_zarr(tmp_path / "lab/out.zarr", mode="w")
+        assert sk.load("kept").sum() == 3
+
+
 @pytest.mark.parametrize("rounding", [{"least_significant_digit": 1}, {"significant_digits": 2}])
 def test_netcdf_rounds_as_it_says(mesh, tmp_path, rounding):
     for name, ds in {"ours": dataset().chunk(**SKERRY), "theirs": dataset()}.items():

@@ -1,7 +1,7 @@
 """Every interleaving of the real protocol code, on disks that are dicts.
 
 A step is one message reaching one disk. Any process may stop for ever at any step, so every state
-is a crash, and in every state a load is tried with each disk that may be missing. The faults:
+is a crash, and in every state a load is tried with any disks missing. The faults:
 
 - each round may lose its message to any one disk, or that disk's answer;
 - once, one disk forgets everything, or goes back to how it was at any earlier moment. From then on
@@ -12,9 +12,13 @@ is a crash, and in every state a load is tried with each disk that may be missin
 A scenario may begin with two stores, which have each saved the name. A load then joins them if it
 can, and must find both saves.
 
+`cut_short` does one thing at a time, and so can afford more disks, any of which may be missing.
+
 Clocks stand still, and later savers draw lower nonces, so neither helps.
 """
 
+import contextlib
+import itertools
 import json
 from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import cache
@@ -298,6 +302,9 @@ def _problem(
             return f"a load without {missing} gives the outdated {version}"
         if version is not None and version not in history.chunks:
             return f"a load without {missing} gives {version!r}, which has no chunks"
+    for some in () if forgot else _subsets(names):
+        if _load({x: disks[names.index(x)] for x in some}, len(names) == 1) in history.outdated:
+            return f"a load from {some} alone gives an outdated version"
     return None
 
 
@@ -328,6 +335,74 @@ def _problem_of_joining(
         elif len({FIRST, RIVAL} - set(found)) > len(begun & set(found)):
             return f"without {missing}, only {found} are left"
     return None
+
+
+def cut_short(names: str, members: str, wanted: str) -> int:
+    """A change of roster stops at any step. Any disks then save by themselves, if they can, and one
+    may be emptied. Any disks then load and list, both before and after trying to change the roster.
+
+    It returns the number of states, or raises `Violation`.
+    """
+    scenario, states = Scenario(names, members, ()), set[tuple[tuple[str, ...], str]]()
+    first = {name: _first_contents(scenario, name) for name in names}
+    for cut in _cuts(changer(names, wanted, "x")(), first):
+        states.add((tuple(cut.values()), FIRST))
+        for missing in names:
+            if _answers(names, {x: cut[x] for x in names if x != missing}) != {FIRST}:
+                raise Violation(f"a load fails without {missing}, in {cut}")
+        for some, changes in itertools.product(_subsets(names), (False, True)):
+            present = {name: cut[name] for name in some}
+            if changes:
+                _run(chooser(names, "y")(), present)
+            if version := _run(_saving(names), present):
+                states.add((tuple((cut | present).values()), version))
+    for (disks, version), some in itertools.product(states, _subsets(names)):
+        # An emptied disk is a failure, and no more than two are promised to be told.
+        for emptied in (None, *some * (len(names) - len(some) < 2)):
+            present = {x: _text({}) if x == emptied else disks[names.index(x)] for x in some}
+            found = _answers(names, present)
+            for nonce in "vw":
+                _run(chooser(names, nonce)(), present)
+            if wrong := (found | _answers(names, present)) - {None, version}:
+                raise Violation(f"{some} give {wrong}, with {emptied} emptied, in {disks}")
+    return len(states)
+
+
+def _subsets(names: Sequence[str]) -> list[str]:
+    counts = range(1, len(names) + 1)
+    return ["".join(some) for count in counts for some in itertools.combinations(names, count)]
+
+
+def _cuts(procedure: Generator[Any, Any, None], disks: dict[str, str]) -> Iterator[dict[str, str]]:
+    """The disks as they are when each round has reached any of them."""
+    replies = None
+    with contextlib.suppress(StopIteration):
+        while True:
+            asked, method, arguments = procedure.send(replies)
+            after = {name: _deliver(disks[name], method, _text(arguments)) for name in asked}
+            for some in _subsets(asked):
+                yield (cut := disks | {name: after[name][0] for name in some})
+            disks, replies = cut, {name: json.loads(x) for name, (_, x) in after.items() if x}
+
+
+def _saving(disks: str) -> Generator[Any, Any, str]:
+    roster = (yield from membership.survey(disks)).roster
+    version = yield from records.reserve(roster, KEY, 0, "9")
+    yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+    return version
+
+
+def _answers(names: str, disks: dict[str, str]) -> set[str | None]:
+    """The versions that a load and a listing give. None stands for a refusal."""
+
+    def read(is_listing: bool) -> Generator[Any, Any, str]:
+        roster = (yield from membership.survey(names)).roster
+        if is_listing:
+            entry = (yield from records.look_up_all(roster)).entries.get(KEY, BLANK_ENTRY)
+            return (entry["record"] or records.NOTHING)["version"]
+        return (yield from records.look_up(roster, KEY)).record["version"]
+
+    return {_run(read(is_listing), dict(disks)) for is_listing in (False, True)}
 
 
 def _load(disks: dict[str, str], is_alone: bool) -> str | None:

@@ -150,6 +150,67 @@ def test_too_few_disks_refuse_to_save_until_the_lost_one_is_forgotten(
         sk.save(sk.load("x"), "y")
 
 
+def cut_short(histories, folder, monkeypatch):
+    """A pair that was taking in a third disk, as it was just before the new roster's install."""
+
+    def ask(self, disks, method, *arguments, real=Fleet.ask):
+        if method == "install":
+            raise KeyboardInterrupt
+        return real(self, disks, method, *arguments)
+
+    root = shutil.copytree(histories[2][1], folder / "store")
+    (root / "machine-2").mkdir()
+    with contextlib.closing(StandIns(str(root), 0)) as store, monkeypatch.context() as patch:
+        patch.setattr(Fleet, "ask", ask)
+        with pytest.raises(KeyboardInterrupt), store.catalog() as catalog:
+            catalog.ready()
+    return root
+
+
+@pytest.mark.parametrize("how", ["gone", "empty"])
+def test_a_disk_that_missed_the_end_of_a_change_does_not_answer_alone(
+    histories, workers, tmp_path, monkeypatch, capsys, how
+):
+    root = cut_short(histories, tmp_path, monkeypatch)
+    shutil.copytree(root / "machine-0", tmp_path / "crashed")
+    assert main(["store", "repair", str(root)]) == 0
+    shutil.rmtree(root / "machine-0")
+    with workers(root):
+        for name in "x", "new":
+            sk.save(sk.asarray(field(2)), name)
+    (tmp_path / "crashed").rename(root / "machine-0")
+    (root / "machine-2").rename(tmp_path / "away")
+    harm(root / "machine-1", None, how)
+    before = version_folders(root)
+    for command in "repair", "verify", "ls":
+        assert main(["store", command, str(root)]) == 1
+        assert "cut short" in capsys.readouterr().err
+    for name in "x", "new":
+        with workers(root), pytest.raises(sk.StoreError, match="cut short"):
+            sk.load(name)
+    assert version_folders(root) == before
+    (tmp_path / "away").rename(root / "machine-2")
+    with workers(root):
+        assert same_bits(sk.load("x"), field(2)) and same_bits(sk.load("new"), field(2))
+
+
+@pytest.mark.parametrize("lost", [["machine-1"], ["machine-2"], ["machine-1", "machine-2"]])
+def test_a_change_that_was_cut_short_bears_one_loss_and_two_can_be_forgotten(
+    histories, workers, tmp_path, monkeypatch, lost
+):
+    root = cut_short(histories, tmp_path, monkeypatch)
+    for disk in lost:
+        shutil.rmtree(root / disk)
+    if len(lost) == 1:
+        with workers(root):
+            assert same_bits(sk.load("x"), field(1))
+    (root / "machine-7").mkdir()
+    assert main(["store", "repair", str(root), *(f"--forget={disk}" for disk in lost)]) == 0
+    with workers(root):
+        sk.save(sk.load("x"), "y")
+        assert same_bits(sk.load("y"), field(1))
+
+
 def test_a_full_disk_is_gone_around_and_two_fail_the_save_and_lose_nothing(histories, tmp_path):
     def limit(k, most):
         for pid in mesh._store._servers[f"machine-{k}"].pid, mesh.workers[k].pid:

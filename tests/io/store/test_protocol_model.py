@@ -112,6 +112,24 @@ def test_no_interleaving_loses_a_save(scenario):
     assert states > 1000
 
 
+@pytest.mark.parametrize(
+    ("members", "wanted"),
+    [
+        ("AB", "ABC"),
+        ("AB", "ABCDE"),
+        pytest.param("ABC", "ABCDE", marks=pytest.mark.long),
+        ("ABC", "AB"),
+        ("AB", "AB"),
+        ("AB", "BC"),
+        ("ABC", "BCD"),
+        pytest.param("ABC", "CDE", marks=pytest.mark.long),
+        ("ABC", "CD"),
+    ],
+)
+def test_no_disks_give_an_old_version_after_a_change_is_cut_short(members, wanted):
+    assert model.cut_short("".join(sorted({*members, *wanted})), members, wanted) > 10
+
+
 def test_it_catches_a_commit_on_one_disk(monkeypatch):
     monkeypatch.setattr(Roster, "to_write", 1)
     with pytest.raises(Violation):

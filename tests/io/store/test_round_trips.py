@@ -4,6 +4,7 @@ import itertools
 import subprocess
 import sys
 import warnings
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -249,3 +250,13 @@ def test_reading_a_load_that_is_over_the_limit_does_not_decode_it_for_every_tile
         sk.save(sk.asarray(data), "x")
         assert same_bits(sk.load("x", placements=[sk.Replicate()]), data)
         assert mesh.stats().bytes_read < 5 * data.nbytes
+
+
+@pytest.mark.parametrize(
+    "store", ["file://localhost/lab", Path("s3://bucket/lab"), Path("disks://n1,n2")], ids=str
+)
+def test_a_url_is_not_taken_for_a_folder_in_the_working_one(tmp_path, monkeypatch, store):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(ValueError, match="would be a new folder"), sk.Mesh(1, store=store):
+        pass
+    assert not list(tmp_path.iterdir())

@@ -106,6 +106,26 @@ def test_a_repair_makes_every_roster_again(servers):
         assert same_bits(sk.load("x"), field(1))
 
 
+@pytest.mark.parametrize(
+    ("files", "message"), [("roster", "sound roster"), ("*[0-9a-f]", "record is missing")]
+)
+def test_a_colleague_is_told_of_lost_records(servers, capsys, files, message):
+    servers.start(0, 1, 2)
+    with servers.mesh("bob"), pytest.raises(FileNotFoundError):
+        sk.load("~ann/x")
+    with servers.mesh("ann"):
+        sk.save(sk.arange(9), "x")
+        sk.share("x", "bob")
+    servers.stop(0, 1, 2)
+    for file in servers.root.glob(f"disks/*/records/{files}"):
+        file.unlink()
+    servers.start(0, 1, 2)
+    with servers.mesh("bob"), pytest.raises(sk.StoreError, match=message):
+        sk.load("~ann/x")
+    main(["store", "verify", servers.url])
+    assert "nothing is saved" not in capsys.readouterr().err
+
+
 def test_names_belong_to_their_owners_who_may_share_them(servers, capsys):
     servers.start(0, 1, 2)
     with servers.mesh("bob") as bob, servers.mesh("ann") as ann:

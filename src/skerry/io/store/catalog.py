@@ -32,6 +32,7 @@ from skerry.io.store.owners import VARIABLE, Name, Person, readers_in_force
 from skerry.io.store.protocol import joining, membership, records, terms
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
+from skerry.io.store.protocol.succession import check_seats
 from skerry.io.store.protocol.terms import (
     Awaited,
     Busy,
@@ -129,7 +130,7 @@ class Catalog:
             if not view.roster.epoch:
                 self.store.check_kind(self.fleet)
             self.store.recognise(self.fleet, view)
-            if not view.roster.epoch and any(self.fleet.ask(list(view.seats), "versions").values()):
+            if not view.roster.epoch and self._keys_with_chunks(list(view.seats)):
                 view = self._restore_roster(view)
             self._view = view
         return self._view
@@ -302,11 +303,16 @@ class Catalog:
     def unrecorded(self, among: Container[str] | None = None) -> set[str]:
         """The keys that have chunks and no entry. Every save makes its entry first, so theirs
         have been lost, as when a scratch file system removes old files."""
-        held = self.fleet.ask(self.answering(), "versions")
-        keys = {split_version(folder)[0] for folders in held.values() for folder in folders}
+        keys = self._keys_with_chunks(self.answering())
         keys = {key for key in keys if among is None or key in among}
         census = self._read("list the store", records.look_up_all) if keys else None
         return keys - census.entries.keys() if census else set()
+
+    def _keys_with_chunks(self, disks: Sequence[str]) -> set[str]:
+        """Everybody's. A guest is shown no versions of other people's, and must ask for more."""
+        held = self.fleet.ask(disks, "versions")
+        others = self.fleet.ask(list(held), "keys").values() if self.person.is_guest else ()
+        return {split_version(x)[0] for folders in held.values() for x in folders}.union(*others)
 
     def ruins(self) -> dict[str, str]:
         """The keys that can be loaded no more, for want of a record, each with the reason."""
@@ -675,7 +681,8 @@ class Catalog:
         """None if the store is new."""
 
         def attempt() -> _T | None:
-            roster = self.view().roster
+            roster, seats = self.view()
+            check_seats(roster, seats)  # for a store that seems new, and for older servers
             return self.fleet.run(procedure(roster)) if roster.epoch else None
 
         return self.persist(doing, attempt)

@@ -53,6 +53,11 @@ def kind_of(root: str) -> Kind | None:
     return Kind.STAND_INS if disks else None
 
 
+def has_roster(root: str) -> bool:
+    """Whether it surely is a store. A group of Zarr's may have folders of the same names."""
+    return any(os.path.isfile(f"{root}/{x}/records/roster") for x in ("", INSIDE, *stand_ins(root)))
+
+
 def check(root: str, kind: Kind) -> bool:
     """Whether the folder is a store of this kind by now. It raises if it has become the other."""
     if (actual := kind_of(root)) not in (kind, None):

@@ -514,6 +514,12 @@ def open_store(
     root = os.path.abspath(os.path.expanduser(rest if is_url else text))
     if is_url and not os.path.isdir(root):  # Earlier releases took a URL's escapes literally.
         root = unquote(root)
+    slips = ("localhost/",) if is_url else ("s3:/", "disks:/", "file:/")  # `Path` drops a slash.
+    if (rest or text).startswith(slips) and not os.path.isdir(root):
+        raise ValueError(
+            f"the store {text!r} would be a new folder, {root}. Give a URL as a string, and not as "
+            f"a Path, in the form file:///folder, s3://bucket/folder or disks://host"
+        )
     is_own = local and not is_url
     new = Kind.STAND_INS if is_own and machines > 1 else Kind.PLAIN
     if (_in_time(kinds.kind_of, root) or new) is Kind.PLAIN:

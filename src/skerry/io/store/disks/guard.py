@@ -19,6 +19,7 @@ from skerry.io.store.disks.keys import (
     key_of,
     pinned_version,
     readers_key,
+    split_version,
     version_folder,
 )
 from skerry.io.store.format.schema import Record
@@ -50,6 +51,8 @@ class Guard:
             case ["versions" | "retired" | "pins", *_]:
                 reply = self._call(method, *arguments)
                 return {name: x for name, x in reply.items() if self._is_concerned(name)}
+            case ["keys"]:  # "entries" shows them too, unless their records have been lost.
+                return sorted({split_version(folder)[0] for folder in self._call("versions")})
             case ["read", roster, str(key)]:
                 return self._read(roster, key)
             case ["entries", roster]:

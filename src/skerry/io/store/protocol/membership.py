@@ -7,6 +7,7 @@ ones committed. An empty disk may help to choose its own refilling, but nothing 
 from collections.abc import Callable, Container, Mapping, Sequence
 from typing import NamedTuple
 
+from skerry.io.store.protocol import succession
 from skerry.io.store.protocol.terms import (
     Awaited,
     Busy,
@@ -120,6 +121,7 @@ def change(
     Someone has sworn that the `dead` members will never return, so no quorum counts them.
     """
     old, present = view.roster, sorted(view.seats)
+    succession.check_seats(old, view.seats, dead)  # An emptied disk must not get old records.
     yield from _catch_up(view)
     voters = [member for member in old.members if member not in dead] if old.epoch else present
     quorum = old._replace(members=voters)

@@ -8,6 +8,7 @@ import contextlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from skerry.io.store.protocol import succession
 from skerry.io.store.protocol.terms import (
     Document,
     NoQuorum,
@@ -114,7 +115,7 @@ class Census(NamedTuple):
 
 def look_up_all(roster: Roster) -> Procedure[Census]:
     replies = yield from ask(roster.members, "entries", roster)
-    _check_read(roster, replies)
+    yield from _check_read(roster, replies)
     tables = [reply["entries"] for reply in replies.values()]
     damaged = {key for reply in replies.values() for key in reply.get("damaged", ())}
     entries = merged_by_key(tables)
@@ -161,13 +162,14 @@ def abandon(roster: Roster, key: str, version: str, nonce: str) -> Procedure[Fou
 
 def _read(roster: Roster, key: str) -> Procedure[dict[str, Document]]:
     replies = yield from ask(roster.members, "read", roster, key)
-    _check_read(roster, replies)
+    yield from _check_read(roster, replies)
     return {disk: reply["entry"] for disk, reply in replies.items()}
 
 
-def _check_read(roster: Roster, replies: dict[str, Document]) -> None:
+def _check_read(roster: Roster, replies: dict[str, Document]) -> Procedure[None]:
     current = any(reply["current"] for reply in replies.values())
     _need(len(replies) if current else 0, roster.to_read, roster)
+    yield from succession.check_replies(roster, replies)
 
 
 def _need(count: int, least: int, roster: Roster) -> None:

@@ -56,16 +56,12 @@ class Voter:
         return self._intact(SEAT) or BLANK_SEAT
 
     def read(self, roster: Sequence[Any], key: str) -> Document:
-        return {"current": self._is_current(roster), "entry": self._entry(key)}
+        return self._standing(roster) | {"entry": self._entry(key)}
 
     def entries(self, roster: Sequence[Any]) -> Document:
-        current, names = self._is_current(roster), list(self._documents.names())
+        standing, names = self._standing(roster), list(self._documents.names())
         entries = self._entries()
-        return {
-            "current": current,
-            "entries": entries,
-            "damaged": sorted(set(names) - set(entries)),
-        }
+        return standing | {"entries": entries, "damaged": sorted(set(names) - set(entries))}
 
     def reserve(self, roster: Sequence[Any], key: str, stamp: str) -> Document:
         return self._merge(roster, key, reserved=stamp)
@@ -118,12 +114,15 @@ class Voter:
 
     def _is_current(self, roster: Sequence[Any]) -> bool:
         """False for a disk that has yet to hear of this epoch, and so has missed all of it."""
+        return bool(self._standing(roster)["current"])
+
+    def _standing(self, roster: Sequence[Any]) -> Document:
+        """A reader must know of a next roster too; see succession.py."""
         seat, asked = self.seat(), Roster.of(roster)
-        if _epoch(seat, asked) == asked.epoch and seat["caught_up"]:
-            return True
-        if is_behind(seat, asked):
-            return False
-        raise Refused("this disk is empty, and has not caught up")
+        current = _epoch(seat, asked) == asked.epoch and seat["caught_up"]
+        if not (current or is_behind(seat, asked)):
+            raise Refused("this disk is empty, and has not caught up")
+        return {"current": current, "next": seat["next"]}
 
     def _merge(self, roster: Sequence[Any], key: str, **changes: Any) -> Document:
         if not self._is_current(roster):

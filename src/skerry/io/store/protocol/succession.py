@@ -1,0 +1,44 @@
+"""Whether a roster that was being changed is still the one to read.
+
+Disks that accepted a next roster, and missed the end of the change, may be enough for a read of the
+old one. But their records are out of date if the next one's other members have gone on alone.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+
+from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster, ask
+from skerry.io.store.protocol.voter import is_blank
+
+
+def check_replies(roster: Roster, replies: Mapping[str, Document]) -> Procedure[None]:
+    """Those of a read. A disk that has replied has not moved on, and others are asked if needed."""
+    for successor in _successors(roster, replies.values()):
+        others = [disk for disk in successor.members if disk not in replies]
+        if len(others) >= successor.to_write:
+            _check(roster, successor, (yield from ask(others, "seat")), replies)
+
+
+def check_seats(roster: Roster, seats: Mapping[str, Document], dead: Collection[str] = ()) -> None:
+    """Those of a survey. Someone has sworn that the `dead` will never return."""
+    for successor in _successors(roster, seats.values()):
+        _check(roster, successor, seats, dead)
+
+
+def _successors(roster: Roster, answers: Iterable[Document]) -> list[Roster]:
+    proposed = {Roster.of(answer["next"]) for answer in answers if answer.get("next")}
+    return sorted(x for x in proposed if x.epoch > roster.epoch)
+
+
+def _check(
+    roster: Roster, successor: Roster, seats: Mapping[str, Document], known: Collection[str]
+) -> None:
+    """A change marks every disk that it finds, so a blank one may have taken part and forgotten."""
+    if not all(roster.follows(Roster.of(seat["roster"])) for seat in seats.values()):
+        raise Busy("the roster is being changed")
+    heard = {*known, *(disk for disk, seat in seats.items() if not is_blank(seat))}
+    if len(unheard := [x for x in successor.members if x not in heard]) >= successor.to_write:
+        raise NoQuorum(
+            f"a change of the voting disks was cut short, and these may have later saves, but are "
+            f"away or empty: {', '.join(unheard)}. Start them. If their data is gone for good, "
+            f"stop them, and run `skerry store repair STORE --forget DISK` with each"
+        )
