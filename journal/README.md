@@ -188,6 +188,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes to the order of saves, to removals and to lost rosters](reading-places-and-salvage.md)
 - [A reading of the fixes to caches, moved Dask arrays and templates](reading-caches-and-moved-arrays.md)
 - [A reading of the fixes to moved Dask graphs, caches, templates and pandas](reading-moved-graphs-and-pandas.md)
+- [Reading the fixes to drives, cuts and damaged records](reading-drives-cuts-and-records.md)
 
 ### Data was lost
 
@@ -195,12 +196,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
 - [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
 - [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
-- [A store that has lost most of its rosters, but not all, cannot be repaired](bug-most-rosters-purged.md). **Open.**
 - [A job whose account could not be looked up was told that nothing is saved](bug-nameless-account-finds-nothing-saved.md). **Partly fixed.**
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
-- [A salvaged store takes another's disk for its own, and its own old disk for another's](bug-salvage-cannot-tell-whose-disks.md). **Open.**
+- [`persist()` left a variable that had no chunks in its file](bug-persist-leaves-a-plain-variable.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Appends through zarr's `CacheStore` overwrite one another](bug-appends-through-a-cache.md)
@@ -217,13 +217,16 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [If every listed head was blank and the old machines were off, two stores hid each other](bug-every-head-blank.md)
 - [`skerry explain` deletes the tags of expired Icechunk snapshots](bug-explain-expires-icechunk-tags.md)
 - [Through fsspec's caches, appends overwrite one another and workers keep old chunks](bug-fsspecs-caches.md)
+- [A function read a plain dataset from whatever had its name later](bug-held-dataset-read-later.md)
 - [A join of two stores lost a running save, or brought back removed names](bug-join-lost-a-running-save.md)
 - [Keys that differ only by case overwrote each other](bug-keys-that-differ-by-case.md)
 - [`save_mfdataset(compute=False)` lost old files when a later template could not be flushed](bug-later-template-loses-an-earlier-file.md)
 - [`skerry explain` committed to an Icechunk repository](bug-look-commits-to-icechunk.md)
 - [A load said that nothing is saved while the home folder was away](bug-missing-home-taken-for-a-missing-save.md)
+- [A store that has lost most of its rosters, but not all, cannot be repaired](bug-most-rosters-purged.md)
 - [A delayed NetCDF write that failed left blanks, or spoilt the old file](bug-netcdf-template-outlives-its-failure.md)
 - [A NetCDF write to a temporary file's descriptor went to another file](bug-netcdf-to-a-nameless-file.md)
+- [A server's old command took back a drive that another store was using](bug-old-command-took-a-drive-back.md)
 - [After a rollback, unevenly cut saves were not repaired](bug-older-servers-left-uneven-saves-unrepaired.md)
 - [Two jobs made one Zarr store in two versions, and one's data was hidden](bug-one-store-in-two-versions.md)
 - [A persisted array lost its only copy, and then could not be recovered](bug-only-copy-was-dropped.md)
@@ -236,18 +239,20 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
+- [A salvaged store takes another's disk for its own, and its own old disk for another's](bug-salvage-cannot-tell-whose-disks.md)
 - [A running save began a renamed store again](bug-save-began-a-renamed-store-again.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
 - [A slow write to a region brought back a value that another had replaced](bug-shared-chunk-changed-back.md)
+- [A repair wrote an earlier save's record over a damaged one](bug-stale-record-over-a-damaged-one.md)
 - [A delayed write that was stopped as it checked its template lost the old file](bug-stopped-as-it-checks-its-template.md)
 - [A colleague could make my save or repair change my files outside the store](bug-store-led-outside.md)
 - [A colleague could have a write or a look delete your closed folder](bug-swapped-folder-is-deleted.md)
 - [A temporary file that was still open read as empty after `to_netcdf`](bug-temporary-file-reads-as-empty.md)
-- [`to_zarr(STORE, mode="w")` deleted every save in that store](bug-to-zarr-deleted-a-store-of-saves.md)
 - [Opening a folder another way hid every save in it](bug-two-kinds-in-one-folder.md)
 - [`verify` passed a store that one more lost machine would destroy](bug-verify-passes-a-store-at-risk.md)
 - [A colleague could have my Zarr or NetCDF write replace, delete or publish my closed files](bug-write-led-to-closed-files.md)
+- [`to_zarr(mode="w")` deleted every save of the mesh's own store](bug-write-over-a-store-of-saves.md)
 - [A Zarr write went to another place than the one that was named](bug-zarr-write-goes-elsewhere.md)
 - [A late, slow or doubled Zarr write destroyed a good one](bug-zarr-writes-spoil-each-other.md)
 
@@ -304,6 +309,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Dates in nanoseconds equal none of pandas's](bug-nanoseconds-differ-from-pandas.md)
 - [A worker took a package's files for open, and added up none of them](bug-note-shown-before-opening.md)
 - [A Numba function uses stale settings](bug-numba-settings.md)
+- [NumPy dropped or replaced what the read of a scalar raised](bug-numpy-drops-a-scalars-error.md)
 - [New values are given the old coordinates of a cache](bug-old-coordinates-from-a-cache.md)
 - [`save_mfdataset` writes wrong values if it names one NetCDF 3 file twice](bug-one-netcdf-3-file-named-twice.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
@@ -343,7 +349,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A timestamp's time zone is dropped in a comparison](bug-time-zone-dropped.md)
 - [A file's dates wrapped round, or were cut short](bug-times-cast-unsafely.md)
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md)
-- [Some URLs of a store were taken for a folder in the working one](bug-url-taken-for-a-folder.md)
+- [A store's URL was taken for a folder under the current one](bug-url-taken-for-a-folder.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
 - [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)
 - [Values that were packed for one Zarr store were written into its replacement](bug-write-packed-for-another-store.md)
@@ -455,6 +461,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
+- [A disk from well before a salvage is taken for another store's](bug-old-disk-shares-no-stamp.md). **Open.**
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
 - [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
 - [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
@@ -463,13 +470,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bug-quantity-refused-needlessly.md). **Open.**
 - [One record on a bad sector took its whole disk out of every listing](bug-record-on-a-bad-sector.md). **Partly fixed.**
-- [A load takes 32 s to fail if three disks are silent while one is being added](bug-rounds-of-lists-add-up.md). **Open.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bug-xarray-scalars-on-the-default-mesh.md). **Open.**
 - [The block of rows that a tall QR works on was in no plan](bug-block-of-rows-not-counted.md)
+- [Both kinds of store could win the race to found one](bug-both-kinds-won-a-race.md)
 - [A file that was given as bytes took four times its size to open](bug-bytes-taken-for-a-name.md)
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md)
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
@@ -479,6 +486,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)
 - [A first folder that was copied to a new drive dropped its further drives without a word](bug-copied-first-folder-dropped-its-drives.md)
 - [A sound disk was given up because 512 workers called it at once](bug-crowd-gives-up-a-disk.md)
+- [One Ctrl-C in a hundred was lost in a loop of NumPy's functions](bug-ctrl-c-in-numpys-look-up.md)
 - [Ctrl-C in xarray's first import of Dask broke every later `to_netcdf`](bug-ctrl-c-left-half-of-dask.md)
 - [Ctrl-C loses a finished array whose file has gone](bug-ctrl-c-replaced-workers.md)
 - [The daily reading of every chunk needed one process to last a day](bug-daily-reading-never-came.md)
@@ -494,8 +502,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [To explain a delayed NetCDF write took its template away](bug-explaining-undid-a-template.md)
 - [A mesh says that it has failed, and then carries on without a recovery](bug-failed-mesh-carries-on-after-a-cancel.md)
 - [A node that failed the site's prolog stopped a mesh that should have recovered](bug-failed-prolog-taken-for-a-cancellation.md)
+- [A save that failed for want of inodes took the one that was put by](bug-failed-save-took-the-spare-inode.md)
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)
+- [A server's pause while it was asked for its list used up the wait for its next](bug-first-pause-used-up-the-second.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
 - [A full spill disk lets workers grow without bound](bug-full-spill-disk.md)
 - [A new HDF5 file whose scale is a half float was taken to have been replaced](bug-half-float-scale-refused.md)
@@ -537,6 +547,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A recovery took more memory than its limit, and blamed a full disk on the sources](bug-replay-forgot-imports-and-blamed-sources.md)
 - [A replay is refused under the limit that the job kept](bug-replay-needed-more-memory.md)
 - [A save failed at once if a server that it needed was being restarted](bug-restarting-server-fails-a-save.md)
+- [A load takes 32 s to fail if three disks are silent while one is being added](bug-rounds-of-lists-add-up.md)
 - [A mask of a spilled array kept to the limit only if the pager ran](bug-routing-never-trims-spill.md)
 - [Only five of the driver's `AWS_*` variables reached the workers](bug-s3-variables-not-sent.md)
 - [A dataset of scalars in a writable Icechunk session was refused](bug-scalars-of-a-writable-session.md)

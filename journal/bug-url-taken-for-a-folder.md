@@ -1,4 +1,4 @@
-# Some URLs of a store were taken for a folder in the working one
+# A store's URL was taken for a folder under the current one
 
 Kind: wrong. State: fixed.
 
@@ -6,20 +6,20 @@ Found by a tester of the operator's tools.
 
 ## How it showed
 
-With `store=Path("s3://bucket/lab")`, `Path("disks://n1,n2")` or `"file://localhost/lab"`, a save went to a new folder under the working one. A job that began elsewhere was told that nothing was saved.
+`Path("s3://bucket/lab")`, as `argparse` gives it, saved into `./s3:/bucket/lab`. `file://localhost/scratch/lab` saved into `./localhost`. The same script in another folder was told that nothing is saved. 212931b does the same.
 
 ## Cause
 
-`Path` drops one of the two slashes, and what follows `file://` was always read as a path.
+`open_store` knew a URL only by `://`, and took its host for a folder.
 
 ## Fix
 
-These forms are refused, with the right ones in the message.
+Both are refused. If the mistaken folder is already there it is still used, so that no save is hidden.
 
 ## Cost
 
-None. If such a folder exists already, it is still opened, so that its saves can be reached.
+None.
 
 ## Tests
 
-`tests/io/store/test_round_trips.py`: `test_a_url_is_not_taken_for_a_folder_in_the_working_one`.
+`tests/io/store/test_urls.py`.

@@ -22,11 +22,11 @@ from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import ANYWHERE, File, opening, span
 from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.targets import Target, ZarrTarget
-from skerry.io.store import kinds
 from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
 
 _THROUGH_DRIVER = 64 * MiB  # at a time, for a target that only the driver can write
+held_by_functions: set[str] = set()  # the locations that any function has been sent to read
 
 
 @operation
@@ -312,11 +312,6 @@ def ranges_of(region: Box, shape: tuple[int, ...], target: Any) -> tuple[range, 
 def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
     """For a writer that deletes whatever is at `place`, in a Zarr store."""
     sinks.refuse_if_saved(location := zarrs.location(place))
-    if zarrs.local_root(place.store) and kinds.has_roster(location):
-        raise ValueError(
-            f"this would delete the store at {location.rstrip('/')}, with all that sk.save has put "
-            f"there; write to another place"
-        )
     if are_read_from(arrays, location):
         raise ValueError(
             f"this would delete {place} before the data that comes from it had been read; write "
@@ -326,7 +321,8 @@ def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
 
 def refuse_a_template_over_a_source(arrays: Sequence[Array], location: str) -> None:
     """A template takes the place of what is at `location` at once, and the values come later."""
-    if are_read_from(arrays, location, ANYWHERE):
+    is_held = any(x.startswith(location) for x in list(held_by_functions))
+    if are_read_from(arrays, location, ANYWHERE, *[sinks.IN_A_FUNCTION] * is_held):
         raise template_over_a_source(location)
 
 

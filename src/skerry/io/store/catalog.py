@@ -29,7 +29,7 @@ from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Record, name_in_header
 from skerry.io.store.owners import VARIABLE, Name, Person, readers_in_force
-from skerry.io.store.protocol import joining, membership, records, terms
+from skerry.io.store.protocol import joining, membership, records, salvaging, terms
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.succession import check_seats
@@ -126,7 +126,11 @@ class Catalog:
 
     def view(self) -> View:
         if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
-            view = self._survey()
+            view, fleet = self._survey(), self.fleet
+            is_whole = view.seats.keys() == fleet.addresses.keys() and not fleet.unlisted
+            if self.salvages and is_whole:
+                members = View(Roster(), view.seats).wanted(machine_of=fleet.machine_of)
+                fleet.run(salvaging.give_up_roster(view, members))
             if not view.roster.epoch:
                 self.store.check_kind(self.fleet)
             self.store.recognise(self.fleet, view)
@@ -142,7 +146,7 @@ class Catalog:
             self._restore_only_roster(view)
         elif self.salvages:
             members = view.wanted(machine_of=self.fleet.machine_of)
-            self.fleet.run(membership.salvage(view, members, nonce()))
+            self.fleet.run(salvaging.salvage(view, members, nonce()))
         else:
             raise NoQuorum(
                 "its disks hold chunks, but none has a sound roster. See that all its disks are "
@@ -175,6 +179,10 @@ class Catalog:
         try:
             return fleet.run(membership.survey(list(fleet.addresses), fleet.unlisted))
         except Divided as error:
+            if not self.person.is_guest:
+                fleet.run(salvaging.drop_old_rosters(error.seats))
+            elif salvaging.salvaged_among(error.seats):  # A server does it, for the next attempt.
+                fleet.ask([random.choice(list(error.seats))], "convene")
             if not self.store.joins_others:
                 raise
             keys = joining.Keys(_set_aside, readers_key)
@@ -254,8 +262,30 @@ class Catalog:
                 return self.view().roster
             if not view.roster.epoch:
                 self.store.found(self.fleet)
+            elif away := [x for x in view.absent if x not in dead]:
+                self._need_no_doubts(view.roster, away)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
+
+    def _need_no_doubts(self, roster: Roster, away: Sequence[str]) -> None:
+        """A change of the roster writes over every damaged record."""
+        try:
+            census = self.fleet.run(records.look_up_all(roster))
+        except NoQuorum:
+            return  # The change says what it lacks.
+        if keys := self.in_doubt(census):
+            raise NoQuorum(
+                f"records/{min(keys)} is damaged, and only {', '.join(away)} may have that of its "
+                f"latest save. Start that again, or if it is gone for good, run `skerry store "
+                f"repair STORE --forget {away[0]}`"
+            )
+
+    def in_doubt(self, census: records.Census) -> set[str]:
+        """The keys whose damaged record must not be mended yet. The few sound copies may be out of
+        date, as there are chunks of a later save."""
+        held = self.fleet.ask(list(self.view().seats), "versions") if census.doubtful else {}
+        versions = (split_version(folder) for folders in held.values() for folder in folders)
+        return {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}
 
     def _enrol(self, view: View) -> None:
         """Tell new disks that have no vote whose they are, or another store would take their
@@ -620,6 +650,12 @@ class Catalog:
                 advice = " on the disks that answer"
             raise StoreError(
                 f"cannot {doing}: its record is damaged{advice}{self.fleet.troubles()}"
+            )
+        if census and name.key in self.persist(doing, lambda: self.in_doubt(census)):
+            raise StoreError(
+                f"cannot {doing}: its record is damaged, and the sound copies may be an earlier "
+                f"save's. Start any disk that is away. If that does not help, delete the damaged "
+                f"files, which gives up any later save{self.fleet.troubles()}"
             )
 
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:

@@ -50,12 +50,8 @@ def kind_of(root: str) -> Kind | None:
             f"{root} is only a part of a store. Give the folder that it is in, or the address of "
             f"the machines that serve it"
         )
-    return Kind.STAND_INS if disks else None
-
-
-def has_roster(root: str) -> bool:
-    """Whether it surely is a store. A group of Zarr's may have folders of the same names."""
-    return any(os.path.isfile(f"{root}/{x}/records/roster") for x in ("", INSIDE, *stand_ins(root)))
+    # Their folders may have been made, and the file removed, since they were listed.
+    return Kind.STAND_INS if disks or stand_ins(root) else None
 
 
 def check(root: str, kind: Kind) -> bool:
