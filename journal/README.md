@@ -281,11 +281,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function that changes an argument spoils later blocks](bug-blocks-share-their-arguments.md)
 - [Ctrl-C left a package half imported on the workers](bug-cancel-left-half-a-package.md)
 - [A chunk that is missing for a moment reads as the fill value](bug-chunk-away-for-a-moment.md)
+- [A colleague was told that nothing is saved, when the store had lost its records](bug-colleague-told-nothing-is-saved.md)
 - [A file that was copied over as it was opened kept its old units, names and dates](bug-copied-over-while-opening.md)
 - [A copied store shows its old version to other programs for ever](bug-copied-store-links.md)
 - [After a killed overwrite, the "whole replacement" reads as blanks](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md)
 - [Totals that are damaged in spill while they are being taken are wrong, with no error](bug-damaged-totals-go-unnoticed.md)
 - [A link that is set back is read with the other file's scale](bug-description-kept-under-another-stamp.md)
+- [A disk that missed the end of a change of roster answered loads with an old version](bug-disk-missed-the-end-of-a-change.md)
 - [A function that called `sk.moveaxis` on a worker's block started a mesh there, and later was refused](bug-each-worker-starts-a-mesh-for-a-block.md)
 - [A function sees another environment than the script's](bug-environment.md)
 - [Matplotlib's epoch did not reach the workers](bug-epoch-not-sent.md)
