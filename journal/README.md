@@ -260,7 +260,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
-- [pandas misreads a list of our scalars](bug-pandas-misreads-a-list-of-scalars.md). **Open.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
@@ -306,6 +305,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
 - [pandas's `isin` missed most members of an array](bug-pandas-isin-misses-members.md)
+- [pandas misreads a list of our scalars](bug-pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bug-patches-are-lost.md)
 - [Arrays, dtypes and weak sets were not the same on a worker](bug-pickle-changes-held-objects.md)

@@ -18,10 +18,15 @@ The memory limit goes by the same figure.
 
 Both declare the block as their scratch, and `Project` holds one at a time. No bits have changed.
 
+A second reader compared 210 calls with e7555b1 on real meshes, in single and double precision and complex, and with wide, uneven and empty shards. The bits were the same.
+But 36 of 960 dry runs under a limit were newly refused, and 24 of those had a spill disk, to which the block often used to go. One that we ran had stayed within its limit.
+So the block now goes to disk with the step's results if it is large, and is counted so. The 24 are accepted again, and ten real calls that spill gave the same bits as before.
+
 ## Cost
 
-A matrix of over about 600 columns is refused under a limit that is 24 MiB less than its block, which it used to pass.
+With `spill=False`, a matrix is refused if its block does not fit, where the limit used to be passed.
 
 ## Tests
 
 `tests/plan/test_limit.py`: `test_a_dry_run_counts_the_block_of_rows_that_is_being_factorised`. Three of its four forms failed without the fix. The program passes again.
+`test_a_block_of_rows_that_is_far_over_the_limit_is_spilled` is in the same file.

@@ -18,10 +18,13 @@ The error dropped those writes, and a template that is dropped deletes its old f
 
 `file_drafts.templates_at` holds every template that is made in its block, until that has ended.
 
+A second reader tried bad encodings with three engines and both modes, a failing thread beside two sound ones, and 120 Ctrl-Cs at random moments. Nothing was lost, where e7555b1 left old files changed in 11 of 64 interrupted calls.
+But a Ctrl-C that came while the old files were being put back still deleted the rest. They now stay beside their templates, and the error says where.
+
 ## Cost
 
 None.
 
 ## Tests
 
-`tests/io/formats/cases_writes.py`: `every_old_file_comes_back_if_a_later_template_cannot_be_flushed`.
+`tests/io/formats/cases_writes.py`: `every_old_file_comes_back_if_a_later_template_cannot_be_flushed` and `old_files_are_kept_if_putting_them_back_is_interrupted`.

@@ -7,7 +7,7 @@ The scripts ran on a mesh of two local workers, and most ran at e7555b1 too. No 
 No fix gave a new wrong answer. These are at 212931b too:
 
 - [`save_mfdataset(compute=False)` lost old files when a later template could not be flushed](bug-later-template-loses-an-earlier-file.md). That is fixed.
-- [pandas misreads a list of our scalars](bug-pandas-misreads-a-list-of-scalars.md). That is open.
+- [pandas misreads a list of our scalars](bug-pandas-misreads-a-list-of-scalars.md). That has since been fixed.
 
 [The check of a moved Dask array](bug-dask-array-read-unchecked.md) misses two more kinds of graph than its entry had said. They have been added there.
 

@@ -14,10 +14,11 @@ from pathlib import Path
 
 import numpy as np
 import pandas as pd
+import pytest
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 
@@ -519,14 +520,45 @@ def pandas_finds_every_member_of_an_array():
             assert found.tolist() == [False] * 5 + [True] * 15, (dtype, found.sum())
 
 
-@known_bug
 @case("wrong", seconds=60)
 def pandas_finds_every_member_of_a_list_of_our_scalars():
-    """Cause: it hides the error of their hash, and calls nothing else of ours."""
-    members = np.arange(100, 200)
-    with sk.Mesh(1), refused_or():
-        found = pd.Series(members).isin(list(sk.asarray(members)))
-        assert found.all(), f"it found {found.sum()} of 100"
+    """It hides the error of their hash, and calls nothing else of ours."""
+    with sk.Mesh(1):
+        for dtype in "i8", "f4", "M8[ns]", "m8[s]":
+            members = np.arange(100, 120).astype(dtype)
+            if dtype != "i8":
+                members[-1] = np.array("NaT" if members.dtype.kind in "mM" else "nan", dtype)
+            x, series = sk.asarray(members)[5:], pd.Series(members)
+            for found in (
+                *(series.isin(kind(x)) for kind in (list, tuple, iter)),
+                series.isin([*members[5:-1], x[-1]]),
+                series.array.isin(x),
+                pd.Index(series).isin(list(x)),
+                series.to_frame("a").isin(list(x)).a,
+            ):
+                assert found.tolist() == [False] * 5 + [True] * 15, (dtype, found.sum())
+        assert pd.Series(list(sk.arange(100, 120))).isin(range(100, 120)).all()
+        with pytest.raises(ValueError, match="dimensions"):
+            pd.Series([0.5]).isin(sk.ones((2, 2)))
+
+
+@case("wrong", seconds=60)
+def pandas_replaces_every_member_of_a_list_of_our_scalars():
+    with sk.Mesh(1):
+        assert pd.Series([1, 2, 3]).replace([sk.arange(3.0).max()], 0).tolist() == [1, 0, 3]
+        times = np.arange(3).astype("M8[ns]")
+        found = pd.Series(times).replace([sk.asarray(times).max()], pd.NaT)
+        assert found.isna().tolist() == [False, False, True]
+
+
+@case("wrong", seconds=60)
+def pandas_does_not_take_a_list_of_our_truth_values_for_positions():
+    table = pd.DataFrame({"depth": [10, 20, 30, 40]})
+    with sk.Mesh(1):
+        mask = list(sk.asarray([True, False, False, True]))
+        assert table.index[mask].tolist() == [0, 3]
+        for selected in table[mask], table.loc[mask], table.iloc[mask]:
+            assert selected.depth.tolist() == [10, 40]
 
 
 @case("wrong", seconds=60)

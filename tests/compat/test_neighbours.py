@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.api.adapters import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
-MOST_PATCHES = 52
+MOST_PATCHES = 55
 
 SNAPSHOT = """
 import pickle, sys, warnings
@@ -54,7 +54,10 @@ def test_each_step_changes_only_what_it_says():
         assert {m for m in sys.modules if "skerry" in m} == {"skerry", "skerry.xarray_plugin"}
 
         import skerry as sk
+        from skerry.api.adapters import for_pandas
+        assert sk.Mesh and not changed() and sys.meta_path == hooks, changed()
         sk.Mesh(2).__enter__()
+        hooks.insert(0, for_pandas)
         assert np.sum(sk.ones(4)).item() == 4 and sk.compat
         assert not changed() and sys.meta_path == hooks, changed()
 
@@ -73,6 +76,27 @@ def test_each_step_changes_only_what_it_says():
         sk.compat.disable()
         assert isinstance(x.groupby("t").mean().data, sk.Array) and changed()
         """,
+    )
+
+
+def test_pandas_may_be_imported_after_the_mesh_and_beside_another_hook():
+    """The hook by which a shipped function imports asks all the others, as ours does."""
+    run(
+        """
+        import sys, skerry as sk
+
+        class Asking:
+            def find_spec(self, *args):
+                others = (x.find_spec(*args) for x in sys.meta_path if x is not self)
+                return next(filter(None, others), None)
+
+        with sk.Mesh(1):
+            members = list(sk.arange(100, 120))
+            assert "pandas" not in sys.modules
+            sys.meta_path.insert(0, Asking())
+            import pandas as pd
+            assert pd.Series(range(100, 120)).isin(members).all()
+        """
     )
 
 

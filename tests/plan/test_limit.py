@@ -436,3 +436,15 @@ def test_a_dry_run_counts_the_block_of_rows_that_is_being_factorised(solve, shap
             return mesh.stats().peak_bytes
 
     assert peak(False) <= peak(True) + 16 * 1024
+
+
+def test_a_block_of_rows_that_is_far_over_the_limit_is_spilled(tmp_path):
+    """It has 40 MB."""
+
+    def triangle(**options):
+        with sk.Mesh(1, **options) as mesh:
+            r = np.linalg.qr(sk.random.default_rng(0).random((5000, 1000)), mode="r")
+            return r.to_numpy().tobytes(), mesh.stats().peak_bytes
+
+    bits, peak = triangle(memory_limit=8 * MiB, spill=tmp_path)
+    assert bits == triangle()[0] and peak <= 8 * MiB

@@ -47,6 +47,7 @@ _IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
 # Seconds for which `close` waits for the store. The second is for when an error waits to be seen.
 _CLOSE, _URGENT_CLOSE = 25.0, 5.0
 _RETRY = 2.0  # seconds before the mesh's own thread tries again what has failed
+before_opening: list[Callable[[], None]] = []  # what the layers above must do for any mesh
 
 
 class WorkerInfo(NamedTuple):
@@ -62,6 +63,11 @@ class Stats(NamedTuple):
     bytes_read: int = 0  # decoded from files and the store so far
     bytes_spilled: int = 0  # written to the machines' disks so far, for lack of memory
     upper_bound: bool = False  # a dry run met shapes or movement that depend on the data
+
+
+def _prepare_to_open() -> None:
+    for prepare in before_opening:
+        prepare()
 
 
 class Mesh:
@@ -182,6 +188,7 @@ class Mesh:
             raise ValueError(f'transport must be "tcp" or "mpi"; got {transport!r}')
         if on_failure not in ("raise", "recover"):
             raise ValueError(f'on_failure must be "raise" or "recover"; got {on_failure!r}')
+        _prepare_to_open()
         if explanation := looks.explanation():
             dry_run = True
         self.cluster = cluster

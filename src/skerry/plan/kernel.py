@@ -80,6 +80,7 @@ class Kernel(ABC):
     reduces: ClassVar[bool] = False  # it can take a label that its result lacks a tile at a time
     overwrites: ClassVar[bool] = False  # its result can take the place of its first operand
     trims: ClassVar[bool] = False  # it writes little between calls of `read` or `spill.trim`
+    spills_buffers: ClassVar[bool] = False  # if its results are on disk, so is a large scratch
 
     # These may depend on a kernel's fields.
     releases = False  # it frees a donated first operand as fast as it fills its results

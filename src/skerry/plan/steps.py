@@ -129,6 +129,7 @@ class Compute(Step):
     def __post_init__(self) -> None:
         kernel = self.kernel
         self.costly, self.scratch = kernel.costly, kernel.scratch
+        self.spills_buffers = kernel.spills_buffers
         self.view, self.foreign, self.trims = kernel.view, kernel.foreign, kernel.trims
         if not kernel.view:
             self.reading = Reading.IN_ORDER if kernel.in_order else Reading.BOXES

@@ -157,6 +157,31 @@ def every_old_file_comes_back_if_a_later_template_cannot_be_flushed():
 
 
 @case("lost", seconds=60)
+def old_files_are_kept_if_putting_them_back_is_interrupted():
+    paths, limits = [Path("small.nc"), Path("large.nc")], resource.getrlimit(resource.RLIMIT_FSIZE)
+    for path in paths:
+        dataset(rain=noise(4, 5)).to_netcdf(path)
+    before = [path.read_bytes() for path in paths]
+
+    def press(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "put_back":
+            sys.setprofile(None)
+            signal.raise_signal(signal.SIGINT)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with sk.Mesh(1):
+        ours = [dataset(**{f"v{k}": sk.ones((4, 5)) for k in range(n)}) for n in (1, 100)]
+        resource.setrlimit(resource.RLIMIT_FSIZE, (20_000, limits[1]))
+        sys.setprofile(press)
+        with pytest.raises(KeyboardInterrupt):
+            xr.save_mfdataset(ours, paths, engine="netcdf4", compute=False)
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    gc.collect()
+    left = [path.read_bytes() for path in Path().rglob("*.nc")]
+    assert all(old in left for old in before), "an old file has gone"
+
+
+@case("lost", seconds=60)
 def a_file_that_has_no_name_is_written_through_its_descriptor():
     """Its link in /proc gives a name that ends in "(deleted)", which is not the place to write."""
     os.mkdir("scratch")

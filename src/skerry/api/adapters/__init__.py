@@ -1,7 +1,7 @@
 """xarray's chunk manager, and what xarray needs beyond it. Importing them changes nothing."""
 
 from skerry.api.adapters.patching import Switch
-from skerry.driver import looks
+from skerry.driver import looks, mesh
 
 # These patches make xarray's indexing and writing right for our arrays, which is no gain that was
 # measured. They are off at first since they slow xarray for every array: `isel` takes 13.2
@@ -11,6 +11,8 @@ for_xarray = Switch(
     __name__,
     {"xarray": ("xarray_adjustments", "xarray_blocks", "xarray_writers"), "flox": ("for_flox",)},
 )
+# pandas gives no sign that it has met one of our scalars, so these go on as a mesh opens.
+for_pandas = Switch(__name__, {"pandas": ("pandas_lists",)}, suit_any_version=True)
 
 
 def guard_writers() -> None:
@@ -18,3 +20,4 @@ def guard_writers() -> None:
 
 
 looks.guards.append(guard_writers)
+mesh.before_opening.append(for_pandas.turn_on)

@@ -37,10 +37,16 @@ declared: dict[str, dict[str, Patch]] = defaultdict(dict)  # by their module, an
 
 
 class Switch:
-    """The patches in some modules of `package`. Each waits until the user imports its library."""
+    """The patches in some modules of `package`. Each waits until the user imports its library.
 
-    def __init__(self, package: str, libraries: Mapping[str, Sequence[str]]) -> None:
-        self.package, self.libraries = package, libraries
+    If they `suit_any_version` of it, there is no warning for a source that they have not met.
+    """
+
+    def __init__(
+        self, package: str, libraries: Mapping[str, Sequence[str]], suit_any_version: bool = False
+    ) -> None:
+        self.package, self.libraries, self._suit_any_version = package, libraries, suit_any_version
+        self._finding: set[tuple[int, str]] = set()  # each thread that is, and the library
         self.is_on = self.stays_on = False
         self._patched: set[str] = set()
         self._replaced: list[tuple[Any, str, Any]] = []  # an owner, a name, and what it was
@@ -80,10 +86,14 @@ class Switch:
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         """As an import hook, it patches a library as soon as that has been loaded."""
-        if name not in self.libraries:
-            return None
-        finders = (finder for finder in sys.meta_path if finder is not self)
-        spec: Any = next(filter(None, (x.find_spec(name, path, target) for x in finders)), None)
+        if name not in self.libraries or (search := (threading.get_ident(), name)) in self._finding:
+            return None  # Another hook may ask all the rest too, and so ask us again.
+        finders = (finder for finder in sys.meta_path if hasattr(finder, "find_spec"))
+        try:
+            self._finding.add(search)
+            spec: Any = next(filter(None, (x.find_spec(name, path, target) for x in finders)), None)
+        finally:
+            self._finding.discard(search)
         if spec and spec.loader:
             spec.loader = _ThenPatch(spec.loader, self)
         return spec
@@ -108,7 +118,7 @@ class Switch:
             self._patched = patched
             self._restore(kept)
             raise
-        if untested:
+        if untested and not self._suit_any_version:
             warnings.warn(
                 f"Skerry has not been tested with this version of {library}, which has changed "
                 f"{', '.join(untested)}. Check your results, or install the version that is listed "

@@ -290,11 +290,16 @@ def templates_at(paths: Sequence[str]) -> Iterator[None]:
     try:
         yield
     except BaseException:
-        for path, before in zip(paths, earlier, strict=True):
-            if (template := _unfilled.get(path)) and template is not before:
-                if template.is_unfilled:
-                    template.put_back()
-                templates.pop(path, None)
+        try:
+            for path, before in zip(paths, earlier, strict=True):
+                if (template := _unfilled.get(path)) and template is not before:
+                    if template.is_unfilled:
+                        template.put_back()
+                    templates.pop(path, None)
+        except BaseException as error:
+            _kept_for_good.extend(_being_made[block])
+            error.add_note(f"Old files that were not put back are beside them, in {OLD_FILE}*")
+            raise
         raise
     finally:
         del _being_made[block]
