@@ -22,7 +22,8 @@ And 364 that had raised now differed with no error. For example, `series.get(x)`
 ## Fix
 
 As a mesh opens, four of pandas's functions are wrapped, or will be when it is imported. `isin` and `replace` are given NumPy's arrays and scalars in place of ours, and a list of our truth values counts as a mask.
-Of the same expressions, 528 that differed and 162 that raised now agree with NumPy's, and none became worse. No `isin` among them gives a wrong answer.
+Of the same expressions, 537 that differed and 162 that raised now agree with NumPy's, and none became worse. No `isin` among them gives a wrong answer.
+Most of the 345 that still differ hold our scalars where NumPy's would be, and [such a column hides its gaps](bug-pandas-misses-gaps-among-scalars.md).
 
 The import hook now notices when another hook asks it again. The one by which a shipped function imports does so, and the two would have asked each other without end.
 

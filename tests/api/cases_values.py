@@ -18,7 +18,7 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 
@@ -559,6 +559,15 @@ def pandas_does_not_take_a_list_of_our_truth_values_for_positions():
         assert table.index[mask].tolist() == [0, 3]
         for selected in table[mask], table.loc[mask], table.iloc[mask]:
             assert selected.depth.tolist() == [10, 40]
+
+
+@known_bug
+@case("wrong", seconds=60)
+def pandas_sees_a_gap_in_a_column_made_of_our_scalars():
+    """Cause: it keeps them as objects, and knows only Python's and NumPy's NaN among those."""
+    with sk.Mesh(1), refused_or():
+        column = pd.Series(list(sk.asarray([1.0, np.nan, 5.0])))
+        assert column.count() == 2, f"it counted {column.count()} values"
 
 
 @case("wrong", seconds=60)
