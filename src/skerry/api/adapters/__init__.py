@@ -4,7 +4,7 @@ import sys
 from typing import Any
 
 from skerry.api.adapters.patching import Switch
-from skerry.driver import looks
+from skerry.driver import looks, mesh
 from skerry.ops.shipping import pickling
 
 # These patches make xarray's indexing and writing right for our arrays, which is no gain that was
@@ -15,6 +15,8 @@ for_xarray = Switch(
     __name__,
     {"xarray": ("xarray_adjustments", "xarray_blocks", "xarray_writers"), "flox": ("for_flox",)},
 )
+# pandas gives no sign that it has met one of our scalars, so these go on as a mesh opens.
+for_pandas = Switch(__name__, {"pandas": ("pandas_lists",)}, suit_any_version=True)
 
 
 def guard_writers() -> None:
@@ -31,3 +33,4 @@ def _reducer_of_held_files() -> Any:
 
 looks.guards.append(guard_writers)
 pickling.reducers.append(_reducer_of_held_files)
+mesh.before_opening.append(for_pandas.turn_on)
