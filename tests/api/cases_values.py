@@ -562,12 +562,26 @@ def pandas_does_not_take_a_list_of_our_truth_values_for_positions():
             assert selected.depth.tolist() == [10, 40]
 
 
-@known_bug
 @case("wrong", seconds=60)
 def pandas_sees_a_gap_in_a_column_made_of_our_scalars():
-    """Cause: it keeps them as objects, and knows only Python's and NumPy's NaN among those."""
+    def tables(means):
+        yield pd.Series(means)
+        yield pd.DataFrame([{"year": k, "mean": x} for k, x in enumerate(means)])
+        yield pd.Series(range(3)).map(means.__getitem__)
+        yield pd.DataFrame({"year": range(3)}).assign(mean=means[1])
+
+    with sk.Mesh(1):
+        means = np.array([1.0, np.nan, 5.0])
+        for ours, numpys in zip(tables(list(sk.asarray(means))), tables(list(means)), strict=True):
+            assert ours.equals(numpys), ours
+
+
+@known_bug
+@case("wrong", seconds=60)
+def nor_does_it_miss_one_in_a_column_of_objects():
+    """Cause: it is told to keep them, and knows only Python's and NumPy's NaN among objects."""
     with sk.Mesh(1), refused_or():
-        column = pd.Series(list(sk.asarray([1.0, np.nan, 5.0])))
+        column = pd.Series(list(sk.asarray([1.0, np.nan, 5.0])), dtype=object)
         assert column.count() == 2, f"it counted {column.count()} values"
 
 

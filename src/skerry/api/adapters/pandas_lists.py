@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Set
 from typing import Any
 
 import numpy as np
-import pandas  # noqa: F401  If another thread is importing it, that must end before it is patched.
+import pandas  # If another thread is importing it, that must end before it is patched.
 
 from skerry.api.adapters.patching import Function
 from skerry.api.adapters.wrapping import wraps
@@ -71,3 +71,38 @@ def _is_truth(x: Any) -> bool:
 def _is_mask(original: Function, key: Any) -> Any:
     """It would take a list of our truth values for the positions or the labels 0 and 1."""
     return original(key) or (isinstance(key, list) and bool(key) and all(map(_is_truth, key)))
+
+
+def _is_readable_scalar(x: Any) -> bool:
+    """A dry run's are left as they are, so that it does not end at a table that it never uses."""
+    return issubclass(type(x), Array) and x._is_scalar and not x.mesh.dry_run
+
+
+def _with_scalars_read(items: Any) -> Any:
+    """None unless it is a column of objects with some of our scalars among them."""
+    if type(items) is not np.ndarray or items.dtype != object or items.ndim != 1:
+        return None
+    kind = pandas.api.types.infer_dtype(items, skipna=False)  # which is quicker than our search
+    if not kind.startswith(("mixed", "unknown")) or not any(map(_is_readable_scalar, items)):
+        return None
+    read = (_read(x) if _is_readable_scalar(x) else x for x in items)
+    return np.fromiter(read, object, len(items))
+
+
+@wraps("pandas._libs.lib:maybe_convert_objects", always=True)
+def _typed(original: Function, objects: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """It would leave a column of our scalars as objects, among which pandas sees no NaN."""
+    read = _with_scalars_read(objects)
+    return original(objects if read is None else read, *args, **kwargs)
+
+
+@wraps("pandas._libs.lib:map_infer", "pandas._libs.lib:map_infer_mask", always=True)
+def _mapped(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    read = _with_scalars_read(result := original(*args, **kwargs))
+    is_typed = read is not None and kwargs.get("convert", True)
+    return pandas._libs.lib.maybe_convert_objects(read) if is_typed else result
+
+
+@wraps("pandas.core.construction:construct_1d_arraylike_from_scalar", always=True)
+def _filled(original: Function, value: Any, /, *args: Any, **kwargs: Any) -> Any:
+    return original(_read(value) if _is_readable_scalar(value) else value, *args, **kwargs)

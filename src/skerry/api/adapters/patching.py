@@ -235,7 +235,8 @@ def listed() -> dict[str, dict[str, Any]]:
 
 def _is_in_python(function: Any) -> bool:
     """Some of Dask's functions pose as NumPy's compiled ones. None is one that has gone."""
-    return function is None or hasattr(inspect.unwrap(function), "__code__")
+    is_cythons = "cython" in type(inner := inspect.unwrap(function)).__name__
+    return function is None or (hasattr(inner, "__code__") and not is_cythons)
 
 
 def fingerprint(functions: Sequence[Any]) -> str | None:
