@@ -520,6 +520,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`interp` copied both of its tables](bug-interp-copies-its-tables.md)
 - [After `.chunk(time=-1)`, `interp` put the whole array on one worker](bug-interp-gathers-one-chunk.md)
 - [A join of files is refused for a chunk of our own choosing](bug-join-refused-for-its-chunk.md)
+- [A NetCDF reader that was killed had a sound file called damaged](bug-killed-reader-blamed-the-file.md)
 - [A recovery late in a job made the next job seem futile](bug-late-recovery-taken-for-futile.md)
 - [An array that was loaded before machines were added never asked them](bug-load-never-asks-new-machines.md)
 - [A job that is saved and run again has other bits](bug-load-recuts.md)

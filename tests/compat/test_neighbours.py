@@ -113,8 +113,8 @@ def test_patching_that_is_interrupted_is_undone_and_tried_again():
                 raise KeyboardInterrupt
             return fingerprint(functions)
 
-        patching.fingerprint = interrupted
-        with sk.Mesh(1):
+        with sk.Mesh(1):  # which patches pandas
+            patching.fingerprint = interrupted
             with pytest.raises(KeyboardInterrupt):
                 xr.DataArray(sk.ones(4))
             assert not changed()

@@ -28,12 +28,17 @@ from skerry.units import GiB, MiB
 _T = TypeVar("_T")
 
 PATIENCE = 20.0  # seconds of a processor, so a slow disk does not count
+_DYING = 2.0  # seconds from the closing of its pipe to its end
 _MEMORY = 2 * GiB
 _LENGTH, _LONGEST_ANSWER = 8, 256 * MiB  # each answer follows its length
 _lock = threading.Lock()
 _sandboxes: dict[int, subprocess.Popen[bytes]] = {}  # by its parent's pid, in case that forks
 _postponed = deque[tuple[Callable[..., None], tuple[Any, ...]]]()
 _caller: list[threading.Thread] = []  # the one that made the latest call
+
+
+class _Killed(RuntimeError):
+    """By a person, or by the kernel for want of memory. That says nothing of the file."""
 
 
 def _after_fork() -> None:
@@ -49,9 +54,11 @@ os.register_at_fork(after_in_child=_after_fork)
 def call(function: Callable[..., _T], *arguments: Any) -> _T:
     """`function(*arguments)`, over there. It must return what `net.values` can encode.
 
-    Raises `RuntimeError` if that ends the process.
+    Raises `RuntimeError` if that ends the process. One that somebody else kills gets another try.
     """
     try:
+        with contextlib.suppress(_Killed):
+            return _call(function, arguments)
         return _call(function, arguments)
     finally:
         _catch_up()
@@ -81,7 +88,9 @@ def _call(function: Callable[..., _T], arguments: tuple[Any, ...]) -> _T:
             size = int.from_bytes(sandbox.stdout.read(_LENGTH))
             result, error = values.decode(sandbox.stdout.read(min(size, _LONGEST_ANSWER)))
         except (OSError, Garbled, TypeError, ValueError):
-            how = "never finished" if _dismiss() == -signal.SIGPROF else "crashed"
+            if (code := _end_of(sandbox)) in (-signal.SIGKILL, -signal.SIGTERM) and _caller:
+                raise _Killed("its reader was killed twice, perhaps for want of memory") from None
+            how = "never finished" if code == -signal.SIGPROF else "crashed"
             raise RuntimeError(f"its reader {how}, so it is probably damaged") from None
         except BaseException:
             _dismiss()  # or its answer would be taken for the next one
@@ -89,6 +98,16 @@ def _call(function: Callable[..., _T], arguments: tuple[Any, ...]) -> _T:
         if error:
             raise error
         return result
+
+
+def _end_of(sandbox: subprocess.Popen[bytes]) -> int | None:
+    """Its exit code, or None if it had to be ended."""
+    try:
+        return sandbox.wait(_DYING)
+    except subprocess.TimeoutExpired:
+        return None
+    finally:
+        _dismiss()
 
 
 def work_done() -> int:
@@ -102,6 +121,7 @@ def give_up(threads: Collection[threading.Thread]) -> None:
     """End a call that one of these is making, or every later call would wait behind it."""
     sandbox = _sandboxes.get(os.getpid())
     if sandbox and _lock.locked() and any(thread in threads for thread in _caller):
+        _caller.clear()  # so that it is not tried again
         sandbox.kill()
 
 
