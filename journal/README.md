@@ -189,6 +189,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes to caches, moved Dask arrays and templates](reading-caches-and-moved-arrays.md)
 - [A reading of the fixes to moved Dask graphs, caches, templates and pandas](reading-moved-graphs-and-pandas.md)
 - [Reading the fixes to drives, cuts and damaged records](reading-drives-cuts-and-records.md)
+- [A reading of the fixes to held datasets, scalars' errors, NumPy's look-up and writes over a store](reading-held-datasets-and-scalars.md)
 
 ### Data was lost
 
@@ -251,6 +252,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Opening a folder another way hid every save in it](bug-two-kinds-in-one-folder.md)
 - [`verify` passed a store that one more lost machine would destroy](bug-verify-passes-a-store-at-risk.md)
 - [A colleague could have my Zarr or NetCDF write replace, delete or publish my closed files](bug-write-led-to-closed-files.md)
+- [`to_zarr(mode="w")` still deleted every save of a store in S3](bug-write-over-a-store-in-s3.md)
 - [`to_zarr(mode="w")` deleted every save of the mesh's own store](bug-write-over-a-store-of-saves.md)
 - [A Zarr write went to another place than the one that was named](bug-zarr-write-goes-elsewhere.md)
 - [A late, slow or doubled Zarr write destroyed a good one](bug-zarr-writes-spoil-each-other.md)
@@ -417,6 +419,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function with two results ends the mesh](bug-function-with-two-results.md)
 - [A group-by of all dimensions took four times the array on the driver](bug-group-by-spreads-labels-on-the-driver.md)
 - [A head that woke alone ended the meshes of the cluster that had replaced it](bug-head-wakes-alone.md)
+- [Applying a function opened a closed NetCDF file again, and left it open](bug-held-dataset-left-open.md)
 - [The last task of a job array could not open a mesh](bug-last-task-of-a-job-array.md)
 - [A long collective in `local_map` is taken for a stuck mesh](bug-long-collective-was-a-false-alarm.md)
 - [`to_netcdf` failed if the script's working folder had been deleted](bug-netcdf-from-a-deleted-folder.md)

@@ -6,9 +6,11 @@ import shutil
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
+from skerry.ops.captured import Captured
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -93,6 +95,36 @@ def test_one_that_has_gone_does_no_harm_if_it_is_not_read(sst, tmp_path):
     assert float(sst.map_blocks(lambda b: b - ref.offset, template=sst).mean()) == 16
     with pytest.raises(sk.StoreError):
         WAYS["closure"](sst, ref).compute()
+
+
+@pytest.mark.parametrize("way", ["args", "kwargs", "closure"])
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_a_file_that_the_script_has_closed_can_be_written_again(sst, tmp_path, engine, way):
+    climate(5).to_netcdf(path := tmp_path / "clim.nc", engine=engine)
+    with xr.open_dataset(path, engine=engine) as ref:
+        pass
+    result = WAYS[way](sst, ref)
+    climate(6).to_netcdf(path, engine=engine)
+    assert float(result.mean()) == 15
+
+
+@pytest.mark.parametrize("successor", [b"junk", xr.Dataset({"other": 1})], ids=["junk", "other"])
+def test_one_whose_name_is_taken_does_no_harm_if_it_is_not_read(sst, tmp_path, successor):
+    climate(5).assign_attrs(offset=4).to_netcdf(path := tmp_path / "clim.nc")
+    with xr.open_dataset(path, engine="netcdf4") as ref:
+        pass
+    path.write_bytes(successor) if isinstance(successor, bytes) else successor.to_netcdf(path)
+    assert float(sst.map_blocks(lambda b: b - ref.offset, template=sst).mean()) == 16
+    with pytest.raises(sk.StoreError):
+        WAYS["closure"](sst, ref).compute()
+
+
+def test_a_store_in_memory_is_sent_once(sst):
+    store, noise = zarr.storage.MemoryStore(), np.random.default_rng(0).random((4, LONG))
+    xr.Dataset({k: ("x", x) for k, x in zip(["clim", *"abc"], noise)}).to_zarr(store)
+    ref = xr.open_zarr(store, chunks=None)
+    assert len(Captured.of(lambda b: minus(b, ref)).blob) < 1.5 * noise.nbytes
+    assert_array_equal(WAYS["closure"](sst, ref)[0], 20 - noise[0, :6])
 
 
 @pytest.mark.filterwarnings("ignore:this store is one folder")

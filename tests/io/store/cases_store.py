@@ -87,9 +87,13 @@ class Servers(contextlib.AbstractContextManager):
     def __init__(self, repair_after=0, **hosts):
         own_secret()
         self.entries, self.running, self.repair_after = {}, {}, repair_after
+        self._held = contextlib.ExitStack()
         for name, number in hosts.items():
-            with socket.create_server((f"127.0.0.{number}", 0)) as sock:
-                self.entries[name] = "{}={}:{}".format(name, *sock.getsockname())
+            # It is bound but never listens, so a server can use the port and no other is given it.
+            sock = self._held.enter_context(socket.socket())
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            sock.bind((f"127.0.0.{number}", 0))
+            self.entries[name] = "{}={}:{}".format(name, *sock.getsockname())
 
     def listed(self, names):
         return ",".join(self.entries[name] for name in names)
@@ -122,6 +126,7 @@ class Servers(contextlib.AbstractContextManager):
 
     def __exit__(self, *_):
         self.stop(list(self.running))
+        self._held.close()
 
 
 @contextlib.contextmanager

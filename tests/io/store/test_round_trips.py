@@ -163,6 +163,18 @@ def test_a_save_that_is_overtaken_leaves_the_link_to_the_one_that_won(tmp_path, 
     assert np.array_equal(zarr.open_array(tmp_path / "x/data", mode="r")[:], np.arange(7))
 
 
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_a_write_does_not_take_the_place_of_a_store_in_s3(s3, monkeypatch):
+    for variable, value in s3.items():
+        monkeypatch.setenv(variable, value)
+    with sk.Mesh(2, store=(url := "s3://ocean/spared")):
+        sk.save(sk.arange(4), "thesis")
+        bucket = ObjectStore(S3Store.from_url(url, client_options={"allow_http": True}))
+        with pytest.raises(ValueError, match="would delete them all"):
+            xarray.Dataset({"q": ("i", sk.zeros(3))}).to_zarr(bucket, mode="w")
+        assert sk.load("thesis").tolist() == [0, 1, 2, 3]
+
+
 def test_s3(s3, monkeypatch, capsys):
     for variable, value in s3.items():
         monkeypatch.setenv(variable, value)

@@ -1,6 +1,7 @@
 """xarray's chunk manager, and what xarray needs beyond it. Importing them changes nothing."""
 
 import sys
+from contextlib import ExitStack
 from typing import Any
 
 from skerry.api.adapters.patching import Switch
@@ -21,12 +22,12 @@ def guard_writers() -> None:
     for_xarray.turn_on(for_good=True)
 
 
-def _reducer_of_held_files() -> Any:
+def _reducer_of_held_files(stack: ExitStack) -> Any:
     if "xarray" not in sys.modules:
         return None
     from skerry.api.adapters import held_files
 
-    return held_files.Reducer()
+    return held_files.Reducer(stack)
 
 
 looks.guards.append(guard_writers)

@@ -5,6 +5,7 @@ later. So a small one is read as the function is applied, and each read of anoth
 """
 
 import copy
+from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,7 @@ from xarray.core import indexing
 from skerry.api import files
 from skerry.api.adapters import xarray_files
 from skerry.errors import MeshError, StoreError
+from skerry.io.formats import zarrs
 from skerry.units import MiB
 
 _SMALL = 2**16  # elements
@@ -54,7 +56,8 @@ class _Read(BackendArray):
 class Reducer:
     """For one pickle. It gives what is to be sent in an object's place, if anything."""
 
-    def __init__(self) -> None:
+    def __init__(self, stack: ExitStack) -> None:
+        self._stack = stack
         self._watched: dict[int, Any] = {}  # xarray's own arrays, which something already checks
         self._room = _MOST_READ
 
@@ -62,13 +65,14 @@ class Reducer:
         if issubclass(type(x), xarray_files.Wrapped):
             backend = xarray_files.innermost(x.array)
             self._watched[id(backend)] = backend
-        if not _is_xarrays_backend(x) or id(x) in self._watched:
+        if not _is_xarrays_backend(x) or id(x) in self._watched or _is_in_memory(x):
             return None
+        self._stack.enter_context(xarray_files.closed_again(x))
         try:
             watcher = xarray_files.watcher_of(twin := copy.copy(x))
-        except StoreError as error:
+        except (OSError, KeyError) as error:  # Another file may have its name, and lack it.
             self._watched[id(twin)] = twin
-            return _Checked, (twin, str(error))
+            return _Checked, (twin, _reason_for(error))
         if not watcher:
             return None
         self._watched[id(twin)] = twin
@@ -92,3 +96,15 @@ class Reducer:
 
 def _is_xarrays_backend(x: Any) -> bool:
     return issubclass(type(x), BackendArray) and type(x).__module__.startswith("xarray.")
+
+
+def _is_in_memory(backend: Any) -> bool:
+    """Such a store is sent with the function. Each watcher would take another copy of it all."""
+    is_zarrs = type(backend).__name__ == "ZarrArrayWrapper"
+    return is_zarrs and zarrs.Stamps(backend.get_array().store).kind == "MemoryStore"
+
+
+def _reason_for(error: Exception) -> str:
+    if isinstance(error, StoreError):
+        return str(error)
+    return f"a variable that the function holds could not be read as it was applied: {error!r}"

@@ -11,6 +11,7 @@ import numpy as np
 import xarray as xr
 
 from skerry.api.adapters.wrapping import mesh_of, sk, wraps
+from skerry.api.adapters.xarray_files import closed_again
 from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
@@ -199,7 +200,8 @@ class _Parts:
                 self.variables[name] = (v.dims, v.attrs)
                 self.taken.append(name)
             elif v.size < 2**16 and not v._in_memory and v.chunks is None:  # Its file may change.
-                self.variables[name] = v.copy(deep=False).load()
+                with closed_again(v._data):
+                    self.variables[name] = v.copy(deep=False).load()
         return arrays
 
     def indexes_within(self, box: Mapping[Hashable, slice]) -> dict[Hashable, Any]:

@@ -449,6 +449,20 @@ def watcher_of(data: Any) -> Wrapped | None:
         return Wrapped(data, data.shape, source, None) if source else None
 
 
+@contextlib.contextmanager
+def closed_again(data: Any) -> Iterator[None]:
+    """For a block that may make xarray open a file that the script has closed. HDF5 would not let
+    the script write that file while it stayed open."""
+    backend = innermost(data)
+    is_named = type(backend).__name__ in _HOLD_DESCRIPTORS and path_behind(backend)
+    was_closed = is_named and not _has_descriptor(backend)
+    try:
+        yield
+    finally:
+        if was_closed and _has_descriptor(backend):
+            backend.datastore.close()
+
+
 def beneath_caches(data: Any) -> Any:
     """A copy of the layers that reads beneath fsspec's cache, if a Zarr array is behind one."""
     is_zarrs = type(backend := innermost(data)).__name__ == "ZarrArrayWrapper"

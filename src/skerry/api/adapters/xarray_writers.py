@@ -177,8 +177,9 @@ def _refuse_to_clear_saves(target: Any) -> None:
     from skerry.io.formats import trees
 
     names = trees.tree_of(target.store).names(target.path)
-    disks = (x for x in names if x == kinds.INSIDE or kinds.STAND_IN.fullmatch(x))
-    if any(zarrs.sync((target / f"{x}/records/roster").exists()) for x in disks):
+    disks = [target / x for x in names if x == kinds.INSIDE or kinds.STAND_IN.fullmatch(x)]
+    disks += [target] * ({"records", "versions"} <= set(names))  # as in S3, or a server's folder
+    if any(zarrs.sync((x / "records/roster").exists()) for x in disks):
         raise ValueError(
             f'{target} holds arrays that sk.save wrote, and mode="w" would delete them all; write '
             f"to another place"

@@ -97,7 +97,8 @@ _HOSTS = {
     "pandas": ("DataFrame", "Series", "Index"),
 }
 # For each pickle, these make functions that may reduce another package's object, or give None.
-reducers: list[Callable[[], Callable[[Any], Any] | None]] = []
+# The stack is closed once the pickle has been made.
+reducers: list[Callable[[contextlib.ExitStack], Callable[[Any], Any] | None]] = []
 
 
 def dumps(function: Any) -> tuple[bytes, list[Any], bool, bool]:
@@ -215,10 +216,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._sets: dict[int, tuple[Any, _Call]] = {}
         self._tried: dict[int, tuple[Any, bool]] = {}
         self._taken_apart: set[int] = set()
-        self._reducers = [reducer for make in reducers if (reducer := make())]
+        self._reducers: list[Callable[[Any], Any]] = []
         self._may_import = not by_value or any(map(serves_others, map(package_of, self._users)))
 
     def pickled(self, function: Any, held: dict[int, Constant] | None = None) -> bytes:
+        with contextlib.ExitStack() as stack:
+            self._reducers = [reducer for make in reducers if (reducer := make(stack))]
+            return self._dump_all(function, held)
+
+    def _dump_all(self, function: Any, held: dict[int, Constant] | None) -> bytes:
         self._dump_constants({k: x for k, x in (held or {}).items() if not x.has_members})
         self._dump_constants(held or {})  # A copy of one of these may have those as its members.
         self.dump(function)
