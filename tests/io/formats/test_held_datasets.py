@@ -119,6 +119,13 @@ def test_one_whose_name_is_taken_does_no_harm_if_it_is_not_read(sst, tmp_path, s
         WAYS["closure"](sst, ref).compute()
 
 
+@pytest.mark.parametrize("length", [6, LONG])
+def test_one_that_scipy_has_opened_from_bytes_is_read_by_a_new_worker(length):
+    ref = xr.open_dataset(bytes(climate(5, length).to_netcdf(engine="scipy")), engine="scipy")
+    with sk.Mesh(1):
+        assert float(WAYS["closure"](xr.DataArray(sk.full((8, 6), 20.0)), ref).mean()) == 15
+
+
 def test_a_store_in_memory_is_sent_once(sst):
     store, noise = zarr.storage.MemoryStore(), np.random.default_rng(0).random((4, LONG))
     xr.Dataset({k: ("x", x) for k, x in zip(["clim", *"abc"], noise)}).to_zarr(store)

@@ -5,11 +5,12 @@ later. So a small one is read as the function is applied, and each read of anoth
 """
 
 import copy
-from contextlib import ExitStack
+import io
+from contextlib import ExitStack, suppress
 from typing import Any
 
 import numpy as np
-from xarray.backends import BackendArray
+from xarray.backends import BackendArray, ScipyDataStore
 from xarray.core import indexing
 
 from skerry.api import files
@@ -65,8 +66,13 @@ class Reducer:
         if issubclass(type(x), xarray_files.Wrapped):
             backend = xarray_files.innermost(x.array)
             self._watched[id(backend)] = backend
+        if type(x) is ScipyDataStore and not hasattr(x._manager, "_args"):
+            return io.BytesIO, ()  # Its arrays are sent whole, and a dataset wants only `close`.
         if not _is_xarrays_backend(x) or id(x) in self._watched or _is_in_memory(x):
             return None
+        if xarray_files.has_been_read_whole(x):
+            with suppress(Exception):  # as if it has been closed
+                return _Read, (np.array(x.get_duck_array()), x.dtype)
         self._stack.enter_context(xarray_files.closed_again(x))
         try:
             watcher = xarray_files.watcher_of(twin := copy.copy(x))
