@@ -88,3 +88,24 @@ Ours are the values that the file means, so nothing was changed. Datasets that x
 - On S3, a write of a subgroup through a store object may leave its parent's consolidated metadata stale. That is from reading only.
 
 Not tried: s3fs and HTTP stores, which are not installed here.
+
+# A third round of testers, at 77776d9e
+
+Three more spent about 50 minutes each, on the same terms.
+
+| Part | Finds | What was run beside the reading |
+|---|---|---|
+| The core | 6 | 6,646 operations under 82 kills, 35 pauses and 793 cancels; 26,254 under 25,430 signals; 8,714 calls on odd layouts; and 4,029 writes from four threads |
+| Files and connectors | 5 | 1,222 chains of analysis, 268 of them under 125 faults; 356 writes under 224 faults; and 565 writes of regions at once under 42 |
+| The operator's tools, and [the promises](promise-checks.md) | 4 | 13,747 calls under 656 faults, 53 of them power cuts |
+
+The runs under load again showed no lost data and no wrong value. But the readings found four ways to lose data and six wrong answers, most of them in plain use and nearly all in 212931b too.
+One of those, the grouped `any` of NaN, is the difference from flox that is described above, and was left. Several of the fixes again made bugs, which their own testers found. **The list has still not converged.**
+
+## Leads that nobody has followed up
+
+- A function that calls `np.load` or holds a `zarr.Array` gets the file's new contents, if that changes before the first read.
+- Rapid signals can raise inside the hook of `raise_lost_interrupts`. Only printed noise was seen. `x.T + x` raises for over 32 dimensions. A few results of no dimensions count as scalars where NumPy's are arrays.
+- Servers that list the disks in different orders may all leave the repairing to another. Pins may lapse under a live reader if the servers are down for over a week. Both are from reading only.
+
+Not tried: Icechunk, a Dask `Client`, NetCDF on S3, MPI, and an upgrade of a whole cluster of nodes.
