@@ -190,6 +190,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes to moved Dask graphs, caches, templates and pandas](reading-moved-graphs-and-pandas.md)
 - [Reading the fixes to drives, cuts and damaged records](reading-drives-cuts-and-records.md)
 - [Trying the fixes to named tuples and to packages' loaders](reading-replaced-values.md)
+- [Trying the fixes to `persist()`, to stores' URLs and to tuples that a worker keeps](reading-persist-and-kept-tuples.md)
 
 ### Data was lost
 
@@ -268,11 +269,14 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
+- [A package's constant that is replaced after Numba froze it](bug-packages-numba-constant.md). **Open.**
 - [pandas misreads a list of our scalars](bug-pandas-misreads-a-list-of-scalars.md). **Open.**
+- [A package's list of objects keeps its old order on the workers](bug-reordered-list-not-sent.md). **Open.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
+- [A store's URL was taken for a folder under the current one](bug-url-taken-for-a-folder.md). **Partly fixed.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
 - [`np.array_equal` of two large DataArrays was False](bug-array-equal-swallowed-a-refusal.md)
@@ -349,7 +353,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A timestamp's time zone is dropped in a comparison](bug-time-zone-dropped.md)
 - [A file's dates wrapped round, or were cut short](bug-times-cast-unsafely.md)
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md)
-- [A store's URL was taken for a folder under the current one](bug-url-taken-for-a-folder.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
 - [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)
 - [Values that were packed for one Zarr store were written into its replacement](bug-write-packed-for-another-store.md)

@@ -22,6 +22,7 @@ The sample has [the limits of any sample](bug-options-set-at-import.md). These w
 an array of which the package keeps a view, and a list that was made from a set and lies beside a list of connections in the same order.
 So was a plain tuple that holds a temporary folder or a list of its owner's, and a named tuple with a descriptor under a name that does not say so. The named tuples were right at e7555b1, which sent none.
 A key that says what a package has worked out can still be sent without the result, if it is a plain tuple or begins as `None`. That is tried on a sample, as at e7555b1.
+A number that says "open" or "loaded" is sent alone if only a getter or another module's class assigns it. A worker then raises, or uses its empty table if the sample does not show that. e7555b1 does the same, and 212931b was right.
 To leave all such data behind would lose the script's settings in silence. To try every function that reaches any would cost each application some 0.4 s.
 
 ## Cost
@@ -30,4 +31,4 @@ Such a function is tried on a sample at each application.
 
 ## Tests
 
-In `tests/api/cases_shipping.py`: `copy_of_a_dict_that_a_package_changes_is_tried_on_a_sample`, and `dict_that_a_package_holds_twice_stays_one`, which is expected to fail.
+In `tests/api/cases_shipping.py`: `copy_of_a_dict_that_a_package_changes_is_tried_on_a_sample`, and `dict_that_a_package_holds_twice_stays_one` and `number_by_which_a_getter_says_loaded_is_not_sent_alone`, which are expected to fail.

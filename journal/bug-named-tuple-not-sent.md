@@ -30,6 +30,7 @@ So is a constant in capitals that is tested by `is`. An option that is set to on
 
 Other data is only tried on a sample, with [the limits of any sample](bug-options-set-at-import.md). That is a subclass of `list`, `set` or `ndarray`, a set of objects, a deque, a `bytearray`, a view of a dict, a `partial`, a polynomial,
 a quantity, a parsed time or URL, and the objects of pandas and xarray. So is a named tuple that is private and has no setter, or that holds what cannot be sent.
+A named tuple, a range or a timestamp also stays behind if the reached code assigns to anything else of its name, as by `out["params"] = ...`, or if it holds an array that is a global too. 212931b was wrong there as well.
 We did not send copies of those. A worker may have filled one for itself, and other objects may hold the one that it has.
 An object of any other class of the standard library's, or of a package with known options, is still neither sent nor tried.
 
@@ -40,4 +41,4 @@ A function that reaches such data is tried on a sample at each application. Of 4
 ## Tests
 
 `tests/api/test_replaced_values.py`. In `tests/api/cases_shipping.py`: `named_tuple_that_is_replaced_in_a_package_holds`, `other_data_that_is_replaced_in_a_package_is_tried_on_a_sample`,
-and `series_that_is_replaced_in_a_package_holds`, which is expected to fail.
+and `series_that_is_replaced_in_a_package_holds` and `named_tuple_whose_name_is_also_a_key_holds`, which are expected to fail.

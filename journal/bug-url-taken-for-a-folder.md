@@ -1,6 +1,6 @@
 # A store's URL was taken for a folder under the current one
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a tester of the operator's tools.
 
@@ -16,6 +16,10 @@ Found by a tester of the operator's tools.
 
 Both are refused. If the mistaken folder is already there it is still used, so that no save is hidden.
 
+## What is left
+
+[A later reading](reading-persist-and-kept-tuples.md) found that `file://node1/scratch/lab` still saves into `./node1`. Such a word cannot be told from a relative folder, as in `file://results/lab`, which works today.
+
 ## Cost
 
 None.
@@ -23,3 +27,4 @@ None.
 ## Tests
 
 `tests/io/store/test_urls.py`.
+Expected to fail, in `tests/io/store/cases_store.py`: `host_in_a_files_url_is_not_taken_for_a_folder`.

@@ -22,7 +22,7 @@ With the mends, 63 of 64 functions that use real packages gave the script's answ
 
 ## Leads
 
-These are as they were at e7555b1, and have no test of their own.
+These were wrong at e7555b1 too. [A later reading](reading-persist-and-kept-tuples.md) gave each an expected failure.
 
 - A list of named tuples that the script has reversed keeps the worker's order. An option that is set to a constant `slice` fails a test by `is`.
 - A number that says "open" is sent if only a getter or another module's class assigns it, and the worker then raises. 212931b ran that.

@@ -1023,6 +1023,69 @@ def dict_that_a_package_holds_twice_stays_one():
     assert answer_at_depth(lambda: tables.get(5)) in (5, None)
 
 
+PAIR = "import collections\nPair = collections.namedtuple('Pair', 'a b')\n"
+
+
+@known_bug
+@case("wrong")
+def list_of_a_packages_objects_that_is_reversed_holds():
+    """Cause: it is taken for a list that was made from a set, and keeps the worker's order."""
+    tables = installed(f"{PAIR}rules = [Pair(1, 0), Pair(2, 0)]\ndef first(): return rules[0].a")
+    tables.rules.reverse()
+    assert answer_at_depth(lambda: tables.first()) in (2, None)
+
+
+@known_bug
+@case("wrong")
+def option_that_is_set_to_a_constant_slice_is_that_constant():
+    """Cause: a slice is sent as a copy."""
+    tables = installed(
+        "ALL, TOP = slice(None), slice(1)\npart = TOP\ndef get(): return 1 if part is ALL else 2"
+    )
+    tables.part = tables.ALL
+    assert answer_at_depth(lambda: tables.get()) in (1, None)
+
+
+@known_bug
+@case("wrong")
+def number_by_which_a_getter_says_loaded_is_not_sent_alone():
+    """Cause: it is taken for an option, so a worker never loads its own table."""
+    tables = installed(
+        "import numpy as np\nclass Table:\n"
+        " def __init__(s): s.state, s._rows = 1, np.zeros(100_000)\n"
+        " def close(s): s.state = 1\n @property\n def rows(s):\n"
+        "  if s.state == 1: s._rows = np.full(100_000, 3.0); s.state = 2\n  return s._rows\n"
+        "table = Table()\ndef get(): return table.rows[0]"
+    )
+    assert tables.get() == 3
+    assert answer_at_depth(lambda: tables.get()) in (3, None)
+
+
+@known_bug
+@case("wrong")
+def named_tuple_whose_name_is_also_a_key_holds():
+    """Cause: it is not sent if the reached code assigns to anything of that name."""
+    tables = installed(
+        f"{PAIR}params = Pair(9, 0)\n"
+        "def get():\n out = {}\n out['params'] = params.a\n return out['params']"
+    )
+    tables.params = tables.Pair(4, 0)
+    assert answer_at_depth(lambda: tables.get()) in (4, None)
+
+
+@known_bug
+@case("wrong")
+def constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed():
+    """Cause: a worker compiles with the new value, and the script's code still has the old."""
+    imported("numba")
+    tables = installed(
+        f"{PAIR}import numba\nparams = Pair(9, 0)\n@numba.njit\ndef get(): return params.a"
+    )
+    tables.get()
+    tables.params = tables.Pair(4, 0)
+    assert answer_of_workers(lambda: tables.get()) in (tables.get(), None)
+
+
 @known_bug
 @case("promise")
 def unit_in_the_spelling_of_cf_is_understood_by_workers():

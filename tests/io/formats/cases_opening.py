@@ -177,6 +177,26 @@ def a_huge_variable_without_chunks_outlives_its_store_once_persisted():
         assert kept.area[0] == 3
 
 
+@known_bug
+@case("wrong", seconds=60)
+def persisted_variable_is_not_read_from_what_replaces_its_closed_netcdf_file():
+    """Cause: xarray opens the file again by its name, and only reads of Zarr are checked."""
+    import netCDF4
+
+    def write(first):
+        with netCDF4.Dataset("grid.nc", "w") as file:
+            file.createDimension("x", 2**26)
+            file.createVariable("area", "f8", "x", chunksizes=[100])[0] = first
+
+    write(3)
+    with sk.Mesh(1):
+        with xr.open_dataset("grid.nc", engine="netcdf4") as grid:
+            kept = grid.assign(sst=("t", sk.ones(4))).persist()
+        write(5)
+        with contextlib.suppress(sk.StoreError):
+            assert kept.area[0] == 3
+
+
 @case("promise", seconds=60)
 def a_new_file_whose_scale_is_a_half_float_can_be_opened():
     """Cause: it is described again by NetCDF's library, which does not see such an attribute."""

@@ -126,3 +126,51 @@ def test_or_else_has_its_reads_checked(mesh, tmp_path):
     shutil.rmtree(tmp_path / "grid")
     with pytest.raises(sk.StoreError):
         kept.area[:2].load()
+
+
+def test_a_damaged_variable_raises_only_if_it_is_used(mesh, tmp_path):
+    grid = beside_the_mesh(tmp_path / "grid", LONG)
+    (tmp_path / "grid/area/c/0").write_bytes(b"junk")
+    kept = grid.persist()
+    assert kept.sst.sum() == 4
+    with pytest.raises(RuntimeError, match="decompression"):
+        kept.area.load()
+
+
+def test_so_does_a_huge_one_whose_store_had_already_gone(mesh, tmp_path):
+    grid = beside_the_mesh(tmp_path / "grid", 2**26)
+    shutil.rmtree(tmp_path / "grid")
+    kept = grid.persist()
+    assert kept.sst.sum() == 4
+    with pytest.raises(sk.StoreError):
+        kept.area[:2].load()
+
+
+def test_a_huge_one_may_be_in_a_store_that_cannot_be_pickled(mesh, tmp_path):
+    icechunk = pytest.importorskip("icechunk")
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path)))
+    kept = beside_the_mesh(repository.writable_session("main").store, 2**26).persist()
+    assert kept.area[0] == 3
+
+
+def short_variable_beside_the_mesh(path, side):
+    """It ends before its unlimited dimension does."""
+    with pytest.importorskip("netCDF4").Dataset(path, "w") as file:
+        file.createDimension("y", side)
+        file.createDimension("x", None)
+        area = file.createVariable("area", "f8", ("y", "x"), chunksizes=(200, 200))
+        area[:2, :2] = [[1, 2], [3, 4]]
+        file.createVariable("longer", "f8", "x")[side - 1] = 1
+    return xr.open_dataset(path, engine="netcdf4").assign(sst=("t", sk.ones(4)))
+
+
+@pytest.mark.parametrize("side", [400, 6000])
+def test_persist_does_not_scramble_a_short_variable(mesh, tmp_path, side):
+    kept = short_variable_beside_the_mesh(tmp_path / "grid.nc", side).persist()
+    assert kept.area.chunk(chunked_array_type="skerry")[:2, :400].values[1, 0] == 3
+
+
+def test_a_huge_variable_outlives_the_name_of_an_open_netcdf_file(mesh, tmp_path):
+    kept = short_variable_beside_the_mesh(tmp_path / "grid.nc", 6000).persist()
+    os.remove(tmp_path / "grid.nc")
+    assert kept.area[1, 0] == 3

@@ -1055,5 +1055,14 @@ def save_that_began_a_moment_later_wins_though_the_earlier_one_waits():
         assert sk.load("result", device=later).shape == (3,)
 
 
+@known_bug
+@case("wrong")
+def host_in_a_files_url_is_not_taken_for_a_folder():
+    """Cause: only `localhost` is known for a host. Any other word may be a relative folder."""
+    with contextlib.suppress(ValueError), sk.Mesh(1, store=f"file://node1{Path.cwd()}/lab"):
+        sk.save(sk.ones(3), "x")
+    assert not Path("node1").exists()
+
+
 if __name__ == "__main__":
     main()

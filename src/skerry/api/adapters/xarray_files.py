@@ -28,7 +28,7 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from skerry.api.adapters.wrapping import array_in
-from skerry.errors import StoreError
+from skerry.errors import MeshError, StoreError
 from skerry.io.formats import netcdf, packing, plain, rereading, sandbox, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import (
@@ -352,7 +352,7 @@ def _lazy_array_of(variable: Variable) -> Any:
 
 def persist_on_driver(data: Any) -> list[Variable]:
     """Read the variables of a dataset or a tree that have no chunks. Returns any that are too
-    large for that, and so are still in their files."""
+    large for that or cannot be read, and so are still in their files."""
     nodes = data.subtree if isinstance(data, DataTree) else [data]
     variables = sorted((x for node in nodes for x in node.variables.values()), key=lambda x: x.size)
     backends = [innermost(x._data) for x in variables]
@@ -362,12 +362,22 @@ def persist_on_driver(data: Any) -> list[Variable]:
         # Nothing tells whose a dataset of scalars is, but reading those harms nobody.
         if not isinstance(backend, BackendArray) or (variable.ndim and not is_ours):
             continue
-        is_small = variable.size <= _READ_AT_ONCE
-        if isinstance(backend, OnDriver) or is_small or (room := room - variable.nbytes) >= 0:
+        if isinstance(backend, OnDriver) or variable.size <= _READ_AT_ONCE:
             variable.load()
-        else:
+        elif (room := room - variable.nbytes) < 0 or not _loads(variable):
             left.append(variable)
     return left
+
+
+def _loads(variable: Variable) -> bool:
+    """The script may never use it. If it does, it hears then why it could not be read."""
+    try:
+        variable._data = variable.copy(data=_unscrambled(variable._data)).load()._data
+    except MeshError:
+        raise
+    except Exception:
+        return False
+    return True
 
 
 def _positions_below(
