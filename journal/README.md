@@ -202,6 +202,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
+- [A write in place that is refused late, for memory, leaves its array unreadable](bug-write-refused-late.md). **Partly fixed.**
 - [Appends through zarr's `CacheStore` overwrite one another](bug-appends-through-a-cache.md)
 - [An archive that an explained job began got its zeros](bug-archive-begun-by-an-explained-job.md)
 - [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md)

@@ -16,7 +16,7 @@ import zarr
 from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 warnings.simplefilter("ignore")
 logging.getLogger("skerry").setLevel(logging.ERROR)
@@ -219,6 +219,21 @@ def an_error_outlives_the_elements_that_had_it():
         except np.linalg.LinAlgError:
             x[...] = 3
         assert float(x.mean()) == 3
+
+
+@known_bug
+@case("lost")
+def a_write_through_a_view_that_fits_only_by_itself_loses_the_whole_array():
+    """Cause: the view can be read, so the write is accepted, and its base can never be made.
+
+    Fix: give the program a way back to the elements from before a write that has been refused.
+    """
+    data = np.random.default_rng(0).random((2000, 2000))
+    with sk.Mesh(2, memory_limit="26 MiB", spill=False):
+        x = sk.asarray(data).persist()
+        with contextlib.suppress(sk.PlanError):
+            x[:1500].sort(0)
+        assert x[-1, -1].item() == data[-1, -1]
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from skerry.driver import foreign, looks, operations
+from skerry.driver import foreign, looks, operations, writes
 from skerry.driver.deferred import detached
 from skerry.driver.graph import Value
 from skerry.layout import Layout, Spec
@@ -253,6 +253,7 @@ class Handle:
             new = view.put(wholes.pop(), new)
         if chain or self._was_view:
             new = operations.align(new, _settled(root)).as_written()
+        writes.refuse_unreadable(root, [new, written[len(self._chain)]] if self._chain else [new])
         if family:
             family.replace_root(new)
         if not self._chain:

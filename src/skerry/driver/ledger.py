@@ -55,15 +55,16 @@ class Ledger:
             return False
         return sum(x.shard_bytes for x in step.results) <= self.disk
 
-    def refusal(self, step: Step, needed: int, held: int) -> PlanError:
-        """Why a step cannot run, if a worker that holds `held` now would then hold `needed`."""
+    def refusal(self, step: Step, needed: int, held: int, has_others: bool = True) -> PlanError:
+        """Why a step cannot run, if a worker that holds `held` now would then hold `needed`.
+        Unless it `has_others`, the work itself needs all that is held."""
         limit, making, advice = self.limit or 1, "this operation", []
         for spec in step.results[:1]:
             making = f"making {spec}"
             share = spec.nbytes // math.prod(spec.layout.mesh)
             if spec.shard_bytes > 1.5 * share and held + share <= limit:
                 advice.append(f"shard it on every mesh axis, which takes {format_bytes(share)}")
-        if needed - held <= limit:
+        if has_others and needed - held <= limit:
             advice.append(f"drop or donate {format_bytes(needed - limit)} a worker of other arrays")
         advice.append(f"use {needed / limit:.2g} times the workers or the memory_limit")
         if self.disk is not None and needed - limit > self.disk // 2:

@@ -13,7 +13,13 @@ from skerry.driver import interrupts, sites
 from skerry.driver.graph import Graph, Node
 from skerry.driver.ledger import Ledger
 from skerry.driver.passes.batch import Batch
-from skerry.driver.passes.fitting import FEW_PASSES, fit, fit_without_spill, only_required
+from skerry.driver.passes.fitting import (
+    FEW_PASSES,
+    fit,
+    fit_keeping_nothing,
+    fit_without_spill,
+    only_required,
+)
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.passes.rematerialisation import LONGEST_RECIPE
 from skerry.driver.passes.schedule import forget_stages, is_abandoned, schedule
@@ -111,15 +117,30 @@ def _fitted(
             lacking = best.peak + held - graph.nbytes - room - SLACK * batch.may_spill
             if _evict_unasked(graph, inside, planned.peak, lacking, look):
                 return None
-            node, held = nodes[best.fullest], held + sum(graph.libraries.values())
-            error = ledger.refusal(node.step, held + best.peak, held)
-            raise PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
-    limit = batch.limit + sum(node.nbytes for node in idle)
+            fitted, planned = _watched(look, fit_keeping_nothing, batch, room, rereadable)
+            if planned.peak > room:
+                node, held = nodes[best.fullest], held + sum(graph.libraries.values())
+                has_others = _has_others(graph, batch, nodes)
+                error = ledger.refusal(node.step, held + best.peak, held, has_others)
+                raise PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
+    _evict_spare(graph, spare, batch.limit + sum(node.nbytes for node in idle) - planned.peak)
+    return fitted, planned, [node for node in idle if node.name is not None]
+
+
+def _evict_spare(graph: Graph, spare: list[Node], most: int) -> None:
+    """Drop the largest of those that can be read again, until at `most` these bytes are held."""
     for node in sorted(spare, key=lambda node: -node.nbytes):
-        if graph.nbytes + planned.peak > limit:
+        if graph.nbytes > most:
             with interrupts.held_back():
                 graph.evict(node)
-    return fitted, planned, [node for node in idle if node.name is not None]
+
+
+def _has_others(graph: Graph, batch: Batch, nodes: list[Node]) -> bool:
+    """Whether the program has a large array to drop, besides the one that it is reading."""
+    inside = {node: call.live for node, call in zip(nodes, batch.calls, strict=True)}
+    arrays = (x for x in {*graph.stored, *nodes} if len(x.step.results) == 1)
+    live = [x for x in arrays if inside.get(x, True) and x.nbytes > batch.policy.small]
+    return len(live) > 1 or any(x.name is not None for x in live)
 
 
 def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, look: Look) -> bool:
@@ -159,6 +180,11 @@ def _can_be_read_again(graph: Graph, file: Node) -> bool:
         return False
     is_target = any(x.startswith(written) for x in file.step.locations)
     return not is_target and blocks.is_unchanged(*file.arguments[1:3])
+
+
+def has_recipe(node: Node) -> bool:
+    """Whether a few steps would make a stored node again."""
+    return _files_behind(node) is not None
 
 
 def _files_behind(node: Node) -> list[Node] | None:

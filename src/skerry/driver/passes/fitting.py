@@ -55,6 +55,14 @@ def fit_without_spill(batch: Batch, room: int, rereadable: Collection[int]) -> P
     return _best(ways, room)
 
 
+def fit_keeping_nothing(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
+    """The last resort. A live value is made whole if the required calls read it, though they may
+    need only a little. Left pending, one that can never fit can still be read a part at a time."""
+    pending = {k for k in _optional(batch) if not isinstance(batch.calls[k].step, Spec)}
+    pending -= _taken_as_computed(batch)  # which may yet be required
+    return fit_without_spill(batch._replace(unkept=batch.unkept | pending), room, rereadable)
+
+
 def _taken_as_computed(batch: Batch) -> set[int]:
     """The operands, not yet stored, of the required calls that have no results, such as writes."""
     calls = (batch.calls[k] for k in batch.required)
