@@ -191,6 +191,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes to drives, cuts and damaged records](reading-drives-cuts-and-records.md)
 - [Trying the fixes to named tuples and to packages' loaders](reading-replaced-values.md)
 - [A reading of the fixes to held datasets, scalars' errors, NumPy's look-up and writes over a store](reading-held-datasets-and-scalars.md)
+- [A reading of the fixes to a tall QR's spill, killed readers, held datasets and templates](reading-spilled-blocks-and-killed-readers.md)
 
 ### Data was lost
 
@@ -458,6 +459,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A worker does not know the units that cf-xarray has taught Pint](bug-cf-units-not-imported.md). **Open.**
+- [A function cannot open a Zarr store while Skerry is xarray's chunk manager](bug-chunk-manager-sent-to-workers.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
@@ -481,6 +483,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
+- [A tall QR with many columns passes a tight limit as it spills](bug-wide-block-passes-the-limit.md). **Open.**
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bug-xarray-scalars-on-the-default-mesh.md). **Open.**
 - [The block of rows that a tall QR works on was in no plan](bug-block-of-rows-not-counted.md)
 - [Both kinds of store could win the race to found one](bug-both-kinds-won-a-race.md)

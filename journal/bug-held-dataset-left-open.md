@@ -18,7 +18,7 @@ xarray makes the class of SciPy's handle only as it opens a file, so no other pr
 
 ## Fix
 
-A file that was closed is closed again once the function has been pickled. An `OSError` or a `KeyError` is kept for a read too. A store in memory is not watched, since workers get a copy of it. What SciPy holds in memory is sent as its elements, without the handle.
+A file that was closed is closed again once the function has been pickled. An `OSError` or a `KeyError` is kept for a read too. A store in memory is not watched, since workers get a copy of it. What SciPy holds in memory is sent as its elements, without the handle. A reader found that the function could then not close it, or read names that had stayed on the driver, and mended both.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A closed file is opened for each application.
 
 ## Tests
 
-`tests/io/formats/test_held_datasets.py`: `test_a_file_that_the_script_has_closed_can_be_written_again`, `test_one_whose_name_is_taken_does_no_harm_if_it_is_not_read`, `test_a_store_in_memory_is_sent_once` and `test_one_that_scipy_has_opened_from_bytes_is_read_by_a_new_worker`.
+`tests/io/formats/test_held_datasets.py`: `test_a_file_that_the_script_has_closed_can_be_written_again`, `test_one_whose_name_is_taken_does_no_harm_if_it_is_not_read`, `test_a_store_in_memory_is_sent_once` and `test_one_that_scipy_has_opened_from_bytes_is_read_by_a_new_worker`, with the two that follow it.

@@ -1035,6 +1035,16 @@ def unit_in_the_spelling_of_cf_is_understood_by_workers():
 
 @known_bug
 @case("promise")
+def function_may_open_a_store_while_skerry_is_the_chunk_manager():
+    """Cause: a worker is sent that option with xarray's others, but cannot start a mesh."""
+    xr, _, path = imported("xarray"), imported("dask"), os.path.abspath("gain.zarr")
+    xr.Dataset({"gain": ("x", [1.0, 2.0])}).to_zarr(path)
+    with xr.set_options(chunk_manager="skerry"):
+        assert answer_of_workers(lambda: float(xr.open_zarr(path).gain.sum())) == 3
+
+
+@known_bug
+@case("promise")
 def package_that_notes_when_it_opened_runs_on_a_worker():
     """Cause: the time is compared with the script's, as an option would be."""
     tables = installed(

@@ -436,6 +436,17 @@ def values_can_be_assigned_at_two_points_of_a_spilled_array():
 
 
 @known_bug
+@case("promise", seconds=180, measured=True)
+def qr_of_a_wide_block_stays_within_a_tiny_limit():
+    """Cause: a plan takes the block to be on disk, but the worker holds about all of it."""
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        base = idle(mesh)
+        np.linalg.qr(noise((12_000, 1500)), mode="r").persist()
+        growth = grown(mesh, base)
+    assert growth <= 8 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 8"
+
+
+@known_bug
 @case("promise", seconds=90, measured=True)
 def huge_chunks_in_fortran_order_stay_within_the_limit():
     """Cause: plans count two copies of a chunk that is read to spill, and this takes four."""

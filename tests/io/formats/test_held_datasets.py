@@ -1,5 +1,6 @@
 """A dataset that xarray has opened without us, and that a function is given or holds."""
 
+import io
 import os
 import shutil
 
@@ -124,6 +125,21 @@ def test_one_that_scipy_has_opened_from_bytes_is_read_by_a_new_worker(length):
     ref = xr.open_dataset(bytes(climate(5, length).to_netcdf(engine="scipy")), engine="scipy")
     with sk.Mesh(1):
         assert float(WAYS["closure"](xr.DataArray(sk.full((8, 6), 20.0)), ref).mean()) == 15
+
+
+def test_and_the_function_may_close_it(sst):
+    def closing(block):
+        with ref:
+            return minus(block, ref)
+
+    ref = xr.open_dataset(bytes(climate(5).to_netcdf(engine="scipy")), engine="scipy")
+    assert sst.map_blocks(closing, template=sst).values.mean() == 15
+
+
+def test_and_may_read_its_names_that_have_stayed_on_the_driver(sst):
+    file = io.BytesIO(xr.Dataset({"station": ("x", ["abc"] * LONG)}).to_netcdf(engine="scipy"))
+    ref = xr.open_dataset(file, engine="scipy", chunks={}, chunked_array_type="skerry")
+    assert sst.map_blocks(lambda b: b - len(ref.station.values[0]), template=sst).mean() == 17
 
 
 def test_a_store_in_memory_is_sent_once(sst):

@@ -7,6 +7,7 @@ later. So a small one is read as the function is applied, and each read of anoth
 import copy
 import io
 from contextlib import ExitStack, suppress
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -68,12 +69,13 @@ class Reducer:
             backend = xarray_files.innermost(x.array)
             self._watched[id(backend)] = backend
         if type(x) is ScipyDataStore and not hasattr(x._manager, "_args"):
-            return io.BytesIO, ()  # Its arrays are sent whole, and a dataset wants only `close`.
-        if not _is_xarrays_backend(x) or id(x) in self._watched or _is_in_memory(x):
-            return None
-        if xarray_files.has_been_read_whole(x):
+            # Its arrays are sent whole. A dataset holds only its `close`, which uses this.
+            return SimpleNamespace, (), {"_manager": io.BytesIO()}
+        if _is_xarrays_backend(x) and xarray_files.has_been_read_whole(x):
             with suppress(Exception):  # as if it has been closed
                 return _Read, (np.array(x.get_duck_array()), x.dtype)
+        if not _is_xarrays_backend(x) or id(x) in self._watched or _is_in_memory(x):
+            return None
         self._stack.enter_context(xarray_files.closed_again(x))
         try:
             watcher = xarray_files.watcher_of(twin := copy.copy(x))
