@@ -463,7 +463,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
 - [A worker does not know the units that cf-xarray has taught Pint](bug-cf-units-not-imported.md). **Open.**
-- [A function cannot open a Zarr store while Skerry is xarray's chunk manager](bug-chunk-manager-sent-to-workers.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
@@ -495,6 +494,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's cache is sent without the deque that lists its entries](bug-cache-sent-without-its-order.md)
 - [A cancelled Slurm job with a slow epilog was submitted again](bug-cancelled-job-submitted-again.md)
 - [A chain of short operations runs into its time limit with nothing checkpointed](bug-chain-missed-the-time-limit.md)
+- [A function cannot open a Zarr store while Skerry is xarray's chunk manager](bug-chunk-manager-sent-to-workers.md)
 - [The process that clears up after a driver lingered beside a dead store](bug-clean-up-lingers.md)
 - [A delayed write under a Dask `Client` kept its arrays until the garbage collector ran](bug-client-keeps-a-delayed-write.md)
 - [A colleague's ordinary link stopped my saves and writes, or hid a variable](bug-colleagues-links-refused.md)

@@ -1096,7 +1096,6 @@ def unit_in_the_spelling_of_cf_is_understood_by_workers():
     assert answer_of_workers(lambda: pint.Quantity(3, "m s-1").magnitude) == 3
 
 
-@known_bug
 @case("promise")
 def function_may_open_a_store_while_skerry_is_the_chunk_manager():
     """Cause: a worker is sent that option with xarray's others, but cannot start a mesh."""

@@ -149,7 +149,9 @@ def _set_numpys(numpy: Any, options: Options) -> None:
 
 
 def _xarrays(options: Mapping[str, Any]) -> Options:
-    return {k: x for k, x in options.items() if not k.startswith(("display", "cmap"))}
+    """A worker has no mesh, so what a function chunks there is Dask's."""
+    sent = {k: x for k, x in options.items() if not k.startswith(("display", "cmap"))}
+    return sent | {"chunk_manager": "dask"} if sent.get("chunk_manager") == "skerry" else sent
 
 
 @functools.cache
