@@ -271,9 +271,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
-- [A package's constant that is replaced after Numba froze it](bug-packages-numba-constant.md). **Open.**
+- [A package's constant that is replaced after Numba froze it](bug-packages-numba-constant.md). **Partly fixed.**
 - [pandas misses gaps in a column made of our scalars](bug-pandas-misses-gaps-among-scalars.md). **Partly fixed.**
-- [A package's list of objects keeps its old order on the workers](bug-reordered-list-not-sent.md). **Open.**
+- [A package's list of objects keeps its old order on the workers](bug-reordered-list-not-sent.md). **Partly fixed.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**

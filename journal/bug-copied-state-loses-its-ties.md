@@ -16,19 +16,28 @@ Where a worker's plain data differ from the script's, it is given a copy (`_repl
 
 A function is tried on a sample if such data hold a global collection that the reached code changes. A named tuple that holds one [is not replaced](bug-named-tuple-not-sent.md).
 
+It is also tried if two of the package's arrays share memory, or a list is as long as one beside it that stays behind, as a list of connections does. So it is if a tuple holds a temporary folder,
+a collection of its owner's, or the number of an open file where code uses descriptors (`_doubt_if_tied` and `_tied_to_lost`). The named tuples among these were right at e7555b1, which sent none.
+
+A number that says "open" or "loaded" was sent alone if only a getter or another module's class assigned it. A worker then raised, or used its empty table. e7555b1 does the same, and 212931b was right.
+A worker whose number differs now refuses the function, if that number alone guards the loading, and the function can set it to nothing else (`says_loaded` in `ops/shipping/guards.py`).
+If the number is merely written together with something beside it that stays behind, the function is tried on a sample.
+
 ## What is left
 
-The sample has [the limits of any sample](bug-options-set-at-import.md). These were wrong or raised, with a plain tuple or a named one, and are not tried:
-an array of which the package keeps a view, and a list that was made from a set and lies beside a list of connections in the same order.
-So was a plain tuple that holds a temporary folder or a list of its owner's, and a named tuple with a descriptor under a name that does not say so. The named tuples were right at e7555b1, which sent none.
+The sample has [the limits of any sample](bug-options-set-at-import.md). A worker that raises on it is let pass, and then raises on the real data.
 A key that says what a package has worked out can still be sent without the result, if it is a plain tuple or begins as `None`. That is tried on a sample, as at e7555b1.
-A number that says "open" or "loaded" is sent alone if only a getter or another module's class assigns it. A worker then raises, or uses its empty table if the sample does not show that. e7555b1 does the same, and 212931b was right.
+A number that says "loaded" is still sent alone to a function that may also reset it, as by `close()`. To refuse that would stop one that closes first and loads again, which is right.
 To leave all such data behind would lose the script's settings in silence. To try every function that reaches any would cost each application some 0.4 s.
 
 ## Cost
 
-Such a function is tried on a sample at each application.
+Such a function is tried on a sample at each application. Of 69 functions of real packages that the script could run, these checks and those for [lists](bug-reordered-list-not-sent.md) and [Numba](bug-packages-numba-constant.md) refused none, and only one of PyYAML's is newly tried.
+A function whose getter has loaded a table in the script is refused, where 212931b ran it. So is one that names such a getter and never calls it.
 
 ## Tests
 
-In `tests/api/cases_shipping.py`: `copy_of_a_dict_that_a_package_changes_is_tried_on_a_sample`, and `dict_that_a_package_holds_twice_stays_one` and `number_by_which_a_getter_says_loaded_is_not_sent_alone`, which are expected to fail.
+In `tests/api/cases_shipping.py`: `copy_of_a_dict_that_a_package_changes_is_tried_on_a_sample`, `array_of_which_a_package_keeps_a_view_is_tried_on_a_sample`, `tuple_that_holds_its_owners_list_is_tried_on_a_sample`,
+`list_that_gives_the_order_of_connections_is_tried_on_a_sample`, `tuple_that_holds_a_temporary_folder_is_tried_on_a_sample`, `descriptor_within_a_named_tuple_is_tried_on_a_sample`,
+`number_by_which_a_getter_says_loaded_is_not_sent_alone`, `table_that_a_getter_has_loaded_on_workers_too_is_used` and `table_that_the_function_loads_again_is_used`.
+Expected to fail: `dict_that_a_package_holds_twice_stays_one` and `number_that_says_loaded_is_not_sent_alone_to_a_function_that_closes`.

@@ -43,7 +43,8 @@ We tried refusing the copy of any named constant if the code that is reached has
 Taking the worker's own would lose the script's change if that is not among the settings that are sent, and even if it is, the function is unpickled before they are in place.
 Following each value through a package's code would take an analysis of any program's data flow. More spellings would narrow this without closing it, so no fix is left to try.
 
-An option that is set to a constant `slice` or `range` gets a copy of it too, and is not tried on a sample. 212931b was also wrong, as it sent neither.
+An option that is set to a constant `slice` or `range` gets a copy of it too. If code tests for that constant by `is`, the function is tried on a sample, which shows only some of these.
+The driver cannot refuse it outright, as a worker whose option is that constant already is right. 212931b was also wrong, as it sent neither.
 
 ## Cost
 
@@ -53,4 +54,4 @@ A function that holds such a constant, be it only `np.pi`, is pickled twice. On 
 ## Tests
 
 `tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`, `option_that_is_set_to_a_bare_object_is_not_ignored`, `option_that_is_an_item_and_the_packages_own_list_is_not_ignored`,
-`changed_list_that_a_package_tests_under_another_name_is_its_own`, `changed_list_on_the_left_of_is_is_the_packages_own`, and as known bugs, `changed_list_that_a_package_passes_to_a_helper_is_its_own` and `option_that_is_set_to_a_constant_slice_is_that_constant`.
+`changed_list_that_a_package_tests_under_another_name_is_its_own`, `changed_list_on_the_left_of_is_is_the_packages_own`, `option_that_is_set_to_a_constant_range_is_tried_on_a_sample`, and as known bugs, `changed_list_that_a_package_passes_to_a_helper_is_its_own` and `option_that_is_set_to_a_constant_slice_is_that_constant`.

@@ -55,6 +55,8 @@ whenever the two objects differ would stop the fresh one. So that change was lef
 More shapes could be taught, one at a time, but no rule can tell every setting from a package's own state.
 Memory that a function leaves unfilled has other contents in two of the driver's tries, so it is no longer taken for a result, which refused a sound function.
 
+joblib's number of jobs and a changed named colour of Matplotlib's are not sent. A function that uses Matplotlib is tried on made-up data, and so is one that uses joblib while that number is set.
+
 The environment is read from the C library too, so what `os.putenv` or `setenv` has set is sent. So are the backends of SciPy's transforms, for which a script was refused.
 
 Some settings were taken for the process's own, and stayed behind: a number named like `BASIN_ID`, a time in milliseconds, a number equal to the process's, a dict's entry
@@ -76,4 +78,4 @@ Functions of NumPy, SciPy, gsw and xarray alone are not tried.
 `option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
 `setting_that_the_script_makes_in_c_by_any_name_holds`, `setting_in_c_that_matters_only_to_real_data_holds`,
 `option_of_an_object_that_a_package_makes_for_its_own_use_holds`, `option_of_a_singleton_that_takes_arguments_holds`,
-`option_of_a_singleton_that_a_metaclass_keeps_holds`, `option_that_is_set_to_a_large_array_is_not_ignored`, and as known bugs, `setting_in_c_that_matters_only_to_a_narrow_range_holds` and `option_of_a_singleton_that_can_be_made_again_holds`. `tests/api/test_samples.py`, `test_singletons.py`, `test_patches_and_aliases.py`.
+`option_of_a_singleton_that_a_metaclass_keeps_holds`, `option_that_is_set_to_a_large_array_is_not_ignored`, `joblibs_number_of_jobs_is_tried_on_a_sample`, and as known bugs, `joblibs_number_of_jobs_holds`, `named_colour_that_the_script_changes_holds`, `setting_in_c_that_matters_only_to_a_narrow_range_holds` and `option_of_a_singleton_that_can_be_made_again_holds`. `tests/api/test_samples.py`, `test_singletons.py`, `test_patches_and_aliases.py`.

@@ -1,6 +1,6 @@
 # A package's constant that is replaced after Numba froze it
 
-Kind: wrong. State: open.
+Kind: wrong. State: partly fixed.
 
 Found by the tester who wrote [this review](reading-persist-and-kept-tuples.md).
 
@@ -13,10 +13,21 @@ A script called an installed package's `njit` function, and then replaced a glob
 
 A worker is given the global before it compiles the function. [The check for that](bug-numba-settings.md) is made only if a Numba function of the user's own calls the package's, and not if plain Python does.
 
+## Fix
+
+A function is tried on a sample if it reaches a package's compiled function, and Numba's notes show that this froze a global which has since been replaced (`may_be_stale` in `ops/shipping/compiled.py`).
+Numba keeps no note of another module's data, as in `constants.G`. A function that reads any is tried in any case, unless it has frozen an array too.
+
 ## What is left
 
-All of it. To try every such function on a sample would [refuse sound ones](bug-sample-reads-past-a-table.md) that look their data up in a table. We tried no fix.
+The sample has [the limits of any sample](bug-options-set-at-import.md). A refusal without one would stop work that is right, as a worker may have compiled the function earlier, at its import or from Numba's cache.
+An array that is changed in place is not tried, and nor is another module's number beside an array. That would [refuse sound functions](bug-sample-reads-past-a-table.md) that look their data up in a table.
+
+## Cost
+
+Such a function is tried on a sample at each application. One that reads another module's number, and indexes a table that it is passed, may be refused for reading past its end.
 
 ## Tests
 
-Expected to fail, in `tests/api/cases_shipping.py`: `constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed`.
+In `tests/api/cases_shipping.py`: `constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed`, `other_modules_number_that_a_packages_numba_function_froze_is_noticed` and `table_that_a_packages_numba_function_reads_is_no_setting`.
+Expected to fail: `frozen_constant_that_matters_only_to_real_data_is_noticed`.

@@ -11,7 +11,7 @@ We ran the same scripts with the fixes and at e7555b1, and many at 212931b too. 
 | A huge variable was refused once its NetCDF file had been added to, or removed or replaced while open | [That check is undone](bug-persist-leaves-a-plain-variable.md) |
 | A huge variable of Zarr is refused once it has been written back, and so is a template of it over another file | [Kept, as a cost](bug-persist-leaves-a-plain-variable.md) |
 | A named tuple stays behind if other code assigns to a key or an attribute of its name, as it did at e7555b1 | [Partly fixed](bug-named-tuple-not-sent.md) |
-| A named tuple that is replaced after a package's Numba function froze it reaches the workers | [Open](bug-packages-numba-constant.md) |
+| A named tuple that is replaced after a package's Numba function froze it reaches the workers | [Partly fixed](bug-packages-numba-constant.md) |
 
 ## What was wrong before
 

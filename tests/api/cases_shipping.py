@@ -1046,19 +1046,45 @@ def option_that_is_set_to_a_constant_slice_is_that_constant():
     assert answer_at_depth(lambda: tables.get()) in (1, None)
 
 
-@known_bug
-@case("wrong")
-def number_by_which_a_getter_says_loaded_is_not_sent_alone():
-    """Cause: it is taken for an option, so a worker never loads its own table."""
-    tables = installed(
+def package_whose_getter_loads(more=""):
+    return installed(
         "import numpy as np\nclass Table:\n"
         " def __init__(s): s.state, s._rows = 1, np.zeros(100_000)\n"
         " def close(s): s.state = 1\n @property\n def rows(s):\n"
         "  if s.state == 1: s._rows = np.full(100_000, 3.0); s.state = 2\n  return s._rows\n"
-        "table = Table()\ndef get(): return table.rows[0]"
+        "table = Table()\ndef get(): return table.rows[0]\n" + more
     )
+
+
+@case("wrong")
+def number_by_which_a_getter_says_loaded_is_not_sent_alone():
+    tables = package_whose_getter_loads()
     assert tables.get() == 3
     assert answer_at_depth(lambda: tables.get()) in (3, None)
+    tables.table.state = 1  # as the refusal advises
+    assert answer_at_depth(lambda: tables.get()) == 3
+
+
+@case("promise")
+def table_that_a_getter_has_loaded_on_workers_too_is_used():
+    tables = package_whose_getter_loads("get()")
+    assert answer_at_depth(lambda: tables.get()) == 3
+
+
+@case("promise")
+def table_that_the_function_loads_again_is_used():
+    tables = package_whose_getter_loads()
+    assert tables.get() == 3
+    assert answer_at_depth(lambda: tables.table.close() or tables.get()) == 3
+
+
+@known_bug
+@case("wrong")
+def number_that_says_loaded_is_not_sent_alone_to_a_function_that_closes():
+    """Cause: a function that may reset the number is only tried on a sample."""
+    tables = package_whose_getter_loads()
+    assert tables.get() == 3
+    assert answer_at_depth(lambda: (tables.get(), tables.table.close())[0]) in (3, None)
 
 
 @known_bug
@@ -1073,17 +1099,152 @@ def named_tuple_whose_name_is_also_a_key_holds():
     assert answer_at_depth(lambda: tables.get()) in (4, None)
 
 
-@known_bug
-@case("wrong")
-def constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed():
-    """Cause: a worker compiles with the new value, and the script's code still has the old."""
+def package_whose_frozen_constant_is_replaced():
     imported("numba")
     tables = installed(
         f"{PAIR}import numba\nparams = Pair(9, 0)\n@numba.njit\ndef get(): return params.a"
     )
     tables.get()
     tables.params = tables.Pair(4, 0)
-    assert answer_of_workers(lambda: tables.get()) in (tables.get(), None)
+    return tables
+
+
+@case("wrong")
+def constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed():
+    tables = package_whose_frozen_constant_is_replaced()
+    assert answer_of_workers(lambda: tables.get()) in (9, None)
+
+
+@known_bug
+@case("wrong")
+def frozen_constant_that_matters_only_to_real_data_is_noticed():
+    """Cause: a worker compiles with the new value, and no sample shows that."""
+    tables = package_whose_frozen_constant_is_replaced()
+    assert answer_at_depth(lambda: tables.get()) in (9, None)
+
+
+@case("wrong")
+def other_modules_number_that_a_packages_numba_function_froze_is_noticed():
+    imported("numba")
+    tables = installed("import numba, tables\ng = 9\n@numba.njit\ndef get(): return tables.g")
+    tables.get()
+    tables.g = 4
+    assert answer_of_workers(lambda: tables.get()) in (9, None)
+
+
+@case("promise")
+def table_that_a_packages_numba_function_reads_is_no_setting():
+    imported("numba")
+    tables = installed(
+        "import numba, numpy as np, tables\ng, table = 9, np.ones(3)\n"
+        "@numba.njit\ndef get(x): return table[int(x)] * tables.g"
+    )
+    assert tables.get(1.0) == 9
+    with sk.Mesh(1):
+        y = sk.apply_gufunc(
+            lambda x: tables.get(x), "()->()", sk.ones(4), output_dtypes=float, vectorize=True
+        )
+        assert float(y.max()) == 9
+
+
+@case("wrong")
+def reversed_list_of_a_packages_objects_is_tried_on_a_sample():
+    tables = installed(f"{PAIR}rules = [Pair(1, 0), Pair(2, 0)]\ndef first(): return rules[0].a")
+    assert answer_of_workers(lambda: tables.first()) == 1
+    tables.rules.reverse()
+    assert answer_of_workers(lambda: tables.first()) in (2, None)
+
+
+@case("wrong")
+def option_that_is_set_to_a_constant_range_is_tried_on_a_sample():
+    tables = installed(
+        "ALL, TOP = range(9), range(1)\npart = TOP\ndef get(): return 1 if part is ALL else 2"
+    )
+    tables.part = tables.ALL
+    assert answer_of_workers(lambda: tables.get()) in (1, None)
+
+
+@case("wrong")
+def array_of_which_a_package_keeps_a_view_is_tried_on_a_sample():
+    tables = installed(
+        "import numpy as np\nboth = np.zeros(3), 1\ntop = both[0][:1]\n"
+        "def get():\n both[0][0] = 5\n return top[0]"
+    )
+    tables.both[0][0] = 2
+    assert answer_of_workers(lambda: tables.get()) in (5, None)
+
+
+@case("wrong")
+def tuple_that_holds_its_owners_list_is_tried_on_a_sample():
+    tables = installed(
+        "class Table:\n def __init__(s): s.rows = [0]; s.both = s.rows, 1\n"
+        " def get(s):\n  s.rows[0] = 5\n  return s.both[0][0]\ntable = Table()"
+    )
+    tables.table.rows[0] = 2
+    assert answer_of_workers(lambda: tables.table.get()) in (5, None)
+
+
+IS_SCRIPT = "import os, sys\nis_script = lambda: os.getpid() == {}\n"
+
+
+@case("wrong")
+def list_that_gives_the_order_of_connections_is_tried_on_a_sample():
+    """The order differs between processes, as that of a set does."""
+    tables = installed(
+        f"{IS_SCRIPT.format(os.getpid())}import sqlite3\n"
+        "keys = [1, 2] if is_script() else [2, 1]\n"
+        "dbs = [sqlite3.connect(':memory:', check_same_thread=False) for _ in keys]\n"
+        "for k, db in zip(keys, dbs): db.execute(f'pragma user_version = {k}')\n"
+        "def get(): return dbs[keys.index(1)].execute('pragma user_version').fetchone()[0]"
+    )
+    assert answer_of_workers(lambda: tables.get()) in (1, None)
+
+
+@case("wrong")
+def tuple_that_holds_a_temporary_folder_is_tried_on_a_sample():
+    tables = installed(
+        "import tempfile\n_own = tempfile.TemporaryDirectory()\nplace = _own.name, 1\n"
+        "_gains = {_own.name: lambda: 5}\ndef get(): return _gains.get(place[0], int)()"
+    )
+    assert answer_of_workers(lambda: tables.get()) in (5, None)
+
+
+@case("wrong")
+def descriptor_within_a_named_tuple_is_tried_on_a_sample():
+    """On a worker, the script's number belongs to another file."""
+    Path("a").write_text("5")
+    Path("b").write_text("7")
+    tables = installed(
+        f"{IS_SCRIPT.format(os.getpid())}{PAIR}mine = 900 + is_script()\n"
+        "os.dup2(os.open('b', 0), 901)\nsource = Pair(os.dup2(os.open('a', 0), mine), 0)\n"
+        "def get(): return int(os.pread(source.a, 1, 0))"
+    )
+    assert answer_of_workers(lambda: tables.get()) in (5, None)
+
+
+@case("wrong")
+def joblibs_number_of_jobs_is_tried_on_a_sample():
+    joblib = imported("joblib")
+    with joblib.parallel_config(n_jobs=3, backend="threading"):
+        assert answer_of_workers(lambda: joblib.effective_n_jobs(None)) in (3, None)
+
+
+@known_bug
+@case("wrong")
+def joblibs_number_of_jobs_holds():
+    """Cause: it is not sent, and no sample shows it."""
+    joblib = imported("joblib")
+    with joblib.parallel_config(n_jobs=3, backend="threading"):
+        assert answer_at_depth(lambda: joblib.effective_n_jobs(None)) in (3, None)
+
+
+@known_bug
+@case("wrong")
+def named_colour_that_the_script_changes_holds():
+    """Cause: it is not sent, and no sample shows it."""
+    colors = imported("matplotlib.colors")
+    colors.get_named_colors_mapping()["red"] = 0.5, 0, 0
+    assert answer_at_depth(lambda: colors.to_rgba("red")[0]) in (0.5, None)
 
 
 @known_bug

@@ -10,7 +10,7 @@ import hashlib
 import sys
 import weakref
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -74,12 +74,9 @@ class Frozen:
 
     def _in_machine_code(self, results: list[Any]) -> Iterator[tuple[str, bytes]]:
         """The values that Numba's notes on a compilation show it to have frozen."""
-        notes = (getattr(result, "type_annotation", None) for result in results)
-        for block in (block for x in notes for block in getattr(x, "blocks", {}).values()):
-            nodes: list[Any] = [x.value for x in block.body if type(x).__name__ == "Assign"]
-            for node in (x for x in nodes if type(x).__name__ in ("Global", "FreeVar")):
-                if not (callable(node.value) or isinstance(node.value, ModuleType)):
-                    yield node.name, self._digester.digest(node.value)
+        for name, value in _noted_in(results):
+            if not (callable(value) or isinstance(value, ModuleType)):
+                yield name, self._digester.digest(value)
 
     def _of_function(self, function: FunctionType, prefix: str) -> Iterator[tuple[str, bytes]]:
         if id(function) in self._seen:
@@ -125,6 +122,29 @@ class Frozen:
                 self._calls_a_package |= _is_a_packages_function(value)
                 continue
             yield from self._of_value(f"{path}.{name}", value, names)
+
+
+def _noted_in(results: Iterable[Any]) -> Iterator[tuple[str, Any]]:
+    notes = (getattr(result, "type_annotation", None) for result in results)
+    for block in (block for x in notes for block in getattr(x, "blocks", {}).values()):
+        nodes: list[Any] = [x.value for x in block.body if type(x).__name__ == "Assign"]
+        yield from ((x.name, x.value) for x in nodes if type(x).__name__ in ("Global", "FreeVar"))
+
+
+def may_be_stale(compiled: Any, function: FunctionType) -> bool:
+    """For a package's function: whether it has frozen a global that has since been replaced, or
+    another module's data, of which Numba keeps no note. The latter does not count beside a table,
+    since made-up data may index past its end."""
+    builder = getattr(compiled, "gufunc_builder", None)
+    dispatcher = getattr(builder, "nb_func", getattr(compiled, "_dispatcher", compiled))
+    now, names = function.__globals__, mentions_of(function.__code__).names
+    noted = [*_noted_in(list(getattr(dispatcher, "overloads", {}).values()))]
+    if any(_is_data(x) and now.get(name, x) is not x for name, x in noted):
+        return True
+    modules = (x for _, x in noted if type(x) is ModuleType)
+    others = (vars(x) for x in modules if package_of(x.__name__) not in SHARED)
+    unseen = [x[name] for x in others for name in x.keys() & names if _is_data(x[name])]
+    return bool(unseen) and not any(map(_holds_array, (*unseen, *(x for _, x in noted))))
 
 
 def _is_a_packages_function(x: Any) -> bool:

@@ -374,6 +374,26 @@ def _loaded_by(steps: list[dis.Instruction], values: dict[str, Any]) -> list[Any
     return [*(x.argval for x in steps if x.opname == "LOAD_CONST"), *named]
 
 
+def says_loaded(name: str, value: Any, lost: set[str], functions: Collection[FunctionType]) -> bool:
+    """Whether that number alone keeps the `functions` from making one of the `lost`, which they
+    read. They give it that value as they make it, and never another."""
+    users = [x for x in functions if name in x.__code__.co_names and not is_constructor(x)]
+    writers = [x for x in users if name in _writes_of(x.__code__).names]
+    if len(writers) != 1 or not is_assigned(name, value, writers):
+        return False
+    opener, writes = writers[0], _writes_of(writers[0].__code__)
+    if len([*_values_assigned(opener.__code__, name)]) != 1:
+        return False
+    made = lost & (_assigned_in([*dis.get_instructions(opener)]) - writes.emptied)
+    if not made or any(made & _writes_of(x.__code__).tested for x in functions):
+        return False
+    is_own_guard = name in writes.tested
+    guards = [x for x in _with_callers(opener, functions) if (x is opener) == is_own_guard]
+    skipped = [_skipped_in(x, opener, name) for x in guards]
+    is_skipped = all(skipped) and (not is_own_guard or made <= _assigned_in(skipped[0]))
+    return bool(guards) and is_skipped and any(is_read(x, functions) for x in made)
+
+
 def written_with(names: set[str], functions: Iterable[FunctionType]) -> set[str]:
     """Whatever one of those functions writes to, if it also writes to any of `names`."""
     groups = (_writes_of(x.__code__).names for x in functions if not is_constructor(x))

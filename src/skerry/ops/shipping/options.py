@@ -57,7 +57,14 @@ def is_secret(name: Any, value: Any) -> bool:
 
 
 def may_miss_state(modules: Iterable[str]) -> bool:
-    return any(f"{x}.".startswith(_WITH_OTHER_STATE) for x in modules)
+    prefixes = (*_WITH_OTHER_STATE, "joblib.") if _has_number_of_jobs() else _WITH_OTHER_STATE
+    return any(f"{x}.".startswith(prefixes) for x in modules)
+
+
+def _has_number_of_jobs() -> bool:
+    """Whether the script has set joblib's, which is not sent."""
+    state = getattr(sys.modules.get("joblib.parallel"), "_backend", None)
+    return type(getattr(state, "config", {}).get("n_jobs")) is int
 
 
 def _is_simple(x: Any) -> bool:

@@ -102,6 +102,7 @@ class Reach:
         self.natives: set[str] = set()  # the packages whose compiled code may be called
         self.has_library = False  # that `ctypes` has loaded, or that the user's code may load
         self.classes: list[type] = []
+        self.compiled: list[tuple[Any, FunctionType]] = []  # Numba's objects, and their sources
         self._seen: dict[int, Any] = {}
         for module in sorted({*modules, *map(package_of, modules)}):
             self._module(module, self.names, set())
@@ -191,6 +192,7 @@ class Reach:
             inner = () if len(x) > _MOST_SEARCHED else list(x.values() if kind is dict else x)
         elif function := python_function_of(x):
             inner = [function]
+            self.compiled.append((x, function))
         elif self._follows(kind.__module__):
             inner = kind, *parts_of(x).values()
         for part in inner:

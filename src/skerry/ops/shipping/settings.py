@@ -62,6 +62,7 @@ _HANDLE = re.compile(
     re.IGNORECASE,
 )
 _ASKING_THE_PID = {"getpid", "pid"}
+_USING_DESCRIPTORS = {"pread", "preadv", "lseek", "fdopen", "fstat"}
 _HOLDERS = dict, threading.local, contextvars.ContextVar, SimpleNamespace, ChainMap
 _WEAK = weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary
 _COLLECTIONS = dict, list, set, np.ndarray
@@ -80,6 +81,7 @@ class _Value(NamedTuple):
     process: int = 0  # see `guards.process_in`
     homes: tuple["_Name", ...] = ()  # those of the `constants` that are this very collection
     constants: tuple["_Name", ...] = ()  # see `_constant_collections`
+    says_loaded: bool = False  # A worker that has another value would skip loading something.
 
 
 class _Note(NamedTuple):
@@ -147,6 +149,7 @@ class Survey:
         self._package = ""  # that is being surveyed
         self._within: dict[int, Any] = {}
         self._sentinels: set[int] = set()  # the bare objects that it has met
+        self._arrays: dict[int, np.ndarray] = {}  # the first that it has met on each one's memory
         self.users: list[Any] = []  # the user's own objects that it has found
         stores = [
             (x.__globals__["__name__"], stores_of(x.__code__))
@@ -161,7 +164,7 @@ class Survey:
         self._kept |= {x for x in fixed if not _has_default(*x)}
         self._notes, self._names = guards.Notes(reach.functions), tuple(sorted(reach.names))
         self._homes = _constant_collections(reach)
-        self._tested = _tested_constants(reach)
+        self._tested, self._tested_spans = _tested_constants(reach), _tested_spans(reach)
         self._constants = tuple(name for names in self._homes.values() for name in names)
         bases = reach.classes if "__subclasses__" in reach.names else ()
         below = dict.fromkeys(x for base in bases for x in _descendants_of(base))
@@ -240,7 +243,28 @@ class Survey:
                 states[name] = state
         if not all(_arrives(parts[name], states.get(name)) for name in names):
             self.doubtful.add(self._package)
+        states |= dict(self._tied_to_lost(states, parts))
         return states | dict(self._notes_among(states, parts, module)) | _orders(states, parts)
+
+    def _tied_to_lost(
+        self, states: dict[str, Any], parts: dict[Any, Any]
+    ) -> Iterator[tuple[str, _Value]]:
+        """A list may give the order of one that stays behind, and a number may say that something
+        which stays behind has been loaded."""
+        lost = {name for name, x in parts.items() if not _is_whole(x, states.get(name))}
+        lengths = {len(parts[name]) for name in lost if type(parts[name]) is list} - {0, 1}
+        for name, state in states.items() if lost else ():
+            if type(state) is not _Value:
+                continue
+            kind, functions = type(state.value), self._reach.functions
+            if kind in (list, tuple) and len(state.value) in lengths:
+                self.doubtful.add(self._package)
+            is_number = kind in (int, float) and name in self._assigned
+            if is_number and name in guards.written_with(lost, functions):
+                self.doubtful.add(self._package)
+                is_left = name not in self._reach.users_names and self._reach.is_whole
+                if is_left and guards.says_loaded(name, state.value, lost, functions):
+                    yield name, state._replace(says_loaded=True)
 
     def _is_option(self, module: str, name: str, value: Any) -> bool:
         """For what is set to a constant: whether that is an option's default. If the function may
@@ -269,6 +293,7 @@ class Survey:
         """None for what a worker keeps its own of."""
         kind = type(x)
         self._doubt_if_unsent(x)
+        self._doubt_if_tied(key, x)
         now = _copied(x)  # Another thread may be changing it.
         if kind is str and is_installed(x):
             return _Packaged(x)
@@ -330,9 +355,11 @@ class Survey:
 
     def _is_held_elsewhere(self, x: Any) -> bool:
         """Whether it is a collection that code may change by another name, and a copy would not."""
+        return type(x) in _COLLECTIONS and (id(x) in self._homes or self._is_beside(x))
+
+    def _is_beside(self, x: Any) -> bool:
         owners = (y for y in self._within.values() if not issubclass(type(y), dict | list))
-        beside = (y for owner in owners for y in parts_of(owner).values())
-        return type(x) in _COLLECTIONS and (id(x) in self._homes or any(y is x for y in beside))
+        return any(y is x for owner in owners for y in parts_of(owner).values())
 
     def _doubt_if_unsent(self, x: Any) -> None:
         """A bare object that is met twice may be an option's value, and a weak collection may be
@@ -340,6 +367,20 @@ class Survey:
         if id(x) in self._sentinels or (type(x) in _WEAK and len(x)) or contents.are_unseen(x):
             self.doubtful.add(self._package)
         self._sentinels |= {id(x)} if type(x) is object else set()
+
+    def _doubt_if_tied(self, key: Any, x: Any) -> None:
+        """A copy is not the constant that it was, and shares nothing with what lies beside it."""
+        is_tuple = issubclass(type(x), tuple)
+        items = tuple.__getitem__(x, slice(_MOST_ITEMS)) if is_tuple else ()
+        is_tied = id(x) in self._tested_spans and key not in self._tested_spans[id(x)]
+        for y in (y for y in (x, *items) if type(y) is np.ndarray):
+            base = y.base if type(y.base) is np.ndarray else y
+            is_tied |= self._arrays.setdefault(id(base), y) is not y
+        has_descriptors = not _USING_DESCRIPTORS.isdisjoint(self._reach.names)
+        for y in items:
+            is_tied |= type(y) in _COLLECTIONS and self._is_beside(y)
+            is_tied |= _is_temporary(y) or (has_descriptors and _is_open_file(y))
+        self.doubtful |= {self._package} if is_tied else set()
 
     def _plain(self, key: Any, x: Any, state: _Value) -> _Value:
         """A worker has a mere copy of a constant that lies within it, or that has been changed."""
@@ -381,6 +422,9 @@ class Survey:
         if issubclass(kind, dict | list) or (kind is FunctionType and is_dispatcher(x)):
             states = self._items(parts, depth, is_exact)
             length = len(x) if kind is list and is_exact and _are_all_sent(states, x) else None
+            self.doubtful |= (
+                {self._package} if kind is list and _may_be_reordered(states) else set()
+            )
         else:
             owner = x if issubclass(kind, type | FunctionType) else kind
             if owner is x and kind is not FunctionType:
@@ -471,6 +515,33 @@ def _tested_constants(reach: Reach) -> dict[int, _Name]:
             if contents.of(x := attributes_of(module).get(name), name) and _is_instance(x):
                 found.setdefault(id(x), _Name(module, name))
     return found
+
+
+def _tested_spans(reach: Reach) -> dict[int, set[str]]:
+    """By their `id`s, the names of the global slices and the like that code tests for by `is`."""
+    tested = {name for x in reach.functions for name in tested_by_identity(x.__code__)}
+    found: dict[int, set[str]] = {}
+    for module in filter(is_followed, reach.places):
+        for name in tested & reach.places[module]:
+            if issubclass(type(x := attributes_of(module).get(name)), _SPANS):
+                found.setdefault(id(x), set()).add(name)
+    return found
+
+
+def _may_be_reordered(states: dict[Any, Any]) -> bool:
+    """Whether a worker would keep its own order of such a list. See `_is_reordered`."""
+    pickles = {x.pickled if type(x) is _Holder else b"" for x in states.values()}
+    return len(pickles) > 1 and all(pickles)
+
+
+def _is_temporary(x: Any) -> bool:
+    """`tempfile` knows its folder once it has been used."""
+    folder = attributes_of("tempfile").get("tempdir")
+    return type(x) is str and type(folder) is str and x.startswith(f"{folder}/")
+
+
+def _is_open_file(x: Any) -> bool:
+    return type(x) is int and 2 < x < 2**20 and os.path.isfile(f"/proc/self/fd/{x}")
 
 
 def _arrives(x: Any, state: Any) -> bool:
@@ -798,6 +869,12 @@ def _of_note(holder: Any, key: Any, ours: Any, note: _Note, path: str) -> Iterat
 
 def _of_value(holder: Any, key: Any, ours: Any, state: _Value, path: str) -> Iterator[Change]:
     is_same = functools.partial(_is_same, drivers=state.value)
+    if state.says_loaded and type(ours) is type(state.value) and not is_same(ours):
+        refusals.refuse(
+            f"{key} in {path} says that the script has loaded something, which cannot be sent to "
+            f"the workers. Apply the function before the script uses that, or set {key} to "
+            f"{ours!r} first"
+        )
     if originals := [x for x in map(_find, state.homes) if is_same(x)]:
         yield from [] if any(x is ours for x in originals) else [Change(holder, key, originals[0])]
     elif _is_another_constant(ours, state):  # Changing it where it is would change that too.
