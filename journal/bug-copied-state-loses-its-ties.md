@@ -32,7 +32,7 @@ To leave all such data behind would lose the script's settings in silence. To tr
 
 ## Cost
 
-Such a function is tried on a sample at each application. Of 69 functions of real packages that the script could run, these checks and those for [lists](bug-reordered-list-not-sent.md) and [Numba](bug-packages-numba-constant.md) refused none, and only one of PyYAML's is newly tried.
+Such a function is tried on a sample at each application. Of 69 functions of real packages that ran before, these checks and those for [lists](bug-reordered-list-not-sent.md) and [Numba](bug-packages-numba-constant.md) refused none, and only one of PyYAML's is newly tried.
 A function whose getter has loaded a table in the script is refused, where 212931b ran it. So is one that names such a getter and never calls it.
 
 ## Tests

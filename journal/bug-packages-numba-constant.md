@@ -21,6 +21,7 @@ Numba keeps no note of another module's data, as in `constants.G`. A function th
 ## What is left
 
 The sample has [the limits of any sample](bug-options-set-at-import.md). A refusal without one would stop work that is right, as a worker may have compiled the function earlier, at its import or from Numba's cache.
+A function that takes over 5 s to compile is let pass. With six scripts to a core, even the tests' small ones were, in 12 runs of 12.
 An array that is changed in place is not tried, and nor is another module's number beside an array. That would [refuse sound functions](bug-sample-reads-past-a-table.md) that look their data up in a table.
 
 ## Cost

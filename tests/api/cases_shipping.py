@@ -1109,7 +1109,7 @@ def package_whose_frozen_constant_is_replaced():
     return tables
 
 
-@case("wrong")
+@case("wrong", measured=True)  # A sample has 5 s in which to compile.
 def constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed():
     tables = package_whose_frozen_constant_is_replaced()
     assert answer_of_workers(lambda: tables.get()) in (9, None)
@@ -1123,7 +1123,7 @@ def frozen_constant_that_matters_only_to_real_data_is_noticed():
     assert answer_at_depth(lambda: tables.get()) in (9, None)
 
 
-@case("wrong")
+@case("wrong", measured=True)  # A sample has 5 s in which to compile.
 def other_modules_number_that_a_packages_numba_function_froze_is_noticed():
     imported("numba")
     tables = installed("import numba, tables\ng = 9\n@numba.njit\ndef get(): return tables.g")
