@@ -1404,7 +1404,7 @@ def magnitude_of_a_quantity_of_another_registry_can_be_used():
     assert answer_of_workers(lambda: flow.magnitude) == 17
 
 
-@case("wrong")
+@case("wrong", measured=True)  # Its sample must be compiled within 5 s.
 def array_changed_in_place_since_numba_froze_it_is_noticed():
     table = np.ones(2)
     first = imported("numba").njit(lambda: table[0])
