@@ -190,6 +190,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes to moved Dask graphs, caches, templates and pandas](reading-moved-graphs-and-pandas.md)
 - [Reading the fixes to drives, cuts and damaged records](reading-drives-cuts-and-records.md)
 - [Trying the fixes to named tuples and to packages' loaders](reading-replaced-values.md)
+- [Reading the fixes to changes of roster, and to records in doubt](reading-changes-of-roster.md)
 
 ### Data was lost
 
@@ -237,6 +238,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A refused save hid a missing record, and a repair then deleted the chunks](bug-place-hid-a-missing-record.md)
 - [A purge of old files took the roster, and with it the whole store](bug-purged-roster.md)
 - [A damaged record was never repaired beside a dead save](bug-record-beside-a-dead-save.md)
+- [Refilling or forgetting a disk wrote an earlier save's record over a damaged one](bug-refill-brought-back-an-earlier-save.md)
 - [Removing the old version lost a save that was waiting for its workers](bug-removal-took-a-waiting-save.md)
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
@@ -273,6 +275,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
+- [A waiting save blanks a damaged record, and a load then says that nothing is saved](bug-waiting-save-blanks-a-damaged-record.md). **Open.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
 - [`np.array_equal` of two large DataArrays was False](bug-array-equal-swallowed-a-refusal.md)
@@ -456,6 +459,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A worker does not know the units that cf-xarray has taught Pint](bug-cf-units-not-imported.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
+- [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bug-full-newcomer-and-a-crash-stop-loads.md). **Open.**
 - [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bug-interp-imports-are-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
@@ -509,6 +513,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A clock that was two minutes fast cleared running saves away](bug-fast-clock-clears-saves.md)
 - [`~` refused a DataArray of booleans whose gaps had been filled](bug-filled-booleans-cannot-be-inverted.md)
 - [A server's pause while it was asked for its list used up the wait for its next](bug-first-pause-used-up-the-second.md)
+- [A store whose founding was cut short was refused, with advice that did not work](bug-founding-could-not-be-begun-again.md)
 - [One full disk that had missed some saves stopped all others](bug-full-disk-stops-every-save.md)
 - [A full spill disk lets workers grow without bound](bug-full-spill-disk.md)
 - [A new HDF5 file whose scale is a half float was taken to have been replaced](bug-half-float-scale-refused.md)

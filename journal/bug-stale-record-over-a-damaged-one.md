@@ -23,7 +23,7 @@ Meanwhile the roster is not changed while a voter is away, unless that is given 
 
 A change of the roster with a voter away lists the records once more. An abandoned save's chunks also raise the doubt, so such a name waits for the disk, or for its damaged files to be deleted.
 Until then `verify` and `repair` end with that name's error, and a save that needs the roster changed is refused.
-A change of the roster with every voter present, as when an emptied disk is refilled, still takes the newest sound record.
+The refusal was [later extended](bug-refill-brought-back-an-earlier-save.md) to every change of the roster, `--forget` included.
 
 ## Tests
 

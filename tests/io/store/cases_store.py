@@ -827,7 +827,7 @@ def record_on_a_bad_sector_is_mended_from_the_other_disks():
         assert not record.stat().st_mode & 0o1000
 
 
-def pass_an_error_beside_a_stale_disk(spoilt, away):
+def pass_an_error_beside_a_stale_disk(spoilt, away, *options, is_emptied=False):
     customise(BAD_SECTORS)
     with Servers(repair_after=600, a=1, b=2, c=3) as servers:
         servers.start("abc")
@@ -836,11 +836,13 @@ def pass_an_error_beside_a_stale_disk(spoilt, away):
         save("x", field(1), url)
         servers.stop(away)
         records = list(map(spoil_the_record_in, spoilt))
-        servers.start("c")
-        repair = command("repair", url)
+        if is_emptied:
+            shutil.rmtree(away)
+        servers.start("c" + away * is_emptied)
+        repair = command("repair", url, *options)
         for record in records:
             record.chmod(0o600)
-        servers.start(away)
+        servers.start("" if is_emptied else away)
         assert np.array_equal(load("x", url), field(1))
         assert repair.returncode and "may be an earlier save's" in repair.stderr
 
@@ -853,6 +855,60 @@ def error_in_a_record_brings_back_no_earlier_save_while_a_disk_is_away():
 @case("lost")
 def errors_in_two_records_bring_back_no_earlier_save():
     pass_an_error_beside_a_stale_disk(spoilt="ab", away="")
+
+
+@case("lost")
+def error_in_a_record_brings_back_no_earlier_save_as_a_disk_is_forgotten():
+    pass_an_error_beside_a_stale_disk("a", "b", "--forget=b")
+
+
+@case("lost")
+def error_in_a_record_brings_back_no_earlier_save_as_a_disk_is_refilled():
+    pass_an_error_beside_a_stale_disk(spoilt="a", away="b", is_emptied=True)
+
+
+@known_bug
+@case("wrong")
+def a_place_in_line_does_not_hide_that_a_record_is_damaged():
+    """The servers are between two passes of their repair."""
+    from skerry.io.store.standalone import Standalone
+
+    customise("from skerry.io.store import repair; repair.Scrubber._run = lambda _: None")
+    with Servers(a=1, b=2) as servers:
+        servers.start("ab")
+        save("x", field(0), url := servers.url("ab"))
+        damage_record("a")
+        with contextlib.closing(Standalone(url)) as store:
+            assert store.take_place("x")  # as a save does before it waits
+        servers.stop("b")
+        assert "nothing is saved" not in command("verify", url).stderr
+
+
+CRASHES_AT_A_PROPOSAL = """
+import errno, os, sys
+from skerry.io.store.protocol.voter import Voter
+def fail(*_):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+if "--name=b" in sys.orig_argv:
+    Voter.propose = lambda *_: os._exit(1)
+if "--name=c" in sys.orig_argv:
+    Voter._put = fail
+"""
+
+
+@known_bug
+@case("promise")
+def one_of_a_pair_loads_if_the_other_crashes_as_they_take_in_a_full_disk():
+    with Servers(repair_after=600, a=1, b=2, c=3) as servers:
+        servers.start("ab", among="ab")
+        save("x", field(0), url := servers.url("ab"))
+        servers.stop("ab")
+        customise(CRASHES_AT_A_PROPOSAL)
+        servers.start("a")
+        servers.start("cb")
+        servers.running["b"].wait(60)
+        assert until(lambda: b'"next":[' in Path("a/records/roster").read_bytes(), 60)
+        assert np.array_equal(load("x", url), field(0))
 
 
 @known_bug

@@ -211,6 +211,26 @@ def test_a_change_that_was_cut_short_bears_one_loss_and_two_can_be_forgotten(
         assert same_bits(sk.load("y"), field(1))
 
 
+def test_a_founding_that_was_cut_short_says_how_to_begin_again(workers, tmp_path, monkeypatch):
+    def ask(self, disks, method, *arguments, real=Fleet.ask):
+        if method == "install":
+            raise KeyboardInterrupt
+        return real(self, disks, method, *arguments)
+
+    with contextlib.closing(StandIns(str(tmp_path), 3)) as store, monkeypatch.context() as patch:
+        patch.setattr(Fleet, "ask", ask)
+        with pytest.raises(KeyboardInterrupt), store.catalog() as catalog:
+            catalog.ready()
+    for disk in "machine-1", "machine-2":
+        harm(tmp_path / disk, None, "empty")
+    with workers(tmp_path):
+        with pytest.raises(sk.StoreError, match="delete records/roster"):
+            sk.save(sk.ones(3), "x")
+        (tmp_path / "machine-0/records/roster").unlink()
+        sk.save(sk.ones(3), "x")
+        assert sk.load("x").sum() == 3
+
+
 def test_a_full_disk_is_gone_around_and_two_fail_the_save_and_lose_nothing(histories, tmp_path):
     def limit(k, most):
         for pid in mesh._store._servers[f"machine-{k}"].pid, mesh.workers[k].pid:

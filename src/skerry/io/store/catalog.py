@@ -57,6 +57,10 @@ _PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
 _SEEING_THROUGH = 6.0  # seconds for which a commit holds back the news that the mesh has failed
 _UNWRITABLE = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES, errno.EPERM, errno.EIO}
 _UNFIT_FOR = 30.0  # seconds until such a disk is offered its vote again
+_IN_DOUBT = (
+    "is damaged, and the sound copies may be an earlier save's. Start any disk that is away. If "
+    "that does not help, delete the damaged files, which gives up any later save"
+)
 RENEWAL = 1.0  # seconds between a running save's signs of life
 # Seconds of silence from a driver on another machine. It may only be suspended, and one that is
 # killed has its pins removed at once, so this is only for those that die with their machine or job.
@@ -262,23 +266,19 @@ class Catalog:
                 return self.view().roster
             if not view.roster.epoch:
                 self.store.found(self.fleet)
-            elif away := [x for x in view.absent if x not in dead]:
-                self._need_no_doubts(view.roster, away)
+            else:
+                self._need_no_doubts(view.roster)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
 
-    def _need_no_doubts(self, roster: Roster, away: Sequence[str]) -> None:
+    def _need_no_doubts(self, roster: Roster) -> None:
         """A change of the roster writes over every damaged record."""
         try:
             census = self.fleet.run(records.look_up_all(roster))
         except NoQuorum:
             return  # The change says what it lacks.
         if keys := self.in_doubt(census):
-            raise NoQuorum(
-                f"records/{min(keys)} is damaged, and only {', '.join(away)} may have that of its "
-                f"latest save. Start that again, or if it is gone for good, run `skerry store "
-                f"repair STORE --forget {away[0]}`"
-            )
+            raise NoQuorum(f"records/{min(keys)} {_IN_DOUBT}")
 
     def in_doubt(self, census: records.Census) -> set[str]:
         """The keys whose damaged record must not be mended yet. The few sound copies may be out of
@@ -652,11 +652,7 @@ class Catalog:
                 f"cannot {doing}: its record is damaged{advice}{self.fleet.troubles()}"
             )
         if census and name.key in self.persist(doing, lambda: self.in_doubt(census)):
-            raise StoreError(
-                f"cannot {doing}: its record is damaged, and the sound copies may be an earlier "
-                f"save's. Start any disk that is away. If that does not help, delete the damaged "
-                f"files, which gives up any later save{self.fleet.troubles()}"
-            )
+            raise StoreError(f"cannot {doing}: its record {_IN_DOUBT}{self.fleet.troubles()}")
 
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
         """A name that this person has never used may be one from before names had owners."""

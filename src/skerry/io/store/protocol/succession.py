@@ -37,8 +37,13 @@ def _check(
         raise Busy("the roster is being changed")
     heard = {*known, *(disk for disk, seat in seats.items() if not is_blank(seat))}
     if len(unheard := [x for x in successor.members if x not in heard]) >= successor.to_write:
+        remedy = (
+            "stop them, and run `skerry store repair STORE --forget DISK` with each"
+            if roster.epoch
+            else "delete records/roster on the others, as the store was only being founded"
+        )
         raise NoQuorum(
             f"a change of the voting disks was cut short, and these may have later saves, but are "
             f"away or empty: {', '.join(unheard)}. Start them. If their data is gone for good, "
-            f"stop them, and run `skerry store repair STORE --forget DISK` with each"
+            f"{remedy}"
         )
