@@ -190,6 +190,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes to moved Dask graphs, caches, templates and pandas](reading-moved-graphs-and-pandas.md)
 - [Reading the fixes to drives, cuts and damaged records](reading-drives-cuts-and-records.md)
 - [Trying the fixes to named tuples and to packages' loaders](reading-replaced-values.md)
+- [Reading the fixes to the salvage and to the search for added disks](reading-stamps-and-lists.md)
 
 ### Data was lost
 
@@ -202,6 +203,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [`persist()` left a variable that had no chunks in its file](bug-persist-leaves-a-plain-variable.md). **Partly fixed.**
+- [A salvage took an old record for the latest, and deleted the later save](bug-salvage-trusts-too-few-records.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [Appends through zarr's `CacheStore` overwrite one another](bug-appends-through-a-cache.md)
@@ -456,6 +458,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A worker does not know the units that cf-xarray has taught Pint](bug-cf-units-not-imported.md). **Open.**
 - [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
+- [A store is not salvaged if its last roster was being changed](bug-cut-short-change-stops-a-salvage.md). **Open.**
+- [A pair of disks is refused if one is from between two salvages](bug-disk-from-between-two-salvages.md). **Open.**
 - [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bug-interp-imports-are-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
@@ -473,6 +477,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bug-quantity-refused-needlessly.md). **Open.**
 - [One record on a bad sector took its whole disk out of every listing](bug-record-on-a-bad-sector.md). **Partly fixed.**
+- [A repair clears the last roster, and then takes the store for unmounted](bug-repair-misses-the-roster-it-cleared.md). **Open.**
 - [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**

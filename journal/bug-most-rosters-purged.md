@@ -15,7 +15,7 @@ A disk with no roster counts as empty, and [a salvage](bug-purged-roster.md) beg
 ## Fix
 
 If too few voters have the roster for it ever to be read, `skerry store repair` clears the rosters that are left, oldest first, and salvages the store.
-It does so only if every disk answers and [the salvage's checks](bug-salvage-cannot-tell-whose-disks.md) pass. The roster that was left may be out of date, so nothing is built on it.
+It does so only if every disk answers, [enough voters have each record](bug-salvage-trusts-too-few-records.md), and [the salvage's checks](bug-salvage-cannot-tell-whose-disks.md) pass. The roster that was left may be out of date, so nothing is built on it.
 
 The model checker found a race in the first attempt: a second repair cleared a roster that the first was still installing. Now the seats must look the same twice.
 

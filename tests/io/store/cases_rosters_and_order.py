@@ -8,11 +8,17 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.io.store import repair
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.places import StandIns
+from skerry.io.store.standalone import Standalone
 from tests.io.store.cases_store import Servers, command, field, load, own_secret, save
 from tests.support import clusters
 from tests.support.cases import case, known_bug, main
@@ -50,6 +56,48 @@ def salvage_keeps_a_save_beside_another_stores_disk():
     assert all(map(Path.exists, own)), "the store's own save has been deleted"
 
 
+@case("lost", seconds=180)
+def repair_does_not_take_former_voters_for_those_that_are_not_mounted():
+    """Any disk that had records was counted towards a salvage, however old they were."""
+    with Servers(repair_after=600, a=1, b=1, c=2, d=2, e=3) as servers:
+        servers.start("abcde")
+        save("x", field(0), url := servers.url("abcde"))
+        for name in "ac":  # Its neighbour takes its vote.
+            servers.stop(name)
+            command("repair", url)
+            assert servers.start(name)
+        servers.stop("e")
+        save("x", field(1), url)
+        servers.stop("abcd")
+        for name in "bd":
+            os.rename(name, f"{name}.drive")
+        assert servers.start("abcde")
+        assert command("repair", url).returncode
+        servers.lose("bd")
+        for name in "bd":
+            os.rename(f"{name}.drive", name)
+        assert servers.start("bd")
+        assert np.array_equal(load("x", url), field(1))
+
+
+@known_bug
+@case("lost")
+def salvage_keeps_a_save_whose_records_are_damaged():
+    """P43. Cause: it counts the disks that have any record, and not the copies of each."""
+    save("x", field(0), "saves", machines=3)
+    (name,) = {x.name for x in Path("saves").glob("*/records/*")} - {"roster"}
+    save("y", field(0), "saves", machines=3)
+    shutil.copytree("saves/machine-2", "backup")
+    save("x", field(1), "saves", machines=3)
+    go_back_in_time("saves/machine-2")
+    latest = max(Path("saves").glob(f"machine-0/versions/{name}-*"))
+    for k in 0, 1:
+        Path(f"saves/machine-{k}/records/{name}").write_bytes(b"")
+    lose_rosters("saves", 3)
+    command("repair", "saves")
+    assert latest.exists(), "the chunks of the latest save have been deleted"
+
+
 @case("promise")
 def salvaged_store_loads_though_one_disk_is_out_of_date():
     """P49. A salvage gives the store a new identity, so that disk passed for a stranger."""
@@ -72,6 +120,69 @@ def salvaged_store_loads_though_one_disk_has_missed_every_last_save():
     command("repair", "saves")
     go_back_in_time("saves/machine-2")
     assert np.array_equal(load("x", "saves", machines=3), field(1))
+
+
+@known_bug
+@case("promise")
+def pair_loads_though_one_disk_is_from_between_two_salvages():
+    """P49. Cause: of two salvaged stores with one disk each, the first by name counts as later."""
+
+    def salvage():
+        lose_rosters("saves", 2)
+        command("repair", "saves")
+        return Disk(os.path.abspath("saves/machine-1")).call("seat")["roster"][0]
+
+    save("x", field(0), "saves", machines=2)
+    names = [salvage()]
+    while len(names) < 2 or names[-1] < names[-2]:  # They are random.
+        shutil.rmtree("backup", ignore_errors=True)
+        shutil.copytree("saves/machine-0", "backup")
+        names.append(salvage())
+    save("x", field(1), "saves", machines=2)
+    go_back_in_time("saves/machine-0")
+    assert np.array_equal(load("x", "saves", machines=2), field(1))
+
+
+@known_bug
+@case("promise")
+def repair_salvages_a_store_though_one_disk_answers_late():
+    """Cause: it has seen the roster that it then clears, and takes the store for unmounted."""
+    with Servers(repair_after=600, a=1, b=2, c=3) as servers:
+        servers.start("abc")
+        save("x", field(0), url := servers.url("abc"))
+        servers.stop("b")
+        lose_rosters(".", 2)
+        with Standalone(url).catalog() as catalog:
+            catalog.salvages = True
+            catalog.answering()
+            servers.start("b")
+            repair.repair(catalog, deep=True)
+        assert np.array_equal(load("x", url), field(0))
+
+
+@known_bug
+@case("promise")
+def repair_salvages_a_store_whose_last_roster_was_being_changed():
+    """Cause: that roster seems fit to be read, so it is kept, and the read is then refused."""
+
+    def ask(self, disks, method, *arguments, real=Fleet.ask):
+        if method == "install":
+            raise KeyboardInterrupt
+        return real(self, disks, method, *arguments)
+
+    save("x", field(0), "saves", machines=2)
+    os.mkdir("saves/machine-2")
+    with contextlib.closing(StandIns(os.path.abspath("saves"), 0)) as store:
+        with mock.patch.object(Fleet, "ask", ask), pytest.raises(KeyboardInterrupt):
+            with store.catalog() as catalog:
+                catalog.ready()
+    shutil.copytree("saves/machine-0", "backup")
+    save("y", field(1), "saves", machines=3)
+    lose_rosters("saves", 3)
+    shutil.rmtree("saves/machine-0/records")
+    os.rename("backup/records", "saves/machine-0/records")
+    command("repair", "saves")
+    assert np.array_equal(load("y", "saves", machines=3), field(1))
 
 
 @case("wrong", seconds=300, long=True)

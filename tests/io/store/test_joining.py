@@ -208,6 +208,21 @@ def test_the_last_roster_stays_unless_a_salvage_would_succeed(tmp_path, trouble)
     assert Disk(f"{tmp_path}/C").call("seat")["caught_up"] and version_folders(tmp_path) == held
 
 
+@pytest.mark.parametrize("trouble", [Path.unlink, lambda record: record.write_bytes(b"")])
+def test_the_last_roster_stays_if_a_record_has_gone_with_the_others(tmp_path, trouble):
+    save(cluster(tmp_path, "ABC"), 1)
+    (name,) = {x.name for x in tmp_path.glob("*/records/*")} - {"roster"}
+    save_as("y", cluster(tmp_path, "ABC"), 0)
+    save(cluster(tmp_path, "AB"), 2)
+    lose_rosters(tmp_path, but="C")
+    for disk in "AB":
+        trouble(tmp_path / disk / "records" / name)
+    held = version_folders(tmp_path)
+    with pytest.raises(sk.StoreError):
+        salvage(cluster(tmp_path, "ABC"))
+    assert version_folders(tmp_path) == held
+
+
 def test_a_salvage_is_refused_if_disks_have_lost_their_records_too(tmp_path):
     save(cluster(tmp_path, "ABC"), 1)
     save(cluster(tmp_path, "AB"), 2)

@@ -49,12 +49,24 @@ def give_up_roster(view: View, members: Sequence[str]) -> Procedure[None]:
     if sum(has_records_of(x, roster) or is_behind(x, roster) for x in own) >= roster.to_read:
         return
     try:
-        _need_one_whole_store((yield from _contents(seats)), members)
+        _need_one_whole_store(contents := (yield from _contents(seats)), members)
     except Busy:
         raise
     except NoQuorum:
         return
-    yield from _resign({disk: seat for disk, seat in seats.items() if _roster(seat).epoch})
+    if _has_every_record(roster, contents):
+        yield from _resign({disk: seat for disk, seat in seats.items() if _roster(seat).epoch})
+
+
+def _has_every_record(roster: Roster, contents: Mapping[str, Document]) -> bool:
+    """Whether as many voters know each name as a read needs. A former voter's records are old."""
+    known = merged_by_key(x["entries"] for x in contents.values())
+    begun = {key for x in contents.values() for key, _ in x.get("versions", ())}
+    return all(
+        sum(key in contents[member]["entries"] for member in roster.members) >= roster.to_read
+        for key, entry in known.items()
+        if entry["record"] or key in begun
+    )
 
 
 def salvaged_among(seats: Mapping[str, Document]) -> list[Roster]:

@@ -1,0 +1,37 @@
+# A salvage took an old record for the latest, and deleted the later save
+
+Kind: lost. State: partly fixed.
+
+Found by [a reading of the salvage](reading-stamps-and-lists.md).
+
+## How it showed
+
+One of three voters missed a save. On the other two, that name's record was damaged along with the roster. `skerry store repair` succeeded, the name loaded its old value, and the later save's chunks were deleted.
+
+The same happened with no damage, on five `disks://` servers. Those two voters' drives were not mounted, and two former voters still had old records. With the drives back, the store was refused as two stores.
+
+e7555b1 refuses both repairs and keeps the chunks.
+
+## Cause
+
+A salvage counts the disks that have any record. It does not count the copies of each, nor ask whether those disks voted. [Giving up the last roster](bug-most-rosters-purged.md) brought stores to it that had been refused.
+
+## Fix
+
+The last roster is given up only if each name has an entry on as many of its voters as a read needs.
+
+## Cost
+
+Such a store is refused, as it was before there were salvages, until the drives or the records are back.
+
+## What is left
+
+If every roster has been lost, the salvage still takes the old record. Nobody then knows who voted, and the chunks of a later save look like those of one that was abandoned.
+No fix was tried. It could refuse while a name has chunks above its record and fewer entries than there will be voters, but would then need a way to give that save up.
+
+## Tests
+
+`tests/io/store/test_joining.py`: `test_the_last_roster_stays_if_a_record_has_gone_with_the_others`.
+`tests/io/store/cases_rosters_and_order.py`: `repair_does_not_take_former_voters_for_those_that_are_not_mounted`.
+
+Expected to fail, in the same file: `salvage_keeps_a_save_whose_records_are_damaged`.
