@@ -191,6 +191,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes to drives, cuts and damaged records](reading-drives-cuts-and-records.md)
 - [Trying the fixes to named tuples and to packages' loaders](reading-replaced-values.md)
 - [A reading of the fixes to held datasets, scalars' errors, NumPy's look-up and writes over a store](reading-held-datasets-and-scalars.md)
+- [A reading of the wrappers of pandas](reading-wrappers-of-pandas.md)
 
 ### Data was lost
 
@@ -270,6 +271,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
+- [pandas does not replace a single time of ours](bug-pandas-does-not-replace-a-time.md). **Open.**
 - [pandas misses gaps in a column made of our scalars](bug-pandas-misses-gaps-among-scalars.md). **Partly fixed.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
 - [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
@@ -409,6 +411,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Crashes
 
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
+- [pandas refuses one of our scalars beside a column that was made of them](bug-pandas-refuses-a-scalar.md). **Open.**
 - [A script that had used an object store could abort as it ended](bug-abort-at-exit-after-s3.md)
 - [Our batch script ended a sound job after two minutes](bug-batch-script-ends-a-sound-job.md)
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
@@ -434,6 +437,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF 3 file that is given as an object cannot be read](bug-netcdf3-file-object.md)
 - [A NumPy string as a name or a key failed the commit](bug-numpy-strings-as-names.md)
 - [A very large save could fail on the limits that `disks://` sets for one person](bug-one-persons-limits-fail-a-large-save.md)
+- [pandas's `case_when` raised once a mesh had opened](bug-pandas-case-when-raises.md)
 - [A mesh could not queue on Ray beside a placement group that has no cores](bug-ray-group-with-no-cores.md)
 - [A mesh never gives way again after one refusal](bug-refusal-ended-the-meshs-thread.md)
 - [`to_zarr` of an array and a scalar from one file raises `IndexError`](bug-scalar-beside-an-array.md)
@@ -472,6 +476,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
 - [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
 - [Two waiting saves lose their order if a later one is saved and removed](bug-outranked-saves-lose-their-order.md). **Open.**
+- [pandas's warnings can name our wrapper in place of the script](bug-pandas-warnings-name-our-wrapper.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
 - [Assigning values at points takes memory for every element](bug-points-take-a-table.md). **Open.**
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**

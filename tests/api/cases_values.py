@@ -576,6 +576,13 @@ def pandas_sees_a_gap_in_a_column_made_of_our_scalars():
             assert ours.equals(numpys), ours
 
 
+@case("crash", seconds=60)
+def the_case_when_of_pandas_takes_a_number_once_a_mesh_has_opened():
+    column = pd.Series([1.0, 2.0, 3.0])  # Its dtype must differ from the number's.
+    with sk.Mesh(1):
+        assert column.case_when([(column > 1, 0)]).tolist() == [1, 0, 0]
+
+
 @known_bug
 @case("wrong", seconds=60)
 def nor_does_it_miss_one_in_a_column_of_objects():
@@ -583,6 +590,35 @@ def nor_does_it_miss_one_in_a_column_of_objects():
     with sk.Mesh(1), refused_or():
         column = pd.Series(list(sk.asarray([1.0, np.nan, 5.0])), dtype=object)
         assert column.count() == 2, f"it counted {column.count()} values"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def pandas_replaces_a_single_time_of_ours():
+    """Cause: it concludes from the type that a column of times cannot hold it."""
+    times = np.arange(3).astype("M8[s]")
+    with sk.Mesh(1), refused_or():
+        column = pd.Series(times).replace(sk.asarray(times).max(), pd.NaT)
+        assert column.count() == 2, "nothing was replaced"
+
+
+@known_bug
+@case("crash", seconds=60)
+def a_column_made_of_our_times_can_be_compared_with_one():
+    """Cause: it is now a column of times, which pandas compares only with types that it knows."""
+    with sk.Mesh(1):
+        times = list(sk.asarray(np.arange(3).astype("M8[s]")))
+        assert (pd.Series(times) > times[1]).tolist() == [False, False, True]
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_warning_inside_the_map_of_pandas_names_the_script():
+    """Cause: pandas blames the first frame that is not its own, which is our wrapper's."""
+    with sk.Mesh(1), warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always", UserWarning)
+        pd.Series(["13/01/2000"]).map(pd.to_datetime)
+    assert [x.filename for x in caught] == [__file__], [x.filename for x in caught]
 
 
 @case("wrong", seconds=60)

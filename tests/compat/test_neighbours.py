@@ -79,6 +79,29 @@ def test_each_step_changes_only_what_it_says():
     )
 
 
+def test_a_mesh_changes_only_eight_of_the_functions_of_pandas_or_none_if_it_is_interrupted():
+    run(
+        SNAPSHOT,
+        """
+        from unittest import mock
+        import pytest, skerry as sk
+        from skerry.api.adapters import patching
+        WATCHED.add("pandas")
+        before = snapshot()
+        with mock.patch.object(patching, "fingerprint", side_effect=["", "", KeyboardInterrupt]):
+            with pytest.raises(KeyboardInterrupt):
+                sk.Mesh(1)
+        assert not changed(), changed()
+        with sk.Mesh(1):
+            assert packages(changed()) == {"pandas"}
+            assert sorted(x.__name__ for x in set(changed().values())) == [
+                "construct_1d_arraylike_from_scalar", "is_bool_indexer", "isin", "isin",
+                "map_infer", "map_infer_mask", "maybe_convert_objects", "replace_list",
+            ]
+        """,
+    )
+
+
 def test_pandas_may_be_imported_after_the_mesh_and_beside_another_hook():
     """The hook by which a shipped function imports asks all the others, as ours does."""
     run(

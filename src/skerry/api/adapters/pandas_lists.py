@@ -104,5 +104,6 @@ def _mapped(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 
 
 @wraps("pandas.core.construction:construct_1d_arraylike_from_scalar", always=True)
-def _filled(original: Function, value: Any, /, *args: Any, **kwargs: Any) -> Any:
-    return original(_read(value) if _is_readable_scalar(value) else value, *args, **kwargs)
+def _filled(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """`case_when` passes every argument by name, and never one of our scalars."""
+    return original(*(_read(x) if _is_readable_scalar(x) else x for x in args), **kwargs)
