@@ -208,7 +208,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [`persist()` left a variable that had no chunks in its file](bug-persist-leaves-a-plain-variable.md). **Partly fixed.**
-- [A salvage took an old record for the latest, and deleted the later save](bug-salvage-trusts-too-few-records.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [A write in place that is refused late, for memory, leaves its array unreadable](bug-write-refused-late.md). **Partly fixed.**
@@ -250,6 +249,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [A salvaged store takes another's disk for its own, and its own old disk for another's](bug-salvage-cannot-tell-whose-disks.md)
+- [A salvage took an old record for the latest, and deleted the later save](bug-salvage-trusts-too-few-records.md)
 - [A running save began a renamed store again](bug-save-began-a-renamed-store-again.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)
@@ -279,7 +279,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
 - [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
 - [A package's constant that is replaced after Numba froze it](bug-packages-numba-constant.md). **Partly fixed.**
-- [pandas does not replace a single time of ours](bug-pandas-does-not-replace-a-time.md). **Open.**
 - [pandas misses gaps in a column made of our scalars](bug-pandas-misses-gaps-among-scalars.md). **Partly fixed.**
 - [A package's list of objects keeps its old order on the workers](bug-reordered-list-not-sent.md). **Partly fixed.**
 - [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
@@ -287,7 +286,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
 - [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
 - [A store's URL was taken for a folder under the current one](bug-url-taken-for-a-folder.md). **Partly fixed.**
-- [A waiting save blanks a damaged record, and a load then says that nothing is saved](bug-waiting-save-blanks-a-damaged-record.md). **Open.**
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
 - [`np.array_equal` of two large DataArrays was False](bug-array-equal-swallowed-a-refusal.md)
@@ -331,6 +329,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`save_mfdataset` writes wrong values if it names one NetCDF 3 file twice](bug-one-netcdf-3-file-named-twice.md)
 - [Setting a package's option changed its default on workers](bug-option-changed-its-default.md)
 - [A package's option fell back to its default if its setter made a lock](bug-option-taken-for-a-note.md)
+- [pandas does not replace a single time of ours](bug-pandas-does-not-replace-a-time.md)
 - [pandas's `isin` missed most members of an array](bug-pandas-isin-misses-members.md)
 - [pandas misreads a list of our scalars](bug-pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bug-passing-error-taken-for-a-lost-copy.md)
@@ -369,6 +368,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A trend through values near the largest float is NaN](bug-trend-overflows.md)
 - [`verify` called saves lost or at risk that were whole](bug-verify-calls-lost-what-is-not.md)
 - [A function's work array and its view are two arrays on a worker](bug-views-arrive-as-copies.md)
+- [A waiting save blanks a damaged record, and a load then says that nothing is saved](bug-waiting-save-blanks-a-damaged-record.md)
 - [Values that were packed for one Zarr store were written into its replacement](bug-write-packed-for-another-store.md)
 
 ### Security

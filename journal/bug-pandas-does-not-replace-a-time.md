@@ -1,6 +1,6 @@
 # pandas does not replace a single time of ours
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-wrappers-of-pandas.md).
 
@@ -13,10 +13,14 @@ A column made of our own times used to hold objects, and raised. [It now holds t
 
 pandas concludes from our scalar's type that the column cannot hold it. [The wrapper](bug-pandas-misreads-a-list-of-scalars.md) covers `replace` only when it is given lists or a dict.
 
-## A fix that was tried
+## Fix
 
-Add `pandas.core.internals.managers:BaseBlockManager.replace` to the places of `_matching`. All of 112 calls with one scalar then agreed with NumPy's. It was left out because nobody could read it before the library was frozen.
+`BaseBlockManager.replace` is wrapped too. All of 112 calls with one scalar then agreed with NumPy's.
+
+## Cost
+
+A ninth function of pandas's is wrapped.
 
 ## Tests
 
-`tests/api/cases_values.py`: `pandas_replaces_a_single_time_of_ours`, which is expected to fail.
+`tests/api/cases_values.py`: `pandas_replaces_a_single_time_of_ours`.

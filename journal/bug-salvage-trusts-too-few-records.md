@@ -1,6 +1,6 @@
 # A salvage took an old record for the latest, and deleted the later save
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by [a reading of the salvage](reading-stamps-and-lists.md).
 
@@ -19,19 +19,14 @@ A salvage counts the disks that have any record. It does not count the copies of
 ## Fix
 
 The last roster is given up only if each name has an entry on as many of its voters as a read needs.
+With no roster at all, a salvage is refused while a name has chunks above its record, and a disk that may have voted lacks that record.
 
 ## Cost
 
-Such a store is refused, as it was before there were salvages, until the drives or the records are back.
-
-## What is left
-
-If every roster has been lost, the salvage still takes the old record. Nobody then knows who voted, and the chunks of a later save look like those of one that was abandoned.
-No fix was tried. It could refuse while a name has chunks above its record and fewer entries than there will be voters, but would then need a way to give that save up.
+Such a store is refused, as it was before there were salvages, until the drives or the records are back. The chunks may be those of a save that never returned, and the error says which folder to delete.
 
 ## Tests
 
 `tests/io/store/test_joining.py`: `test_the_last_roster_stays_if_a_record_has_gone_with_the_others`.
 `tests/io/store/cases_rosters_and_order.py`: `repair_does_not_take_former_voters_for_those_that_are_not_mounted`.
-
-Expected to fail, in the same file: `salvage_keeps_a_save_whose_records_are_damaged`.
+In the same file: `salvage_keeps_a_save_whose_records_are_damaged`.

@@ -592,7 +592,6 @@ def nor_does_it_miss_one_in_a_column_of_objects():
         assert column.count() == 2, f"it counted {column.count()} values"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def pandas_replaces_a_single_time_of_ours():
     """Cause: it concludes from the type that a column of times cannot hold it."""

@@ -96,7 +96,7 @@ def test_a_mesh_changes_only_eight_of_the_functions_of_pandas_or_none_if_it_is_i
             assert packages(changed()) == {"pandas"}
             assert sorted(x.__name__ for x in set(changed().values())) == [
                 "construct_1d_arraylike_from_scalar", "is_bool_indexer", "isin", "isin",
-                "map_infer", "map_infer_mask", "maybe_convert_objects", "replace_list",
+                "map_infer", "map_infer_mask", "maybe_convert_objects", "replace", "replace_list",
             ]
         """,
     )

@@ -80,7 +80,6 @@ def repair_does_not_take_former_voters_for_those_that_are_not_mounted():
         assert np.array_equal(load("x", url), field(1))
 
 
-@known_bug
 @case("lost")
 def salvage_keeps_a_save_whose_records_are_damaged():
     """P43. Cause: it counts the disks that have any record, and not the copies of each."""
@@ -94,8 +93,13 @@ def salvage_keeps_a_save_whose_records_are_damaged():
     for k in 0, 1:
         Path(f"saves/machine-{k}/records/{name}").write_bytes(b"")
     lose_rosters("saves", 3)
-    command("repair", "saves")
+    said = command("repair", "saves").stderr
     assert latest.exists(), "the chunks of the latest save have been deleted"
+    assert f"versions/{latest.name} may be a save" in said, said
+    for folder in Path("saves").glob(f"*/versions/{latest.name}"):
+        shutil.rmtree(folder)
+    command("repair", "saves")
+    assert np.array_equal(load("y", "saves", machines=3), field(0))
 
 
 @case("promise")

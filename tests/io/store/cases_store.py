@@ -872,7 +872,6 @@ def error_in_a_record_brings_back_no_earlier_save_as_a_disk_is_refilled():
     pass_an_error_beside_a_stale_disk(spoilt="a", away="b", is_emptied=True)
 
 
-@known_bug
 @case("wrong")
 def a_place_in_line_does_not_hide_that_a_record_is_damaged():
     """The servers are between two passes of their repair."""

@@ -53,6 +53,7 @@ def _isin(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 
 @wraps(
     "pandas.core.internals.managers:BaseBlockManager.replace_list",
+    "pandas.core.internals.managers:BaseBlockManager.replace",
     "pandas.core.arrays.datetimelike:DatetimeLikeArrayMixin.isin",
     always=True,
 )

@@ -511,7 +511,13 @@ class Catalog:
         reserved, since that puts a blank record in place of a damaged one."""
         self.persist(doing, self.ready)
         self.store.check_privacy(self)  # only now, or another could still make its folder
-        return self._claim(doing, name), self._sharing(doing, name)
+        record = self._claim(doing, name)
+        if record["version"] and self._has_met_damage():
+            self._read(doing, lambda roster: records.mend(roster, name.key))
+        return record, self._sharing(doing, name)
+
+    def _has_met_damage(self) -> bool:
+        return any(str(error).endswith("is damaged") for error in self.fleet.errors.values())
 
     def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:
         """Remove those versions of one name that can never be current again, unless pinned."""
@@ -642,7 +648,7 @@ class Catalog:
         return latest.record if latest else records.NOTHING
 
     def _refuse_if_ruined(self, doing: str, name: Name) -> None:
-        if not any(str(error).endswith("is damaged") for error in self.fleet.errors.values()):
+        if not self._has_met_damage():
             return
         if (census := self._read(doing, records.look_up_all)) and name.key in census.ruined:
             advice = f". To use the name again, run `skerry store rm --force STORE {name.text}`"

@@ -108,6 +108,13 @@ def look_up(roster: Roster, key: str) -> Procedure[Found]:
     return Found(newest["stamp"], newest["record"] or NOTHING, settled=False)
 
 
+def mend(roster: Roster, key: str) -> Procedure[None]:
+    """Put the current record in the place of any damaged copies."""
+    newest = merged((yield from _read(roster, key)).values())
+    if newest["record"]:
+        yield from settle(roster, key, newest["stamp"], newest["record"])
+
+
 class Census(NamedTuple):
     entries: dict[str, Document]  # of every name
     uneven: set[str]  # some disk that answered lacks the record, or has a damaged one

@@ -34,7 +34,8 @@ def salvage(view: View, members: Sequence[str], nonce: str) -> Procedure[None]:
 
     It is given an ancestor, as it may have been a joined store, with saves that were set aside.
     """
-    _need_one_whole_store((yield from _contents(view.seats)), members)
+    _need_one_whole_store(contents := (yield from _contents(view.seats)), members)
+    _need_the_latest_records(contents)
     yield from membership.change(View(Roster(f"{nonce}+{LOST}"), view.seats), members, nonce)
 
 
@@ -139,6 +140,23 @@ def _need_one_whole_store(contents: Mapping[str, Document], members: Sequence[st
             f"are sure that a disk is only out of date, replace its records folder with a copy of "
             f"an up-to-date disk's"
         )
+
+
+def _need_the_latest_records(contents: Mapping[str, Document]) -> None:
+    """Chunks above a name's record are of a save that never returned, or of one whose records have
+    gone. The salvage would delete them, so no disk that might have voted may lack that record."""
+    known = merged_by_key(x["entries"] for x in contents.values())
+    # One that has only chunks had no vote. One that has nothing may be a voter that is unmounted.
+    tables = [x["entries"] for x in contents.values() if x["entries"] or not x.get("versions")]
+    for key, version in sorted(
+        {tuple(v) for x in contents.values() for v in x.get("versions", ())}
+    ):
+        if key in known and version > known[key]["stamp"] and any(key not in x for x in tables):
+            raise NoQuorum(
+                f"no disk has a sound roster, and versions/{key}-{version} may be a save whose "
+                f"records have gone. Mount every drive, or restore records/{key} from a backup. To "
+                f"give that version up, delete its folder on every disk"
+            )
 
 
 def _traces(contents: Document) -> set[_Trace]:
