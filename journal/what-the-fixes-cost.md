@@ -56,3 +56,15 @@ The archive benchmark again, three times each in turn, with no run to warm up. T
 | Anomaly | 3.94 (3.33 to 4.03) | 5.10 (4.89 to 6.86) | 1.3 |
 | Resample | 1.13 (1.05 to 1.39) | 1.65 (1.61 to 1.91) | 1.5 |
 | Rolling | 2.25 (2.13 to 2.32) | 3.74 (3.71 to 3.82) | 1.7 |
+
+## At 709cee1
+
+The main job again, after one run to warm up, with seed 7711.
+
+| | 212931b | 709cee1 | Ratio |
+|---|---|---|---|
+| The main job's run | 3.32 (3.16 to 3.44) | 3.31 (3.16 to 3.33) | within the range |
+| Starting its mesh | 0.81 (0.75 to 0.87) | 0.99 (0.95 to 1.02) | 1.2 |
+| From start to save | 5.64 (5.50 to 5.78) | 5.79 (5.59 to 5.81) | 1.03 |
+
+An idle worker holds 6.9 MB more than at 212931b.
