@@ -192,6 +192,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Trying the fixes to named tuples and to packages' loaders](reading-replaced-values.md)
 - [A reading of the fixes to held datasets, scalars' errors, NumPy's look-up and writes over a store](reading-held-datasets-and-scalars.md)
 - [Trying the fixes to `persist()`, to stores' URLs and to tuples that a worker keeps](reading-persist-and-kept-tuples.md)
+- [Trying the refusal of a write on its line](reading-refused-writes.md)
 
 ### Data was lost
 

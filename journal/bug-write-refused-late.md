@@ -36,11 +36,13 @@ These are still refused late, and lose the array if no drop makes room:
 - A write through a view that can itself be read, though its base cannot. The program may be about to drop the base.
 - A write of which only some reads fit. The others are refused, so a large array may have to be read in parts, and cannot be saved whole.
 - A write to a small array, or with more than 64 pending calls and their operands behind it, or on a mesh whose spill disk is too small. Those are not planned, to spare every loop the time.
-- A write that reads a file, a save, or a stored array that a few steps would make again. A later batch may start from those, and so may fit.
+- A write on a mesh that can spill, of something whose workspace passes the limit, as spill cannot help that. Under 40 MiB, the maximum of a window of 1.5 million samples costs the array that it is written into.
+  212931b ran that program, since it [did not count the workspace](bug-workspaces-not-counted.md). So this loss is new.
+- A write that reads a file, a save, no large stored array, or one that a few steps would make again. A later batch may start from those, and so may fit.
 
 Refusing the first two or the last would stop programs that run. Undoing a write when it is refused was not built: a program that catches the error, drops an array and reads again would get the old elements for the new.
 *A fix is left to try:* a call that gives back the elements from before a refused write.
 
 ## Tests
 
-`tests/plan/test_writes.py`. `a_write_through_a_view_that_fits_only_by_itself_loses_the_whole_array` in `tests/driver/cases_core.py` is expected to fail.
+`tests/plan/test_writes.py`. `a_write_through_a_view_that_fits_only_by_itself_loses_the_whole_array` and `a_write_of_what_spill_cannot_help_loses_its_array` in `tests/driver/cases_core.py` are expected to fail.

@@ -15,6 +15,7 @@
 | 1,904 random programs, from seed 71000000 | cb794ee | Two failed, both in a dry run's counts ([one](bug-dry-run-missed-a-writers-passes.md), [the other](bug-product-recomputes-flattened-maps.md)) |
 | 1,240 random programs, from seed 72000000 | 9deafc8 | None failed |
 | Over 600 random programs, from seed 81000000, until their machine was shut down | About 2a58c4d | Two failed, both in a dry run's counts. [One is fixed](bug-block-of-rows-not-counted.md). Seed 81000022 spilled 1 KiB more than its bound, and 13 replays did not |
+| 536 random programs, from seed 83000000, in 17 minutes on five processes | 440e02f | None failed |
 
 Not run in their long forms: much of the rule checker, 182 of the 263 in the sweep of writes (but see [the writers' reading](reading-writers-again.md)), and the tests that measure.
 

@@ -236,5 +236,20 @@ def a_write_through_a_view_that_fits_only_by_itself_loses_the_whole_array():
         assert x[-1, -1].item() == data[-1, -1]
 
 
+@known_bug
+@case("lost")
+def a_write_of_what_spill_cannot_help_loses_its_array():
+    """Cause: a mesh that can spill plans no write, and a long window's workspace cannot be spilled.
+
+    Fix: refuse such a write on its line, or give the program a way back to the old elements.
+    """
+    data = np.random.default_rng(0).random((3, 1_500_000))
+    with sk.Mesh(2, memory_limit="40 MiB"):
+        x = sk.asarray(data).persist()
+        with contextlib.suppress(sk.PlanError):
+            x[:, :1000] = sliding_window_view(x, 1_499_001, 1).max(-1)
+        assert x[-1, -1].item() == data[-1, -1]
+
+
 if __name__ == "__main__":
     main()
