@@ -196,6 +196,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes to changes of roster, and to records in doubt](reading-changes-of-roster.md)
 - [Reading the fixes to the salvage and to the search for added disks](reading-stamps-and-lists.md)
 - [A reading of the wrappers of pandas](reading-wrappers-of-pandas.md)
+- [Trying the refusal of a write on its line](reading-refused-writes.md)
 
 ### Data was lost
 
