@@ -193,6 +193,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reading of the fixes to held datasets, scalars' errors, NumPy's look-up and writes over a store](reading-held-datasets-and-scalars.md)
 - [Trying the fixes to `persist()`, to stores' URLs and to tuples that a worker keeps](reading-persist-and-kept-tuples.md)
 - [A reading of the fixes to a tall QR's spill, killed readers, held datasets and templates](reading-spilled-blocks-and-killed-readers.md)
+- [Trying the further samples, and the refusal of a number that says loaded](reading-more-samples.md)
 
 ### Data was lost
 

@@ -16,7 +16,8 @@ A worker is given the global before it compiles the function. [The check for tha
 ## Fix
 
 A function is tried on a sample if it reaches a package's compiled function, and Numba's notes show that this froze a global which has since been replaced (`may_be_stale` in `ops/shipping/compiled.py`).
-Numba keeps no note of another module's data, as in `constants.G`. A function that reads any is tried in any case, unless it has frozen an array too.
+Numba keeps no note of another module's data, as in `constants.G`. A function that reads any is tried in any case, unless one of the compiled functions that it reaches has frozen an array.
+At first only an array in the same compiled function counted. That refused one which looked its data up in a table, and had a helper multiply by `constants.G`.
 
 ## What is left
 
@@ -26,9 +27,9 @@ An array that is changed in place is not tried, and nor is another module's numb
 
 ## Cost
 
-Such a function is tried on a sample at each application. One that reads another module's number, and indexes a table that it is passed, may be refused for reading past its end.
+Such a function is tried on a sample at each application. One that reads another module's number, and indexes a table that it is passed or makes, [may be refused](bug-sample-reads-past-a-table.md) for reading past its end.
 
 ## Tests
 
-In `tests/api/cases_shipping.py`: `constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed`, `other_modules_number_that_a_packages_numba_function_froze_is_noticed` and `table_that_a_packages_numba_function_reads_is_no_setting`.
+In `tests/api/cases_shipping.py`: `constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed`, `other_modules_number_that_a_packages_numba_function_froze_is_noticed`, `table_that_a_packages_numba_function_reads_is_no_setting` and `table_beside_a_helper_that_reads_another_modules_number_is_no_setting`.
 Expected to fail: `frozen_constant_that_matters_only_to_real_data_is_noticed`.

@@ -1079,6 +1079,15 @@ def table_that_the_function_loads_again_is_used():
 
 
 @known_bug
+@case("promise")
+def function_that_never_calls_a_getter_that_has_loaded_runs():
+    """Cause: a getter that the code names is taken to be called."""
+    tables = package_whose_getter_loads("def gain(exact=False): return get() if exact else 2")
+    assert tables.get() == 3
+    assert answer_at_depth(lambda: tables.gain()) == 2
+
+
+@known_bug
 @case("wrong")
 def number_that_says_loaded_is_not_sent_alone_to_a_function_that_closes():
     """Cause: a function that may reset the number is only tried on a sample."""
@@ -1259,7 +1268,6 @@ def unit_in_the_spelling_of_cf_is_understood_by_workers():
 
 @case("promise")
 def function_may_open_a_store_while_skerry_is_the_chunk_manager():
-    """Cause: a worker is sent that option with xarray's others, but cannot start a mesh."""
     xr, _, path = imported("xarray"), imported("dask"), os.path.abspath("gain.zarr")
     xr.Dataset({"gain": ("x", [1.0, 2.0])}).to_zarr(path)
     with xr.set_options(chunk_manager="skerry"):
@@ -1460,6 +1468,34 @@ def table_that_numba_reads_through_flat_is_no_setting():
     """Cause: Numba never checks the bounds of `flat`."""
     numba, table = imported("numba"), table_before_large_numbers()
     looks_up_twice(numba.njit(lambda a: np.full(a.size, table.flat[int(a[0]) + 199_999])))
+
+
+def package_with_a_table(more):
+    """Each process has other numbers past the table's end. Numba copies none that has gaps."""
+    imported("numba")
+    return installed(
+        "import numba, numpy as np, os, tables\ng = 1\n"
+        "table = np.repeat([3.0, 3.0, os.getpid() * 1e3], 2)[:4:2]\n"
+        "@numba.njit\ndef weighed(x): return x * tables.g\n" + more
+    )
+
+
+@case("promise")
+def table_beside_a_helper_that_reads_another_modules_number_is_no_setting():
+    tables = package_with_a_table(
+        "@numba.njit\ndef get(a): return np.full(a.size, weighed(table[int(a[0]) + 1]))"
+    )
+    looks_up_twice(lambda a: tables.get(a))
+
+
+@known_bug
+@case("promise", measured=True)  # A sample has only seconds.
+def table_that_is_passed_to_a_packages_numba_function_is_no_setting():
+    """Cause: a package's function is not compiled again with checks of its bounds."""
+    tables = package_with_a_table(
+        "@numba.njit\ndef get(a, t): return np.full(a.size, weighed(t[int(a[0]) + 1]))"
+    )
+    looks_up_twice(lambda a: tables.get(a, tables.table))
 
 
 @known_bug

@@ -131,20 +131,23 @@ def _noted_in(results: Iterable[Any]) -> Iterator[tuple[str, Any]]:
         yield from ((x.name, x.value) for x in nodes if type(x).__name__ in ("Global", "FreeVar"))
 
 
-def may_be_stale(compiled: Any, function: FunctionType) -> bool:
-    """For a package's function: whether it has frozen a global that has since been replaced, or
-    another module's data, of which Numba keeps no note. The latter does not count beside a table,
-    since made-up data may index past its end."""
-    builder = getattr(compiled, "gufunc_builder", None)
-    dispatcher = getattr(builder, "nb_func", getattr(compiled, "_dispatcher", compiled))
-    now, names = function.__globals__, mentions_of(function.__code__).names
-    noted = [*_noted_in(list(getattr(dispatcher, "overloads", {}).values()))]
-    if any(_is_data(x) and now.get(name, x) is not x for name, x in noted):
-        return True
-    modules = (x for _, x in noted if type(x) is ModuleType)
-    others = (vars(x) for x in modules if package_of(x.__name__) not in SHARED)
-    unseen = [x[name] for x in others for name in x.keys() & names if _is_data(x[name])]
-    return bool(unseen) and not any(map(_holds_array, (*unseen, *(x for _, x in noted))))
+def may_be_stale(reached: Iterable[tuple[Any, FunctionType]]) -> bool:
+    """For packages' functions: whether one has frozen a global that has since been replaced, or
+    another module's data, of which Numba keeps no note. The latter does not count if any of them
+    has a table, since made-up data may index past its end."""
+    unseen, seen = list[Any](), list[Any]()
+    for compiled, function in reached:
+        builder = getattr(compiled, "gufunc_builder", None)
+        dispatcher = getattr(builder, "nb_func", getattr(compiled, "_dispatcher", compiled))
+        now, names = function.__globals__, mentions_of(function.__code__).names
+        noted = [*_noted_in(list(getattr(dispatcher, "overloads", {}).values()))]
+        if any(_is_data(x) and now.get(name, x) is not x for name, x in noted):
+            return True
+        modules = (x for _, x in noted if type(x) is ModuleType)
+        others = (vars(x) for x in modules if package_of(x.__name__) not in SHARED)
+        unseen += [x[name] for x in others for name in x.keys() & names if _is_data(x[name])]
+        seen += [x for _, x in noted]
+    return bool(unseen) and not any(map(_holds_array, (*unseen, *seen)))
 
 
 def _is_a_packages_function(x: Any) -> bool:

@@ -317,7 +317,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             used = {*self._by_name, *reach.places, *homes}
             self._reached = reach.names | set(map(package_of, used))
             self.has_hidden_state |= options.may_miss_state(used)
-            self.has_hidden_state |= any(compiled.may_be_stale(*x) for x in reach.compiled)
+            self.has_hidden_state |= compiled.may_be_stale(reach.compiled)
             survey = Survey(reach, self._can_be_sent)
             self.has_hidden_state |= natives.may_keep_settings(survey.doubtful)
             survey.add_registries(self._reached, self._words)
