@@ -197,6 +197,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading the fixes to the salvage and to the search for added disks](reading-stamps-and-lists.md)
 - [A reading of the wrappers of pandas](reading-wrappers-of-pandas.md)
 - [Trying the refusal of a write on its line](reading-refused-writes.md)
+- [Trying the further samples, and the refusal of a number that says loaded](reading-more-samples.md)
 
 ### Data was lost
 
