@@ -16,6 +16,7 @@ pandas concludes from our scalar's type that the column cannot hold it. [The wra
 ## Fix
 
 `BaseBlockManager.replace` is wrapped too. All of 112 calls with one scalar then agreed with NumPy's.
+The first wrapper made a list of any scalar that seemed iterable, so `replace` raised for a quantity of Pint's. It now asks pandas what is like a list.
 
 ## Cost
 
@@ -23,4 +24,4 @@ A ninth function of pandas's is wrapped.
 
 ## Tests
 
-`tests/api/cases_values.py`: `pandas_replaces_a_single_time_of_ours`.
+`tests/api/cases_values.py`: `pandas_replaces_a_single_time_of_ours` and `pandas_replaces_with_a_scalar_that_only_seems_iterable`.

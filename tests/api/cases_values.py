@@ -601,6 +601,20 @@ def pandas_replaces_a_single_time_of_ours():
         assert column.count() == 2, "nothing was replaced"
 
 
+@case("crash", seconds=60)
+def pandas_replaces_with_a_scalar_that_only_seems_iterable():
+    """As a quantity of Pint's does. The wrapper tried to make a list of it."""
+
+    class Quantity(float):
+        ndim = 0
+
+        def __iter__(self):
+            raise TypeError("'float' object is not iterable")
+
+    with sk.Mesh(1):
+        assert pd.Series([1.0, 2.0]).replace(1.0, Quantity(3)).tolist() == [3, 2]
+
+
 @known_bug
 @case("crash", seconds=60)
 def a_column_made_of_our_times_can_be_compared_with_one():

@@ -79,7 +79,7 @@ def test_each_step_changes_only_what_it_says():
     )
 
 
-def test_a_mesh_changes_only_eight_of_the_functions_of_pandas_or_none_if_it_is_interrupted():
+def test_a_mesh_changes_only_nine_of_the_functions_of_pandas_or_none_if_it_is_interrupted():
     run(
         SNAPSHOT,
         """

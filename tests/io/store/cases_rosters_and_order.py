@@ -96,10 +96,35 @@ def salvage_keeps_a_save_whose_records_are_damaged():
     said = command("repair", "saves").stderr
     assert latest.exists(), "the chunks of the latest save have been deleted"
     assert f"versions/{latest.name} may be a save" in said, said
+    assert "a backup made after that save" in said, said
     for folder in Path("saves").glob(f"*/versions/{latest.name}"):
         shutil.rmtree(folder)
     command("repair", "saves")
     assert np.array_equal(load("y", "saves", machines=3), field(0))
+    assert "x" in command("ls", "saves").stdout.split()
+
+
+@known_bug
+@case("lost", seconds=180)
+def salvage_keeps_a_save_whose_voters_have_only_their_chunks_left():
+    """Cause: it takes them for disks that had no vote, and trusts the former voters' records."""
+    with Servers(repair_after=600, a=1, b=1, c=2, d=2, e=3) as servers:
+        servers.start("abcde")
+        save("x", field(0), url := servers.url("abcde"))
+        for name in "ac":  # Its neighbour takes its vote.
+            servers.stop(name)
+            command("repair", url)
+            assert servers.start(name)
+        servers.stop("e")
+        save("x", field(1), url)
+        servers.stop("abcd")
+        latest = max(x.name for x in Path().glob("*/versions/*"))
+        for name in "bd":
+            shutil.rmtree(f"{name}/records")
+        lose_rosters(".", 5)
+        assert servers.start("abcde")
+        command("repair", url)
+        assert any(Path().glob(f"*/versions/{latest}")), "the latest save has been deleted"
 
 
 @case("promise")

@@ -6,7 +6,7 @@ depend on the version of pandas.
 
 import functools
 import itertools
-from collections.abc import Collection, Iterable, Set
+from collections.abc import Collection, Set
 from typing import Any
 
 import numpy as np
@@ -39,7 +39,7 @@ def _as_numpys(x: Any) -> Any:
         if dtype.kind == "O" and _has_ours(items := np.asarray(x).ravel()):
             return np.fromiter(map(_read, items), object, len(items)).reshape(x.shape)
         return x
-    if dtype is None and isinstance(x, Iterable) and not isinstance(x, Collection):
+    if dtype is None and not isinstance(x, Collection) and pandas.api.types.is_list_like(x):
         x = list(x)  # It may be one that can be read only once.
     is_listed = dtype is None and isinstance(x, Collection) and not isinstance(x, Set)
     return list(map(_read, x)) if is_listed and _has_ours(x) else x

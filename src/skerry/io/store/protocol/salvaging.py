@@ -154,8 +154,9 @@ def _need_the_latest_records(contents: Mapping[str, Document]) -> None:
         if key in known and version > known[key]["stamp"] and any(key not in x for x in tables):
             raise NoQuorum(
                 f"no disk has a sound roster, and versions/{key}-{version} may be a save whose "
-                f"records have gone. Mount every drive, or restore records/{key} from a backup. To "
-                f"give that version up, delete its folder on every disk"
+                f"records have gone. Mount every drive, or restore records/{key} from a backup "
+                f"made after that save, as an older one would have it deleted. To give that "
+                f"version up, delete its folder on every disk"
             )
 
 
