@@ -211,7 +211,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
 - [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
 - [`persist()` left a variable that had no chunks in its file](bug-persist-leaves-a-plain-variable.md). **Partly fixed.**
-- [A salvage took an old record for the latest, and deleted the later save](bug-salvage-trusts-too-few-records.md). **Partly fixed.**
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
 - [A write in place that is refused late, for memory, leaves its array unreadable](bug-write-refused-late.md). **Partly fixed.**
@@ -253,6 +252,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Replacing a Zarr store could leave neither the old one nor the new](bug-replacing-a-store-loses-both.md)
 - [Serving a restored backup deleted the live store's newer saves](bug-restored-backup-used-the-live-drives.md)
 - [A salvaged store takes another's disk for its own, and its own old disk for another's](bug-salvage-cannot-tell-whose-disks.md)
+- [A salvage took an old record for the latest, and deleted the later save](bug-salvage-trusts-too-few-records.md)
 - [A running save began a renamed store again](bug-save-began-a-renamed-store-again.md)
 - [Saving a dataset drops its coordinates in silence](bug-save-drops-coordinates.md)
 - [Blank machines that started first founded a second store](bug-second-store.md)

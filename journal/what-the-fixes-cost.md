@@ -68,3 +68,16 @@ The main job again, after one run to warm up, with seed 7711.
 | From start to save | 5.64 (5.50 to 5.78) | 5.79 (5.59 to 5.81) | 1.03 |
 
 An idle worker holds 6.9 MB more than at 212931b.
+
+## At 0339b75
+
+The archive benchmark again, three times each in turn, with no run to warm up.
+
+| | 212931b | 0339b75 | Ratio |
+|---|---|---|---|
+| Climatology | 1.56 (1.54 to 2.32) | 1.74 (1.71 to 1.89) | within the range |
+| Quantile | 1.79 (1.73 to 1.86) | 1.90 (1.73 to 2.12) | 1.06 |
+| Rechunk | 2.29 (2.18 to 2.47) | 2.64 (2.63 to 2.81) | 1.2 |
+| Anomaly | 3.50 (3.46 to 4.28) | 4.73 (4.59 to 4.77) | 1.4 |
+| Resample | 1.18 (0.98 to 1.21) | 1.56 (1.51 to 1.62) | 1.3 |
+| Rolling | 2.31 (2.26 to 2.40) | 3.58 (3.55 to 3.86) | 1.5 |

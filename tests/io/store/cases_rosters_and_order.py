@@ -104,7 +104,6 @@ def salvage_keeps_a_save_whose_records_are_damaged():
     assert "x" in command("ls", "saves").stdout.split()
 
 
-@known_bug
 @case("lost", seconds=180)
 def salvage_keeps_a_save_whose_voters_have_only_their_chunks_left():
     """Cause: it takes them for disks that had no vote, and trusts the former voters' records."""

@@ -144,19 +144,17 @@ def _need_one_whole_store(contents: Mapping[str, Document], members: Sequence[st
 
 def _need_the_latest_records(contents: Mapping[str, Document]) -> None:
     """Chunks above a name's record are of a save that never returned, or of one whose records have
-    gone. The salvage would delete them, so no disk that might have voted may lack that record."""
+    gone. Nothing tells which, and they would be deleted after the salvage."""
     known = merged_by_key(x["entries"] for x in contents.values())
-    # One that has only chunks had no vote. One that has nothing may be a voter that is unmounted.
-    tables = [x["entries"] for x in contents.values() if x["entries"] or not x.get("versions")]
     for key, version in sorted(
         {tuple(v) for x in contents.values() for v in x.get("versions", ())}
     ):
-        if key in known and version > known[key]["stamp"] and any(key not in x for x in tables):
+        if key in known and version > known[key]["stamp"]:
             raise NoQuorum(
                 f"no disk has a sound roster, and versions/{key}-{version} may be a save whose "
                 f"records have gone. Mount every drive, or restore records/{key} from a backup "
-                f"made after that save, as an older one would have it deleted. To give that "
-                f"version up, delete its folder on every disk"
+                f"made after that save. If it never returned, or to give it up, delete that "
+                f"folder on every disk"
             )
 
 
