@@ -684,3 +684,52 @@ All 74 cases that are marked as known bugs were run, and failed as expected. So 
 ### What this record says nothing of
 
 P11 at its size, and P97. The promises that only the further checks at e7555b1 reached were not tried again, nor was an upgrade of a whole cluster of nodes.
+
+## The check at 03a4160c
+
+It was made by someone who wrote none of the library, with the harness unchanged. All eight worlds, with all five drivers, and four lanes began at once on 18 cores, beside the scripts below.
+The other four lanes followed those. The machine's load passed 200. There were no burners, and no seed was repeated. The worlds had six minutes of faults, and the lanes four.
+
+| Seed | Worlds, or lanes | Calls | Faults | Violations |
+|---|---|---|---|---|
+| 9101 | `cluster`, `servers` | 517, 1,063 | 48, 90 | None |
+| 9102 | `pair`, `rivals` | 1,019, 1,171 | 88, 70 | None |
+| 9103 | `standins`, `folder` | 811, 1,037 | 98, 84 | None |
+| 9104 | `bucket`, `slurm` | 474, 951 | 63, 34 | None |
+| 9111 | The campaign: `cluster`, `local` | 257 | 2 | `never_hangs`: 2, `unreached`: 2 |
+| 9112 | The campaign: `s3`, `files` | 573 | 10 | None |
+| 9113 | The campaign: `cluster-mpi`, `spill` | 1,326 | 33 | None |
+| 9114 | The campaign: `slurm`, `mpi` | 1,600 | 19 | None |
+| 9115 | The campaign: `cluster`, `local` | 1,408 | 37 | `unreached`: 1 |
+| 9116 | The campaign: `local`, with `--only old_disk`, for 2.5 minutes | 487 | 9 | `unreached`: 3 |
+
+- **Seed 9111 failed, and we put that down to too few cores.** Each lane waited 120 s for every driver to load a saved array. The last loads ended 15 s and 9 s late. Every call ended, the longest after 86 s.
+  In `cluster` the meshes were open only 76 to 90 s into the wait, before any fault. In `local`, after `old_disk`, the three recoveries took 48 to 59 s and ended within 2 s of one another. What they waited for was not seen.
+- **Seeds 9115 and 9116 were added for that reason,** once most worlds had ended. The first 17 recoveries of seed 9116 took 3 to 13 s.
+- **The `unreached`.** Never drawn were `release` and `update` in seed 9111, and `main_job` and `statistic` in 9116. The other two were writes that were each drawn once. That of seed 9115 met Ctrl-C, and that of 9116 lost its mesh.
+- In `pair` only 25 saves were acknowledged. Most others were refused, as one of its two servers was being replaced for most of the run.
+
+### The list
+
+None of the 68 rows of the first list has been dropped or reworded, and no sentence of the 37 further rows has ever changed. The note on P6 now says that one of its exceptions is mostly fixed.
+The README's five promises are those of 212931b. It now adds that some are still broken. memory.md names more exceptions than it did, such as short rows and small shards among hundreds of workers, but the rows still bind.
+
+### The scripts that first showed the latest bugs
+
+All 16 were run again. Two stopped at a refusal that is new, and were then run with it caught. One ran out of time only in its comparison with 212931b. Thirteen no longer show their bug. These three do:
+
+| What still happens | Where it is recorded |
+|---|---|
+| A very long window that is written over its own array is refused late, and the array cannot be read. That script's three writes with `spill=False` are now refused on their line, and keep the array | [A known issue](bug-write-refused-late.md) |
+| `x[i, j, k] = values` adds 1.07 shards, and is refused on a spilled array | [A known issue](bug-points-take-a-table.md) |
+| With flox, a grouped `any` of NaN is True, where NumPy's arrays give False. That differs from P41 | [It was left on purpose](testers.md), and has no expected failure and no line in the README |
+
+### The refusal of a salvage
+
+Four stores lost rosters after a driver had been killed in a save: three servers with one abandoned save, and five with three, of a saved, a new and a removed name. Each size lost all its rosters once, and all but one once.
+Each `repair` was refused, and named one folder. Once every folder that it named had been deleted, it succeeded. Every name then had its last acknowledged value, the removed one stayed removed, and a new save and `verify` passed.
+It names one folder at a time, so three abandoned saves took four repairs.
+
+With only former voters' records, or with a record from too old a backup, the repair is now refused and deletes nothing. A store that was given a blank fourth server after losing every roster was refused for that, and we did not recover it.
+
+No new bug was found. This check did not cut power, run the cases that are marked as known bugs, or try P11 at its size or P97.
