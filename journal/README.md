@@ -276,6 +276,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A worker's copy of a package's state loses its ties to other state](bug-copied-state-loses-its-ties.md). **Partly fixed.**
 - [A Dask array that is moved to the mesh is read with no check](bug-dask-array-read-unchecked.md). **Partly fixed.**
 - [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
+- [A grouped `any` of NaN differs from flox's](bug-grouped-any-of-gaps.md). **Open.**
 - [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
 - [A named tuple that is replaced in a package did not reach the workers](bug-named-tuple-not-sent.md). **Partly fixed.**
 - [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**

@@ -27,3 +27,10 @@ Not run in their long forms: much of the rule checker, 182 of the 263 in the swe
 | `test_a_damaged_message_is_never_believed` | The test. In 7 of 500,000 trials the damage copied a whole message, which is rightly believed. Each message must now be a whole one that was sent, in its place. A second reader checked that, and saw it fail without checksums |
 
 The short forms pass in all of these, so run the long ones after any change to deadlines or links.
+
+## The outside check's own cases, at 03a4160c
+
+On a machine whose load passed 200, 231 of the 232 that need no large mesh passed unchanged. The other is `ctrl_c_in_wait_leaves_the_meshs_lock_held`, which is itself wrong.
+
+Of the reproductions from earlier audits, three fail as they do at 212931b: one needs `bottleneck`, and two are documented differences. One file of them did not run, as it imports the tests.
+`files_open_in_parallel_beside_a_dask_client` failed once. Its script then failed in 5 runs of 40, in 4 at 212931b, and in 4 with Dask's arrays in place of ours. [xarray's opening is not safe on threads](../docs/data.md).

@@ -100,7 +100,7 @@ Three more spent about 50 minutes each, on the same terms.
 | The operator's tools, and [the promises](promise-checks.md) | 4 | 13,747 calls under 656 faults, 53 of them power cuts |
 
 The runs under load again showed no lost data and no wrong value. But the readings found four ways to lose data and six wrong answers, most of them in plain use and nearly all in 212931b too.
-One of those, the grouped `any` of NaN, is the difference from flox that is described above, and was left. Several of the fixes again made bugs, which their own testers found. **The list has still not converged.**
+One of those, the grouped `any` of NaN, is [the difference from flox](bug-grouped-any-of-gaps.md) that is described above, and was left. Several of the fixes again made bugs, which their own testers found. **The list has still not converged.**
 
 ## Leads that nobody has followed up
 

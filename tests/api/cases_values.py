@@ -722,5 +722,15 @@ def no_signal_can_land_while_numpy_looks_for_the_array_function():
         assert not called and isinstance(np.empty_like(x), sk.Array)
 
 
+@known_bug
+@case("wrong", seconds=60)
+def a_grouped_any_treats_gaps_as_flox_does():
+    """Cause: ours takes NaN for true, as NumPy does, and as xarray does without flox."""
+    ice = xr.DataArray([0.0, np.nan], {"month": ("time", [1, 1])}, "time")
+    with sk.Mesh(1), xr.set_options(use_flox=True):
+        ours = ice.copy(data=sk.asarray(ice.values)).groupby("month").any()
+        assert ours.values.tolist() == ice.groupby("month").any().values.tolist()
+
+
 if __name__ == "__main__":
     main()
