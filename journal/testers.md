@@ -109,3 +109,8 @@ One of those, the grouped `any` of NaN, is [the difference from flox](bug-groupe
 - Servers that list the disks in different orders may all leave the repairing to another. Pins may lapse under a live reader if the servers are down for over a week. Both are from reading only.
 
 Not tried: Icechunk, a Dask `Client`, NetCDF on S3, MPI, and an upgrade of a whole cluster of nodes.
+
+## Another test that failed by chance
+
+`test_a_cut_that_only_mpi_sees` failed once at 97d4582c, before it had cut anything. It expected MPI to listen on one port, but MPI listens on IPv4 and on IPv6, and the two numbers can differ.
+With one IPv6 port taken beforehand it failed in the same way. It now looks only at IPv4, and passes then too. A second reader found that the test was wrong and is as strict, since its rules and MPI's links were only ever IPv4.

@@ -4,6 +4,7 @@ import contextlib
 import os
 import resource
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -84,7 +85,9 @@ def cut_mpi_of(mesh):
     """Only MPI's own links to rank 3, as when a fabric fails and the Ethernet does not."""
     ours = {x.tcp[1] for host in mesh._program.session.agents for x in host.workers.values()}
     links = psutil.Process(mesh.workers[3].pid).net_connections()
-    (port,) = {link.laddr.port for link in links if link.status == "LISTEN"} - ours
+    # MPI listens on IPv6 too, where ranks that start together may get their ports in another order.
+    listening = (x for x in links if x.status == "LISTEN" and x.family == socket.AF_INET)
+    (port,) = {link.laddr.port for link in listening} - ours
     for link in links:
         if link.raddr and ours.isdisjoint((link.laddr.port, link.raddr.port)):
             network.drop(f"ipproto tcp sport {link.laddr.port} dport {link.raddr.port}")
