@@ -59,7 +59,7 @@ class CaseItem(pytest.Item):
             self.add_marker("long")
         if case.is_known_bug:
             self.add_marker("known_bug")
-            self.add_marker(pytest.mark.xfail(reason=f"a known bug: {case.kind}"))
+            self.add_marker(pytest.mark.xfail(reason=f"a known bug: {case.kind}", strict=True))
 
     def reportinfo(self) -> tuple[Path, int, str]:
         return self.path, self.case.line - 1, self.name
