@@ -115,6 +115,16 @@ def is_in_memory(folder: str) -> bool:
     return not _libc.statfs(os.fsencode(folder), status) and status[0] in (0x01021994, 0x858458F6)
 
 
+def is_local(file: int) -> bool:
+    """Whether an open file is on a file system that is known to have no users but this kernel's.
+    An overlay is not, as its layers can be changed from beneath it."""
+    ext4, xfs, btrfs, zfs = 0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1
+    f2fs, bcachefs, tmpfs, ramfs = 0xF2F52010, 0xCA451A4E, 0x01021994, 0x858458F6
+    fat, exfat = 0x4D44, 0x2011BAB0
+    kinds = ext4, xfs, btrfs, zfs, f2fs, bcachefs, tmpfs, ramfs, fat, exfat
+    return not _libc.fstatfs(file, status := (ctypes.c_long * 32)()) and status[0] in kinds
+
+
 def has_writers(file: int) -> bool | None:
     """Whether any process has a file open for writing, or None if the kernel will not say.
 
