@@ -5,6 +5,7 @@ import copy
 import functools
 import itertools
 import math
+import os
 import pickle
 from abc import ABC, abstractmethod
 from bisect import bisect_right
@@ -13,6 +14,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from skerry.errors import DamagedFileError, StoreError
+from skerry.io import nfs
 from skerry.io.formats import working_folder
 from skerry.io.formats.base import EMPTY, File, Key, opening, oriented, span
 from skerry.layout import chunks
@@ -67,6 +69,7 @@ class Watched(Archive):
             file.check()
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
+        self._path = file.path and os.path.abspath(file.path)
         self._stamps = file.survey()
         try:
             self._pickled = current_folder.pickled(file)
@@ -81,6 +84,8 @@ class Watched(Archive):
     @functools.cached_property
     def file(self) -> File:
         """A worker unpickles only those of many joined files that it comes to."""
+        if self._path:  # Or it could read an old file, and then see the stamp of the new one.
+            nfs.revalidate(self._path)
         file: File = pickle.loads(self._pickled)
         return file
 

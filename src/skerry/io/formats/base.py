@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
+from skerry.io import nfs
 from skerry.layout.chunks import Positions
 from skerry.linux import has_lasting_inodes
 
@@ -46,6 +47,7 @@ class File(ABC):
     grain: tuple[int, ...]  # the shape of the least that can be decoded
     decoders: Sequence[Decoder] = ()
     locations: tuple[str, ...] = ()  # of the arrays or files that it reads; see `zarrs.location`
+    path: str | None = None  # of the one local file that holds all of it, if there is one
     is_relative = False  # it may name a file by a path that depends on the working folder
     stays_on_driver = False  # so it is no matter if it cannot be pickled
 
@@ -127,9 +129,9 @@ def stamp_of(size: int | None, mark: object) -> int:
     return EMPTY if size == 0 else max(EMPTY + 1, zlib.crc32(repr((size, mark)).encode()))
 
 
-def stamp_of_path(path: str) -> int:
+def stamp_of_path(path: str, revalidated: set[str] | None = None) -> int:
     try:
-        status = os.stat(path)
+        status = nfs.stat(path, revalidated)
     except FileNotFoundError:
         return 0
     _let_tick_pass(status.st_ctime_ns)

@@ -25,6 +25,7 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
+from skerry.io import nfs
 from skerry.io.formats.base import (
     REPLACED,
     File,
@@ -58,6 +59,16 @@ class ZarrFile(File):
         self.locations = (location(array.store_path),)
         self.is_relative = _is_relative(self.array.store)
         self._missed: set[str] = set()  # the keys that reads have not found, until they are checked
+        if _kind(array.store) == "ZipStore":
+            self.path = str(_unwrapped(array.store).path)
+
+    @functools.cached_property
+    def _revalidated(self) -> set[str]:
+        """Folders that this process sees as they were when the array was surveyed, or later."""
+        return set()
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: x for name, x in vars(self).items() if name != "_revalidated"}
 
     @property
     def part_shape(self) -> tuple[int, ...]:
@@ -72,10 +83,12 @@ class ZarrFile(File):
         import zarr
 
         from skerry.io.formats.guards import NotingMisses, guarded
+        from skerry.io.formats.revalidating import RevalidatingStore
 
         array = self.array
         metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
-        place = zarr.storage.StorePath(NotingMisses(array.store, self._missed), array.path)
+        store = RevalidatingStore(array.store, self._revalidated)
+        place = zarr.storage.StorePath(NotingMisses(store, self._missed), array.path)
         return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
 
     def stamp(self, part: tuple[int, ...]) -> int:
@@ -84,7 +97,7 @@ class ZarrFile(File):
             self._missed.discard(place.path)
             return 0
         try:
-            return Stamps(place.store).of(place.path)
+            return Stamps(place.store).of(place.path, self._revalidated)
         except FileNotFoundError:
             return 0
 
@@ -115,10 +128,19 @@ class Stamps:
         self._root = local_root(store) if self.kind != "ObjectStore" else None
         self._targets: dict[str, int] = {}  # the stamps of the files that references lead to
 
-    def of(self, key: str) -> int:
+    def path_of(self, key: str) -> str | None:
+        """The local file that a key is read from, if that is opened by its name for each read."""
+        if root := local_root(self.store):
+            return os.path.join(root, key).rstrip("/")
+        url = ""
+        if self.kind == "FsspecStore":
+            url = self._target_of(posixpath.join(self.store.path.rstrip("/"), key))
+        return path if (path := url.removeprefix("file://")) and "://" not in path else None
+
+    def of(self, key: str, revalidated: set[str] | None = None) -> int:
         store = self.store
         if self._root:
-            return stamp_of_path(os.path.join(self._root, key))
+            return stamp_of_path(os.path.join(self._root, key), revalidated)
         if self.kind == "ObjectStore":
             return _object_stamp(store.store.head(key))
         if self.kind == "FsspecStore":
@@ -132,10 +154,11 @@ class Stamps:
         store, skip = self.store, len(prefix) + bool(prefix)
         if self._root:
             top = os.path.join(self._root, prefix, "")
+            nfs.revalidate(top, done := set[str]())
             for folder, below, names in os.walk(top, followlinks=True):
                 below[:] = [name for name in below if not _is_loop(os.path.join(folder, name))]
                 paths = (os.path.join(folder, name) for name in names)
-                yield from ((path[len(top) :], stamp_of_path(path)) for path in paths)
+                yield from ((path[len(top) :], stamp_of_path(path, done)) for path in paths)
         elif self.kind == "ObjectStore":
             for page in store.store.list(prefix or None, chunk_size=1000):
                 yield from ((entry["path"][skip:], _object_stamp(entry)) for entry in page)
@@ -191,6 +214,8 @@ def open_zarr(
             file.dtype, file.decoders = unpacking(file.dtype, _attributes(array))
         return file
 
+    if isinstance(where, (str, os.PathLike)):
+        nfs.revalidate(os.path.join(os.path.expanduser(where), variable or ""))
     store = store_at(where, options, read_only=True)
     with opening(where), _with_word_of_a_copy(store, variable):
         node: Any = where
