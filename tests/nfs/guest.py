@@ -20,7 +20,15 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 TOOLS = HERE.parents[1] / "build/nfs"
-PACKAGES = "user-mode-linux nfs-kernel-server busybox kmod libkmod2 libwrap0 libnfsidmap1".split()
+PACKAGES = [
+    "user-mode-linux",
+    "nfs-kernel-server",
+    "busybox",
+    "kmod",
+    "libkmod2",
+    "libwrap0",
+    "libnfsidmap1",
+]
 TIMEOUT = 3600  # seconds
 
 

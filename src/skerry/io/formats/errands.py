@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from skerry.errors import StoreError
+from skerry.io import nfs
 from skerry.net.signals import held_back
 from skerry.net.threads import attended, in_background
 from skerry.net.watchdog import TICK, Watchdog
@@ -116,9 +117,15 @@ def probe(path: str) -> None:
 
 
 def check_answers(path: str | None) -> None:
-    """For the start of a write, before the caller's own thread or zarr's touches `path`."""
+    """For the start of a write, before the caller's own thread or zarr's touches `path`. Those
+    then see it as it is now, whatever NFS had cached."""
+
+    def ask(path: str) -> None:
+        nfs.revalidate(path)
+        probe(path)
+
     if path is not None:
-        Errand(path).run(lambda: probe(path))
+        Errand(path).run(lambda: ask(path))
 
 
 def aside(call: Callable[[], object]) -> None:

@@ -20,6 +20,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from skerry.errors import StoreError
+from skerry.io import nfs
 from skerry.io.formats import errands, folders, working_folder
 from skerry.io.formats.folders import OLD_FILE, closing
 from skerry.io.store.disks import rights
@@ -334,6 +335,7 @@ def _is_nameless(path: str) -> bool:
 def destination_of(path: Any) -> str:
     """Where the links at `path` lead. It raises if one of them was planted."""
     path = os.path.join(working_folder.current(), os.path.expanduser(path))
+    nfs.revalidate(path)
     for _ in range(_MOST_LINKS):
         folders.refuse_planted_folders(path)
         if not os.path.islink(path):
@@ -406,6 +408,7 @@ def _refuse_if_written(old: int, path: Any) -> None:
 
 def _version(parent: int, name: str) -> tuple[int, ...] | None:
     """The file is opened, since NFS may otherwise answer from its cache."""
+    nfs.revalidate(folders.path_of(parent))
     flags = os.O_NOFOLLOW | os.O_NONBLOCK
     try:
         try:

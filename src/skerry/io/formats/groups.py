@@ -80,7 +80,9 @@ def group_at(place: Any) -> Any:
     """It looks first, as an exception from zarr is a cycle that keeps callers' arrays alive."""
     import zarr
 
-    calls = ((place / name).exists() for name in _OF_GROUPS)
+    from skerry.io.formats.revalidating import RevalidatingStore
+
+    calls = (RevalidatingStore(place.store).exists((place / name).path) for name in _OF_GROUPS)
     is_local = local_root(place.store) is not None
     there = any(sync(call if is_local else answered(call, place.store)) for call in calls)
     return zarr.Group.open(place, zarr_format=None) if there else None

@@ -102,7 +102,7 @@ class Identities:
         for folder in reversed(chain_to(group)):
             key = join(folder, dim, ".zarray" if version == 2 else "zarr.json")
             if (content := self._tree.read(key)) is not None and b'"shape"' in content:
-                place = StorePath(self._tree.store, join(folder, dim))
+                place = StorePath(self._tree.reader, join(folder, dim))
                 with contextlib.suppress(ValueError):  # it is a group
                     if (array := zarr.open_array(place, mode="r", zarr_format=version)).ndim == 1:
                         return of_labels(array, array[span(positions)])

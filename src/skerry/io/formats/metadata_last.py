@@ -178,9 +178,9 @@ class MetadataLast(WrapperStore[Any]):
             return await self._store.get(key, prototype, byte_range)
         if posixpath.basename(key) not in METADATA:
             if (part := (key, repr(byte_range))) not in self._seen_chunks:
-                self._seen_chunks[part] = await self._store.get(key, prototype, byte_range)
+                self._seen_chunks[part] = await self.tree.reader.get(key, prototype, byte_range)
             return self._seen_chunks[part]
-        content = await self._answer(self._store.get(key, prototype, byte_range))
+        content = await self._answer(self.tree.reader.get(key, prototype, byte_range))
         group, name = posixpath.split(posixpath.dirname(key))
         is_later = bool(name) and name not in self._members.get(group, {name})
         seen = self._seen.setdefault(
@@ -193,7 +193,7 @@ class MetadataLast(WrapperStore[Any]):
     async def exists(self, key: str) -> bool:
         if self.is_holding and posixpath.basename(key) in METADATA:
             return await self.get(key, default_buffer_prototype()) is not None
-        return bool(await self._answer(self._store.exists(key)))
+        return bool(await self._answer(self.tree.reader.exists(key)))
 
     async def set(self, key: str, value: Any) -> None:
         if not self.is_holding:
@@ -229,7 +229,7 @@ class MetadataLast(WrapperStore[Any]):
         copy into the consolidated metadata, for the link's owner to read."""
 
         async def stored() -> list[str]:
-            return [name async for name in self._store.list_dir(prefix)]
+            return [name async for name in self.tree.reader.list_dir(prefix)]
 
         depth = len(prefix.strip("/").split("/")) if prefix else 0
         held = [key.split("/")[depth] for key in self._held_under(prefix)]

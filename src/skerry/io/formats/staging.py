@@ -17,12 +17,13 @@ from typing import Any
 
 import numpy as np
 import zarr
-from zarr.storage import MemoryStore, StorePath, WrapperStore
+from zarr.storage import MemoryStore, StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats import folders, zarrs
 from skerry.io.formats.base import span
 from skerry.io.formats.folders import NEW, UNTOUCHED, WHOLE
+from skerry.io.formats.revalidating import RevalidatingStore
 from skerry.io.formats.trees import Disk, Tree, buffer_of, in_threads, join
 
 Region = tuple[range, ...]
@@ -32,7 +33,7 @@ Index = tuple[int, ...]
 _CHUNKS, _ABSENT = "chunks", "absent"
 
 
-class SyncedStore(WrapperStore[Any]):
+class SyncedStore(RevalidatingStore):
     """Each file is synced by the process that wrote it, as no other machine could do that.
 
     It is for writing within a `draft`. A process that can see the draft shares the driver's store.
@@ -43,9 +44,6 @@ class SyncedStore(WrapperStore[Any]):
         self.probe, self._root = join(draft, UNTOUCHED), zarrs.local_root(store)
         self._is_abandoned, self._writing = False, 0
         self._unsynced: deque[str] | None = None
-
-    def __str__(self) -> str:
-        return str(self._store)
 
     async def set(self, key: str, value: Any) -> None:
         """The thread that writes a file cannot be cancelled. Its folder must stay open until it
@@ -113,15 +111,15 @@ class StagedStore(SyncedStore):
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
         """What a new array's folder may hold was left by a write that failed."""
-        staged = await self._store.get(self._staged(_CHUNKS, key), prototype, byte_range)
+        staged = await super().get(self._staged(_CHUNKS, key), prototype, byte_range)
         if (
             staged is not None
             or self._is_new
             or key[self._skip :] in self.taken_for_absent
-            or await self._store.exists(self._staged(_ABSENT, key))
+            or await super().exists(self._staged(_ABSENT, key))
         ):
             return staged
-        return await self._store.get(key, prototype, byte_range)
+        return await super().get(key, prototype, byte_range)
 
     async def set(self, key: str, value: Any) -> None:
         await super().set(self._staged(_CHUNKS, key), value)
@@ -228,7 +226,7 @@ class ChunkDraft:
 
     def has_other_values(self) -> bool:
         """Whether any element that is staged differs from the one that is in place."""
-        stored = zarrs.placed_at(self.array, StorePath(self._tree.store, self._folder))
+        stored = zarrs.placed_at(self.array, StorePath(self._tree.reader, self._folder))
         for region in self.regions:
             for index in itertools.product(*map(_chunks_of, region, self._grain)):
                 part = map(_common, region, self._box(index, self.array.shape))

@@ -25,6 +25,7 @@ from pathlib import PurePosixPath
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
+from skerry.io import nfs
 from skerry.io.formats import errands, folders, leases, zarrs
 from skerry.io.formats.folders import DRAFT, NEW, OLD, OURS, PATIENCE, UNDO, UNTOUCHED, closing
 from skerry.io.formats.leases import LEASES as LEASES
@@ -69,7 +70,10 @@ def tree_of(store: Any) -> "Tree":
 
 class Tree(ABC):
     def __init__(self, store: Any) -> None:
+        from skerry.io.formats.revalidating import RevalidatingStore
+
         self.store, self._progress, self._is_silent = store, 0, False
+        self.reader = RevalidatingStore(store)
         self._errand: errands.Errand | None = None  # the latest
 
     def attend(self, step: Callable[[], _T]) -> _T:
@@ -85,7 +89,7 @@ class Tree(ABC):
     def read(self, key: str) -> bytes | None:
         from zarr.buffer import default_buffer_prototype
 
-        content = self.wait(self.store.get(key, default_buffer_prototype()))
+        content = self.wait(self.reader.get(key, default_buffer_prototype()))
         return None if content is None else bytes(content.to_bytes())
 
     def write(self, key: str, content: bytes) -> None:
@@ -275,10 +279,8 @@ class Disk(Tree):
             return [key for key, is_folder in walk(top) if not is_folder]
 
     def version(self, key: str) -> object:
-        """The file is opened, since NFS may otherwise answer from its cache."""
         try:
-            with closing(os.open(join(self.root, key), os.O_RDONLY | os.O_NONBLOCK)) as file:
-                status = os.fstat(file)
+            status = nfs.stat(join(self.root, key))
         except (FileNotFoundError, NotADirectoryError):
             return None
         return status.st_ino, status.st_size, status.st_mtime_ns
