@@ -190,3 +190,9 @@ chaos: setup
 .PHONY: history
 history: setup tools
 	$(BIN)/python -m tests.history.run $(HISTORY)
+
+# Writers, readers and the folder store on Linux's NFS client, in a guest that it makes from Debian's
+# packages. It takes about three minutes.
+.PHONY: nfs
+nfs: setup
+	$(BIN)/python -m tests.nfs.guest -m pytest -q -p no:cacheprovider tests/nfs $(TESTS)
