@@ -916,13 +916,9 @@ def netcdf_3_append_takes_no_file_from_a_writer_on_another_machine():
     append_beside_a_netcdf_3_writer(*elsewhere)
 
 
-@known_bug
 @case("lost", seconds=90)
 def netcdf_3_append_takes_no_file_from_a_writer_that_its_kernel_cannot_see():
-    """Nor does one on another client of a file server. An overlay stands in for our mount of it.
-
-    Cause: NetCDF 3 takes no lock, so nothing tells the server's other clients of that writer.
-    """
+    """Nor does one on another client of a file server. An overlay stands in for our mount."""
     for folder in "lower", "work", "ours", "server":
         os.mkdir(folder)
     os.chdir("server")
