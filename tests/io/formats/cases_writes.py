@@ -232,10 +232,9 @@ def a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write():
     assert (xr.load_dataset("ocean.nc").sst == 1).all()
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_template_that_is_being_looked_at_can_be_filled_under_a_client():
-    """Cause: xarray has closed it, and HDF5 will not write what it has open for reading."""
+    """HDF5 will not write a file that it has open for reading."""
     from distributed import Client
 
     with Client(processes=False, dashboard_address=None), sk.Mesh(1):
@@ -271,10 +270,9 @@ def scipys_engine_writes_no_scalar_over_a_record():
             xr.testing.assert_identical(xr.load_dataset(f"{name}.nc", engine=engine), level(values))
 
 
-@known_bug
 @case("lost", seconds=60)
 def an_open_netcdf_4_template_does_not_damage_a_file_that_was_copied_over_it():
-    """Cause: the copy ignores HDF5's lock, and HDF5 writes its first block again as it closes."""
+    """The copy ignores HDF5's lock, and HDF5 writes its first block again as it closes."""
     dataset(sst=np.zeros((4, 5))).to_netcdf("other.nc")
     with sk.Mesh(1):
         later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False)

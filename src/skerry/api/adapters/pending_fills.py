@@ -1,79 +1,83 @@
-"""A delayed write to NetCDF must find its variables and their coordinates as it left them."""
+"""A delayed write to NetCDF fills a private copy of its template, which then takes its place.
 
-import os
+No library ever has the template itself open for writing. One that had would write its header again
+as it closed, over whatever was in the file by then.
+"""
+
+import contextlib
 import posixpath
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
-from skerry.io.formats import contents
+from skerry.errors import StoreError
+from skerry.io.formats import contents, file_drafts, openers
 
 _pending: "weakref.WeakSet[PendingFill]" = weakref.WeakSet()
 
 
-class PendingFill:
-    """For xarray's `targets`, which are in the file at `path`. It has all of that written out."""
+def opener_of(target: Any) -> openers.Opener | None:
+    """What opens the file of one of xarray's targets, if that is a draft."""
+    manager = getattr(getattr(target, "datastore", None), "_manager", None)
+    opener = getattr(manager, "_opener", None)
+    return opener if isinstance(opener, openers.Opener) and opener.draft else None
 
-    def __init__(self, path: str, targets: Sequence[Any]) -> None:
-        self._path, self._store = path, targets[0].datastore
+
+class PendingFill:
+    """For xarray's `targets`, while the draft of their template is being made through `opener`."""
+
+    def __init__(self, opener: openers.Opener, targets: Sequence[Any]) -> None:
+        assert opener.draft
+        self._opener, self._store, draft = opener, targets[0].datastore, opener.draft
+        self.path = draft.final
+        self.template = draft.template  # A write that has joined another's has none of its own.
         self._names = {
             posixpath.join("/", getattr(x.datastore, "_group", None) or "", x.variable_name)
             for x in targets
         }
-        self._scipys: Any = None  # its open file
-        if not getattr(self._store, "autoclose", False):  # or xarray has closed it
-            self._flush()
-        self._status, self._digests = os.stat(path), self._read()
+        if type(self._store).__name__ == "ScipyDataStore":
+            self._blank_scipys(self._store.ds)
+        self._store.close()
+        self._lineage = file_drafts.Lineage(draft.own_path)
+        self._digests = self._read(draft.own_path)
         _pending.add(self)
 
-    def _flush(self) -> None:
-        """Only netCDF4's `sync` reaches the file. The others' stop at a buffer."""
-        self._store.sync()
-        file, kind = self._store.ds, type(self._store).__name__
-        if kind == "H5NetCDFStore":
-            with self._store.lock:
-                file._h5group.file.flush()
-        elif kind == "ScipyDataStore":
-            for name in self._names if file.mode == "w" else ():
-                variable = file.variables[name.lstrip("/")]  # Its stray bytes may look like data.
-                blank = np.frombuffer(variable._get_encoded_fill_value(), variable.data.dtype)
-                variable.data[...] = blank[0]
-            file.sync()  # The first one also gives the wrong size for records that were missing.
-            file.fp.flush()
-            # Or it would write all of the template again as it closed, over whatever was there.
-            self._scipys, vars(file)["mode"] = file, "r"  # To assign would add a global attribute.
+    def _blank_scipys(self, file: Any) -> None:
+        """Its new variables have stray bytes, which may look like data."""
+        file.sync()  # The first one gives the wrong size for records that were missing.
+        for name in self._names if file.mode == "w" else ():
+            variable = file.variables[name.lstrip("/")]
+            blank = np.frombuffer(variable._get_encoded_fill_value(), variable.data.dtype)
+            variable.data[...] = blank[0]
 
-    def _read(self) -> dict[str, Any]:
+    def _read(self, path: str) -> dict[str, Any]:
         with self._store.lock:  # HDF5 allows one thread at a time
-            return contents.digests(self._path, self._names)
+            return contents.digests(path, self._names)
 
-    def _is_in_place(self) -> bool:
-        return os.path.exists(self._path) and os.path.samestat(os.stat(self._path), self._status)
+    @contextlib.contextmanager
+    def filling(self) -> Iterator[None]:
+        """In the block, the targets are those of the copy. A failure brings back any file that the
+        template replaced."""
+        with self.template.filled() if self.template else contextlib.nullcontext():
+            self._check_is_in_place()
+            with file_drafts.draft_of_file(self.path, copy=True, is_fill=True) as copy:
+                if not (draft := file_drafts.drafts.get(copy)):
+                    raise StoreError(f"the template at {self.path} has been made read-only")
+                self._check_is_in_place()  # as it was copied
+                if not self._digests.items() <= self._read(copy).items():
+                    raise self._gone("written over")
+                self._opener.move_to(draft)
+                draft.closers.append(self._store.close)
+                yield
+        self._lineage.let_go()
+        for other in [x for x in list(_pending) if x.path == self.path]:  # The change is our own.
+            other._digests = {k: x for k, x in other._digests.items() if k not in self._names}
 
-    def is_written_over(self) -> bool:
-        """`Template` sees to a file that has been replaced."""
-        if not (self._digests and self._is_in_place()):
-            return False
-        return not self._digests.items() <= self._read().items()
+    def _check_is_in_place(self) -> None:
+        if not self._lineage.is_at(self.path):
+            raise self._gone("replaced")
 
-    def begin(self) -> None:
-        if self._is_in_place():
-            self._expect_changes()
-            self._reopen_if_appended_to()
-        if self._scipys is not None:
-            vars(self._scipys)["mode"] = "a"
-
-    def _expect_changes(self) -> None:
-        for pending in list(_pending):  # These variables are about to change, but not by another.
-            if os.path.samestat(pending._status, self._status):
-                pending._digests = {
-                    name: x for name, x in pending._digests.items() if name not in self._names
-                }
-
-    def _reopen_if_appended_to(self) -> None:
-        """That moves the variables of NetCDF 3, and an open file goes on using their old places."""
-        before, now = ((x.st_size, x.st_mtime_ns) for x in (self._status, os.stat(self._path)))
-        if now != before and contents.is_classic(self._path):
-            self._store.close()
+    def _gone(self, how: str) -> StoreError:
+        return StoreError(f"the template at {self.path} has been {how}; write it anew")

@@ -13,13 +13,12 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar
 
-from skerry.api.adapters.pending_fills import PendingFill
+from skerry.api.adapters.pending_fills import PendingFill, opener_of
 from skerry.api.adapters.without_dask import HAS_DASK, delayed
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
 from skerry.driver import looks, sites
 from skerry.driver.program import Program
-from skerry.errors import StoreError
 from skerry.io.formats import errands, file_drafts, netcdf, openers, working_folder
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
 from skerry.units import MiB
@@ -64,13 +63,10 @@ def store(
 
     if kwargs.get("compute", True):
         return write_all()
-    path = None
-    if targets and sys.modules.get("xarray"):  # Dask's wrappers do not need it to be installed.
-        from skerry.api.adapters.xarray_files import path_behind
-
-        path = path_behind(targets[0])
-    template = file_drafts.templates.pop(path or "", None)
-    write = _filling(path, template, targets, write_all) if path else write_all
+    path, template, write = None, None, write_all
+    if targets and (opener := opener_of(targets[0])):
+        pending = PendingFill(opener, targets)
+        path, template, write = pending.path, pending.template, partial(_fill, pending, write_all)
     write = partial(as_errand, path, sources, write)
     return postponed(write, template, getattr(targets[0], "datastore", None) if targets else None)
 
@@ -189,34 +185,12 @@ def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
     return fill
 
 
-def _filling(
-    path: str, template: file_drafts.Template | None, targets: Any, write: Callable[[], None]
-) -> Callable[[], None]:
-    """A failure brings back any file that the template replaced. A write that has joined another's
-    template has none of its own."""
-    file, pending = targets[0].datastore, PendingFill(path, targets)
-    if template:
-        template.note_version()
-
-    def filled() -> contextlib.AbstractContextManager[None]:
-        return template.filled(file.close) if template else contextlib.nullcontext()
-
-    def fill() -> None:
-        if looks.here():  # It is only planned, or refused, and the template awaits the real one.
-            write()
-            return
-        try:
-            is_written_over = pending.is_written_over()
-        except BaseException:  # That may read the whole file, and so is often where a write stops.
-            with filled():
-                raise
-        if is_written_over:
-            raise StoreError(f"the template at {path} has been written over; write it anew")
-        pending.begin()
-        with filled():
-            write()
-
-    return fill
+def _fill(pending: PendingFill, write: Callable[[], None]) -> None:
+    if looks.here():  # It is only planned, or refused, and the template awaits the real one.
+        write()
+        return
+    with pending.filling():
+        write()
 
 
 class DelayedWrite:

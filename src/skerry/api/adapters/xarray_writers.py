@@ -271,6 +271,9 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
     """It opens its file by name, and again whenever it has been closed or sent to Dask."""
     if len(args) == 2:  # an opener and a path
         args = openers.guarded(args[0], args[1], kwargs.get("mode")), args[1]
+        is_original = kwargs.get("manager_id") is None  # Copies share the original's open file.
+        if is_original and isinstance(args[0], openers.Opener) and args[0].draft:
+            args[0].draft.closers.append(manager.close)
     return original(manager, *args, **kwargs)
 
 
@@ -292,8 +295,9 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
         if not call["compute"]:
             _check_templates(arrays, [data], [path], call["mode"])
             is_copy = _adds_to_a_file(call["mode"])
-            with openers.guarding([path]), file_drafts.template_at(path, is_copy):
-                return original(**call)
+            with openers.guarding([path]), file_drafts.template_at(path, is_copy) as draft:
+                made = original(**call | {name: draft})
+                return (_Delayed(*made),) * 2 if call.get("multifile") else made
         with _draft_of(path, call["mode"], [data]) as draft:
             return original(**call | {name: draft})
 
@@ -323,6 +327,17 @@ def _draft_of(path: Any, mode: str, datasets: Any) -> Iterator[Any]:
         file_drafts.draft_of_file(path, _adds_to_a_file(mode), has_dasks) as draft,
     ):
         yield draft
+
+
+class _Delayed:
+    """It stands for the writer and the store of one template of a `save_mfdataset`, which would
+    use those after their draft had gone."""
+
+    def __init__(self, writer: Any, store: Any) -> None:
+        self._write, self.close = writer.sync(compute=False), store.close
+
+    def sync(self, compute: bool = False) -> Any:
+        return self._write
 
 
 class _Postponed:
@@ -396,7 +411,7 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
             if count > 1 and not _adds_to_a_file(call["mode"]):
                 raise _named_twice(name)
         _check_templates(arrays, datasets, local, call["mode"])
-        with openers.guarding(local), file_drafts.templates_at(local):
+        with openers.guarding(local), file_drafts.templates_together():
             return original(**call)
 
     def write() -> Any:

@@ -15,10 +15,12 @@ import shutil
 import stat
 import weakref
 import zlib
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from dataclasses import dataclass, field
 from typing import Any
 
+from skerry import linux
 from skerry.errors import StoreError
 from skerry.io import nfs
 from skerry.io.formats import errands, folders, working_folder
@@ -35,18 +37,61 @@ _MOST_LINKS = 40
 class Draft:
     own_path: str  # through its folder's descriptor
     shared_path: str  # by which the workers reach it
+    final: str  # the path of the file that it is to replace
     has_strays: bool = False  # workers that were given up may still have it open
+    closers: list[Callable[[], None]] = field(default_factory=list)  # of libraries' handles of it
+    template: "Template | None" = None  # if that is what it is being made into
+
+    def close(self) -> None:
+        with contextlib.ExitStack() as stack:
+            while self.closers:
+                stack.callback(self.closers.pop())
+
+
+class InUse(StoreError):
+    """Another writer has the file open. Nothing has been written, so it may be tried again."""
+
+
+class Lineage:
+    """Which file is a delayed write's own. That passes to each copy that we put in its place."""
+
+    def __init__(self, path: str) -> None:
+        self._held = contextlib.ExitStack()
+        weakref.finalize(self, self._held.close)
+        self.pass_to(path)
+        _lineages.add(self)
+
+    def pass_to(self, path: str) -> None:
+        """It holds the file, or a new one could be given its inode's number."""
+        self._held.close()
+        file = self._held.enter_context(closing(os.open(path, os.O_PATH)))
+        self._status = os.fstat(file)
+
+    def is_of(self, file: os.stat_result) -> bool:
+        return os.path.samestat(file, self._status)
+
+    def is_at(self, path: str) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            return self.is_of(nfs.stat(path))
+        return False
+
+    def let_go(self) -> None:
+        self._held.close()
 
 
 drafts: dict[str, Draft] = {}  # those that are being written, by both of their paths
+_lineages = weakref.WeakSet[Lineage]()
 
 
 @contextlib.contextmanager
-def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[Any]:
+def draft_of_file(
+    path: Any, copy: bool, is_shared: bool = False, is_fill: bool = False
+) -> Iterator[Any]:
     """A path for the block to write, which starts as a `copy` of the old file if that is wanted.
     What is not an ordinary file, such as /dev/null, is given back, to be written or refused.
 
     Only this process can use the path, unless it `is_shared`, as it must be with Dask's workers.
+    If it `is_fill`, the old file is a template of ours, which it completes.
     """
     if not is_local(path) or path in drafts:
         yield path
@@ -57,19 +102,30 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
         return
     (above, name), hidden = os.path.split(final), folders.temporary_name("draft")
     allow_many_files()  # `save_mfdataset` has a draft open for each of its files
-    own = os.path.basename(path)  # the draft keeps this name, from which the format is chosen
+    own = "filled" if is_fill else os.path.basename(path)  # xarray chooses the format by the name.
     with contextlib.ExitStack() as stack:
         parent = stack.enter_context(closing(folders.reach_folder(above)))
         folder = _closed_folder(stack, parent, hidden)
         before, given = _version(parent, name), folders.path_of(folder, own)
+        heirs = []
         if copy and before:
             old = stack.enter_context(_kept_from_writers(parent, name, path))
+            if not is_fill:
+                _refuse_if_writers_are_hidden(old, path, final)
             shutil.copyfile(f"/proc/self/fd/{old}", given)
-        draft = Draft(given, os.path.join(above, hidden, own))
+            copied = os.fstat(old)
+            heirs = [x for x in list(_lineages) if x.is_of(copied)]
+        draft = Draft(given, os.path.join(above, hidden, own), final)
         for key in draft.own_path, draft.shared_path:
             drafts[key] = draft
             stack.callback(drafts.pop, key)
-        yield draft.shared_path if is_shared else given
+        try:
+            yield draft.shared_path if is_shared else given
+        except BaseException:
+            with contextlib.suppress(Exception):
+                draft.close()
+            raise
+        draft.close()
         if draft.has_strays:
             os.replace(shutil.copyfile(given, folders.path_of(folder, hidden)), given)
         new = stack.enter_context(closing(os.open(given, os.O_RDONLY | os.O_NOFOLLOW)))
@@ -84,6 +140,8 @@ def draft_of_file(path: Any, copy: bool, is_shared: bool = False) -> Iterator[An
             folders.check_claims()
             holders = _held_by_tempfile(final)
             os.replace(own, name, src_dir_fd=folder, dst_dir_fd=parent)
+            for heir in heirs:
+                heir.pass_to(f"/proc/self/fd/{new}")
             for holder, held in holders.items():
                 _reopen(holder, held, parent, name, new)
         with contextlib.suppress(PermissionError):  # a folder that we may write in, but not list
@@ -94,7 +152,7 @@ class Template:
     """A file that is made now and filled later. Until then any old one is kept beside it, in a
     folder that is not named as litter. That goes when this object does."""
 
-    def __init__(self, final: str, copy: bool) -> None:
+    def __init__(self, final: str) -> None:
         allow_many_files()
         above, self._name = os.path.split(final)
         self._parent, aside = folders.reach_folder(above), OLD_FILE + secrets.token_hex(4)
@@ -102,15 +160,16 @@ class Template:
         self._kept.enter_context(closing(self._parent))
         self._release = weakref.finalize(self, self._kept.close)
         self._release.atexit = False  # a script that fails before it computes must leave it
-        self._final, self._aside, self._has_failed = final, os.path.join(above, aside), False
+        self._final, self._aside = final, os.path.join(above, aside)
         self._version: tuple[int, ...] | None = None  # of the template, once xarray has made it
+        self.lineage: Lineage | None = None  # from just before it takes its place
         self._folder: int | None = None  # which has the old file
         self.batch = weakref.WeakSet[Template]()  # those that one call has made with it
         self._cause: Exception | None = None  # why it was given up
         if os.path.exists(final):
-            self._keep_old_file(_closed_folder(self._kept, self._parent, aside), copy)
+            self._keep_old_file(_closed_folder(self._kept, self._parent, aside))
 
-    def _keep_old_file(self, folder: int, copy: bool) -> None:
+    def _keep_old_file(self, folder: int) -> None:
         self._folder, parent, name = folder, self._parent, self._name
         try:
             os.link(name, name, src_dir_fd=parent, dst_dir_fd=folder, follow_symlinks=False)
@@ -122,40 +181,28 @@ class Template:
                     _make_like(old, file)
                     folders.sync(file)
         folders.sync(folder)
-        try:
-            with draft_of_file(self._final, copy) as draft:  # so that the two are different files
-                os.close(os.open(draft, os.O_CREAT, 0o666))
-        except Exception:
-            if copy:  # then the file has its old content, whichever of the two it is
-                self._release()
-            raise
 
     @property
     def is_unfilled(self) -> bool:
         return self._release.alive
 
     def note_version(self) -> None:
-        """It holds the file, or a new one could be given its inode's number."""
         if self.is_unfilled:
-            before, self._version = self._version, _version(self._parent, self._name)
-            if self._version and not before:
-                held = os.open(self._name, os.O_PATH | os.O_NOFOLLOW, dir_fd=self._parent)
-                self._kept.enter_context(closing(held))
+            self._version = _version(self._parent, self._name)
 
     def _is_untouched(self) -> bool:
         return self.is_unfilled and _version(self._parent, self._name) == self._version
 
-    def _is_in_place(self) -> bool:
-        return bool(self._version and os.stat(self._final).st_ino == self._version[0])
-
     def put_back(self) -> None:
-        self._has_failed = True
-        if self._folder is None:
-            with contextlib.suppress(OSError):
-                if self._version is None or self._is_in_place():
-                    os.unlink(self._name, dir_fd=self._parent)
-        else:
-            os.replace(self._name, self._name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
+        if self.lineage and self.lineage.is_at(self._final):
+            if self._folder is None:
+                os.unlink(self._name, dir_fd=self._parent)
+            else:
+                os.replace(self._name, self._name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
+        self._finish()
+
+    def _finish(self) -> None:
+        self.lineage = None
         self._release()
 
     def give_up(self, cause: BaseException) -> None:
@@ -166,81 +213,66 @@ class Template:
                 self._cause = cause if isinstance(cause, Exception) else None
 
     @contextlib.contextmanager
-    def filled(self, close: Callable[[], None]) -> Iterator[None]:
-        """For the block that fills it. `close` makes the library write all that it holds."""
+    def filled(self) -> Iterator[None]:
+        """For the block that fills it."""
         if self._cause:  # a scheduler reports whichever task ends first
             raise self._cause
-        if self._has_failed or not self._is_in_place():
-            raise StoreError(f"the template at {self._final} has been replaced; write it anew")
         if not self.is_unfilled:
             yield
             return
-        is_alone = self._is_untouched()
         try:
             yield
-            close()
-            folders.sync_path(self._name, self._parent)
-            with contextlib.suppress(PermissionError):
-                folders.sync_path(".", self._parent)
+        except InUse:
+            raise
         except BaseException as error:
             for other in set(self.batch) - {self}:
                 other.give_up(error)
             if self._folder is None:  # nothing was lost, and it may be filled again
                 raise
-            with contextlib.suppress(Exception):
-                close()
-            if is_alone and self._is_in_place():
+            if self._is_untouched():
                 self.put_back()
             else:  # something else has been written there, which must stay
                 _kept_for_good.append(self)
                 error.add_note(f"The file that this replaced is in {self._aside}")
             raise
-        self._release()
+        self._finish()
 
 
-templates: dict[str, Template] = {}  # by their paths, until a delayed write takes them
-_unfilled: "weakref.WeakValueDictionary[str, Template]" = weakref.WeakValueDictionary()
+_templates: "weakref.WeakValueDictionary[str, Template]" = weakref.WeakValueDictionary()
 _kept_for_good: list[Template] = []
-_being_made: dict[object, list[Template]] = {}  # for each block of `templates_at`
+_batch = ContextVar[list[Template]]("batch")  # what the block of `templates_together` has made
 
 
 @contextlib.contextmanager
-def template_at(path: str, copy: bool) -> Iterator[None]:
-    """For a block in which xarray writes all but the data of the file at `path`, which starts as a
-    `copy` of the old one if that is wanted. Another group of a template joins it where it lies."""
+def template_at(path: str, copy: bool) -> Iterator[str]:
+    """A path at which xarray is to write all but the data of the file at `path`. It starts as a
+    `copy` of the old one if that is wanted. If that is an unfilled template, the two become one."""
     final = destination_of(path)
     if os.path.exists(final) and not _may_be_replaced(final):
-        yield
+        yield path
         return
-    is_open = copy and _is_written_by("self", final)
-    if is_open and _is_netcdf_3(final):  # each writer would lay the file out in its own way
-        raise StoreError(
-            f"{path} is open for writing, and NetCDF 3 allows only one writer. Compute the earlier "
-            f"write or close the file, and append again"
-        )
-    if is_open or (copy and _is_unfilled(path) and os.path.exists(final)):
-        yield
+    if copy and _is_unfilled(final):
+        with draft_of_file(path, copy, True) as draft:
+            yield draft
         return
-    template = templates[path] = _unfilled[path] = Template(final, copy)
-    for made in list(_being_made.values()):
-        made.append(template)
+    _batch.get([]).append(template := Template(final))
     try:
-        yield
+        with draft_of_file(path, copy, True) as draft:
+            if draft in drafts:
+                drafts[draft].template = template
+            yield draft
+            template.lineage = Lineage(drafts[draft].own_path)
         errands.check_is_awaited()  # or nobody could ever fill it
     except BaseException:
-        templates.pop(path, None)
         template.put_back()
         raise
+    _templates[final] = template
     template.note_version()
 
 
-def _is_unfilled(path: str) -> bool:
-    return (template := _unfilled.get(path)) is not None and template.is_unfilled
-
-
-def _is_netcdf_3(path: str) -> bool:
-    with open(path, "rb") as file:
-        return file.read(3) == b"CDF"
+def _is_unfilled(final: str) -> bool:
+    template = _templates.get(final)
+    return bool(template and template.lineage and template.lineage.is_at(final))
 
 
 def _writers_in(processes: str, final: str) -> Iterator[str]:
@@ -283,28 +315,24 @@ def _reopen(holder: int, held: os.stat_result, parent: int, name: str, new: int)
 
 
 @contextlib.contextmanager
-def templates_at(paths: Sequence[str]) -> Iterator[None]:
+def templates_together() -> Iterator[None]:
     """For a block that makes several. If it raises, nobody can fill those that it has made."""
-    earlier = [_unfilled.get(path) for path in paths]
     # An error drops the delayed writes, and a template that nobody holds deletes its old file.
-    _being_made[block := object()] = []
+    token = _batch.set(made := [])
     try:
         yield
     except BaseException:
         try:
-            for path, before in zip(paths, earlier, strict=True):
-                if (template := _unfilled.get(path)) and template is not before:
-                    if template.is_unfilled:
-                        template.put_back()
-                    templates.pop(path, None)
+            for template in reversed(made):
+                template.put_back()
         except BaseException as error:
-            _kept_for_good.extend(_being_made[block])
+            _kept_for_good.extend(made)
             error.add_note(f"Old files that were not put back are beside them, in {OLD_FILE}*")
             raise
         raise
     finally:
-        del _being_made[block]
-    for template in (batch := weakref.WeakSet(filter(None, map(_unfilled.get, paths)))):
+        _batch.reset(token)
+    for template in (batch := weakref.WeakSet(made)):
         template.batch = batch
         template.note_version()  # any change from now on is somebody else's
 
@@ -403,7 +431,26 @@ def _refuse_if_written(old: int, path: Any) -> None:
     if not can_tell:
         is_written = _is_written_by("[0-9]*" if os.pread(old, 3, 0) == b"CDF" else "self", final)
     if is_written or folders.try_lock(old, fcntl.LOCK_SH) is False:
-        raise StoreError(f"{path} is open for writing elsewhere; close it, and append again")
+        raise InUse(f"{path} is open for writing elsewhere; close it, and write again")
+
+
+def _refuse_if_writers_are_hidden(old: int, path: Any, final: str) -> None:
+    """A writer that holds no lock is known only to its own kernel. NetCDF 3 never takes one."""
+    is_netcdf_3 = os.pread(old, 3, 0) == b"CDF"
+    if _is_unfilled(final):
+        if is_netcdf_3:
+            raise InUse(
+                f"{path} is open for writing, and NetCDF 3 allows only one writer. Compute the "
+                f"earlier write, and append again"
+            )
+        return
+    has_locks = not is_netcdf_3 and folders.try_lock(old, fcntl.LOCK_SH)
+    if not (has_locks or (linux.is_local(old) and has_writers(old) is not None)):
+        raise StoreError(
+            f"Skerry cannot tell whether another machine or account has {path} open for writing, "
+            f"as {'NetCDF 3' if is_netcdf_3 else 'its file system'} has no locks. Open it, merge "
+            f'your variables into it, and write it whole with mode="w"'
+        )
 
 
 def _version(parent: int, name: str) -> tuple[int, ...] | None:

@@ -64,6 +64,7 @@ class Opener:
     def __init__(self, opener: Callable[..., Any], final: str) -> None:
         self._opener, self._final, self._token = opener, final, os.urandom(16)
         self._identity: _Identity | None = None
+        self._moved: str | None = None
 
     def __eq__(self, other: object) -> bool:
         """xarray's cache of open files must take a copy for the original."""
@@ -72,7 +73,19 @@ class Opener:
     def __hash__(self) -> int:
         return hash(self._token)
 
+    @property
+    def draft(self) -> file_drafts.Draft | None:
+        """The one that it opens, while this process is writing that."""
+        return file_drafts.drafts.get(self._final)
+
+    def move_to(self, draft: file_drafts.Draft) -> None:
+        """From now on it opens this copy of its file, whatever path xarray gives."""
+        self._final = self._moved = draft.shared_path
+        self._identity = None
+        self._note(os.lstat(draft.own_path))
+
     def __call__(self, path: str, mode: str, **options: Any) -> Any:
+        path = self._moved or path
         if draft := file_drafts.drafts.get(path):  # This process has its folder open.
             opened = with_scalars_first(self._opener(draft.own_path, mode=mode, **options))
             self._note(os.lstat(draft.own_path))

@@ -1,0 +1,86 @@
+"""A NetCDF file is changed only by renaming a draft, and only if its other writers can be seen."""
+
+import errno
+import fcntl
+import os
+
+import netCDF4
+import pytest
+import xarray as xr
+
+import skerry as sk
+from skerry import linux
+from skerry.api.adapters import writing
+from tests.io.formats.test_leftovers import FORMATS
+from tests.io.formats.test_publishing import OLD, dataset, ours
+
+
+def is_open_for_writing(path):
+    with open(path) as file:
+        return linux.has_writers(file.fileno())
+
+
+@pytest.mark.parametrize("kind", FORMATS)
+@pytest.mark.parametrize("is_one_of_many", [False, True])
+def test_a_template_is_never_open_for_writing(mesh, tmp_path, monkeypatch, kind, is_one_of_many):
+    path, write, seen = tmp_path / "out.nc", writing.write_into, []
+
+    def write_and_look(*arguments):
+        write(*arguments)
+        seen.append((is_open_for_writing(path), path.read_bytes()))
+
+    if is_one_of_many:
+        later = xr.save_mfdataset([ours(OLD)], [path], compute=False, **FORMATS[kind])
+    else:
+        later = ours(OLD).to_netcdf(path, compute=False, **FORMATS[kind])
+    assert not is_open_for_writing(path)
+    template = path.read_bytes()
+    monkeypatch.setattr(writing, "write_into", write_and_look)
+    later.compute()
+    assert seen == [(False, template)]
+    xr.testing.assert_equal(xr.load_dataset(path), dataset(OLD))
+    assert os.listdir(tmp_path) == ["out.nc"]
+
+
+@pytest.mark.parametrize("kind", ["netcdf 4", "netcdf 3"])
+def test_a_template_is_filled_once_its_other_writer_has_closed_it(mesh, tmp_path, kind):
+    dataset(-OLD).to_netcdf(path := tmp_path / "out.nc")
+    later = ours(OLD).to_netcdf(path, compute=False, **FORMATS[kind])
+    with netCDF4.Dataset(path, "a") as file:
+        with pytest.raises(sk.StoreError, match="close it, and write again"):
+            later.compute()
+        file.title = "an ocean"
+    later.compute()
+    xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD).assign_attrs(title="an ocean"))
+
+
+def test_a_template_may_be_appended_to_and_looked_at_before_it_is_filled(mesh, tmp_path):
+    later = ours(OLD)[["sst"]].to_netcdf(path := tmp_path / "out.nc", compute=False)
+    ours(OLD)[["salt"]].to_netcdf(path, mode="a")
+    with netCDF4.Dataset(path):
+        later.compute()
+    xr.testing.assert_equal(xr.load_dataset(path), dataset(OLD))
+
+
+@pytest.mark.parametrize("kind", FORMATS)
+@pytest.mark.parametrize("has_locks", [True, False])
+def test_an_append_is_refused_where_a_writer_could_be_hidden(
+    mesh, tmp_path, monkeypatch, kind, has_locks
+):
+    def refuse(*_):
+        raise OSError(errno.ENOLCK, "there are no locks")
+
+    monkeypatch.setattr(linux, "is_local", lambda _: False)
+    if not has_locks:
+        monkeypatch.setattr(fcntl, "flock", refuse)
+    path, options, added = tmp_path / "out.nc", FORMATS[kind], ours(OLD)[["salt"]]
+    ours(OLD)[["sst"]].to_netcdf(path, compute=False, **options).compute()
+    if has_locks and kind in ("netcdf 4", "h5netcdf"):
+        added.to_netcdf(path, mode="a", **options)
+    else:
+        for compute in True, False:
+            with pytest.raises(sk.StoreError, match='write it whole with mode="w"'):
+                added.to_netcdf(path, mode="a", compute=compute, **options)
+        with xr.open_dataset(path, chunks={}, chunked_array_type="skerry") as old:
+            old.merge(added).to_netcdf(path, mode="w", **options)
+    xr.testing.assert_equal(xr.load_dataset(path), dataset(OLD))
