@@ -208,7 +208,7 @@ class Template:
     def give_up(self, cause: BaseException) -> None:
         """It was to be filled after another write, which has failed."""
         with contextlib.suppress(OSError):
-            if self._folder is not None and self._is_untouched():
+            if self._folder is not None and self._is_untouched() and not isinstance(cause, InUse):
                 self.put_back()
                 self._cause = cause if isinstance(cause, Exception) else None
 
