@@ -389,7 +389,7 @@ def leave_lease(store, **told):
 @known_bug
 @case("promise", seconds=90)
 def a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody():
-    """Cause: it cannot be told from one that is paused, whose deletion would spoil any write."""
+    """Cause: where a store ignores conditions, a late deletion would spoil any write."""
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
         store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, is_final=True, process=["another machine"])
@@ -423,14 +423,13 @@ def a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again():
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
         store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
-        leave_lease(store, deleted=["sst/c/0/0"], process=process, written=folders.now())
+        leave_lease(store, deleted=["sst/c/0/0"], process=process)
         dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w", compute=False).compute()
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_dead_scripts_slow_deletion_of_metadata_spoils_no_write():
-    """Cause: such a request is taken to have landed once its lease has been silent for 20 s."""
+    """It could not be fenced, and lands after its lease has been silent for 20 s."""
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
         store = zarrs.store_at("s3://ocean/sst", None, read_only=False)

@@ -189,6 +189,7 @@ def test_a_request_that_timed_out_while_the_script_was_suspended_is_made_again(
     mesh, objects, monkeypatch
 ):
     archive(objects)
+    monkeypatch.setattr(trees.Objects, "_fences", lambda *_: False)
     slept, delete, now = [0], zarrs.delete_key, folders.now
 
     async def timed_out(store, key):
@@ -201,6 +202,7 @@ def test_a_request_that_timed_out_while_the_script_was_suspended_is_made_again(
     for module in folders, zarrs:
         monkeypatch.setattr(module, "now", lambda: now() + slept[0], raising=False)
     ours(-OLD).to_zarr(objects, mode="w")
+    assert slept[0]
     xr.testing.assert_identical(stored(objects), dataset(-OLD))
 
 
@@ -225,7 +227,7 @@ def test_a_lease_that_was_taken_over_and_given_back_is_not_taken_again(
     assert tree.keys("") == ["zarr.json"]
 
 
-def test_the_lease_of_a_writer_that_is_known_to_be_dead_is_taken_over(unrenewed):
+def test_a_lease_that_cannot_be_fenced_outlasts_its_writer_until_it_is_deleted(unrenewed):
     store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
     with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as writer:
         told = {"drafts": [], "is_final": True, "process": leases._process(writer.pid)}
@@ -233,11 +235,14 @@ def test_the_lease_of_a_writer_that_is_known_to_be_dead_is_taken_over(unrenewed)
         with pytest.raises(sk.StoreError, match="has stopped"), trees.tree_of(store).claimed(""):
             pass
         writer.communicate(b"\n")
+    with pytest.raises(sk.StoreError, match="delete that file"), trees.tree_of(store).claimed(""):
+        pass
+    store.store.delete(f"{trees.LEASES}/0")
     with trees.tree_of(store).claimed(""):
         pass
 
 
-def test_the_chunks_that_a_dead_writer_was_deleting_are_spared_for_an_hour(
+def test_the_chunks_that_a_dead_writer_was_deleting_are_spared_until_its_lease_is_deleted(
     mesh, objects, monkeypatch, unrenewed
 ):
     archive(objects)
@@ -253,7 +258,10 @@ def test_the_chunks_that_a_dead_writer_was_deleting_are_spared_for_an_hour(
     with pytest.raises(sk.StoreError, match="-late"):
         ours(OLD + 10).to_zarr(objects, mode="w")
     xr.testing.assert_identical(stored(objects), dataset(values))
-    monkeypatch.setattr(folders, "now", lambda now=folders.now: now() + 3600)
+    monkeypatch.setattr(folders, "now", lambda now=folders.now: now() + 10**6)
+    with pytest.raises(sk.StoreError, match="-late"):
+        ours(OLD + 10).to_zarr(objects, mode="w")
+    objects.store.delete(f"{lease._key}-late")
     ours(OLD + 10).to_zarr(objects, mode="w")
     xr.testing.assert_identical(stored(objects), dataset(OLD + 10))
     assert not [key for key in trees.tree_of(objects).keys("") if leases.LEASES in key]
@@ -262,7 +270,7 @@ def test_the_chunks_that_a_dead_writer_was_deleting_are_spared_for_an_hour(
 def test_the_leases_of_a_dead_writer_need_not_lapse_in_turn(unrenewed, monkeypatch):
     store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
     with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as writer:
-        told = {"drafts": [], "is_final": True, "process": leases._process(writer.pid)}
+        told = {"drafts": [], "is_final": False, "process": leases._process(writer.pid)}
         writer.communicate(b"\n")
     for folder in "", "sst/":
         store.store.put(f"{folder}{trees.LEASES}/0", json.dumps(told).encode())

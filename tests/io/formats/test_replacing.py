@@ -211,3 +211,20 @@ def test_a_writer_that_waited_claims_the_folder_that_is_in_place_by_then(tmp_pat
     monkeypatch.setattr(folders, "_take_claim", overtaken)
     with trees.tree_of(LocalStore(place)).claimed(""):
         assert os.listdir(place) == [folders.CLAIM]
+
+
+@pytest.mark.filterwarnings("ignore:Automatic shard")
+@pytest.mark.parametrize("shards", ["auto", (4, 6), {"shape": (4, 6), "index_location": "start"}])
+def test_shards_may_be_given_in_any_of_zarrs_ways(mesh, tmp_path, shards):
+    sk.to_zarr(sk.asarray(values := np.arange(60.0).reshape(10, 6)), tmp_path, shards=shards)
+    assert (array := zarr.open_array(tmp_path)).shards
+    assert np.array_equal(array[...], values)
+
+
+def test_a_store_is_written_where_locks_fail_with_the_kernels_own_code(mesh, tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(524, "as on Cray's DVS")
+
+    monkeypatch.setattr("fcntl.flock", refuse)
+    sk.to_zarr(sk.ones(3), tmp_path)
+    assert zarr.open_array(tmp_path)[...].tolist() == [1, 1, 1]

@@ -229,7 +229,13 @@ def _replace_zarr(
 
 
 def _may_write(group: Any) -> bool:
-    return os.access(zarrs.location(group), os.W_OK)
+    from skerry.io.formats import trees
+
+    if zarrs.local_root(group.store):
+        return os.access(zarrs.location(group), os.W_OK)
+    with contextlib.suppress(PermissionError), trees.tree_of(group.store).claimed(group.path):
+        return True
+    return False
 
 
 class _StagingWriter:

@@ -1,6 +1,5 @@
 """The Zarr groups that an array is written into, which must still tell the truth afterwards."""
 
-import contextlib
 import itertools
 import os
 from collections.abc import Iterable, Iterator, Sequence
@@ -8,33 +7,36 @@ from pathlib import Path, PurePosixPath
 from typing import Any
 
 from skerry.errors import StoreError
-from skerry.io.formats import discretion
-from skerry.io.formats.zarrs import Options, answered, local_root, location, store_at, sync
+from skerry.io.formats import discretion, zarrs
+from skerry.io.formats.zarrs import answered, local_root, location, store_at, sync
 
 _OF_GROUPS = "zarr.json", ".zgroup"
 
 
-def above(place: Any, where: Any = None, options: Options = None) -> list[Any]:
-    """The places of those that there are, nearest first. `where` is how the user named the store,
-    if the groups that lie outside that are wanted too."""
+def above(place: Any, or_outside: bool = False) -> list[Any]:
+    """The places of those in its store, `or_outside` it too, nearest first."""
     from zarr.storage import StorePath
 
     paths = PurePosixPath(place.path).parents
     inner = (StorePath(place.store, "/".join(path.parts)) for path in paths)
     found = [group for group in inner if _is_group(group)]
-    return found if where is None else found + outside(place.store, where, options)
+    return found + outside(place.store) if or_outside else found
 
 
-def outside(store: Any, where: Any = None, options: Options = None) -> list[Any]:
+def outside(store: Any) -> list[Any]:
     """The places of the groups that the store's own root lies in, nearest first."""
     from zarr.storage import StorePath
 
     found = []
-    with contextlib.suppress(Exception):  # what lies outside the store may not be ours to read
-        for folder in _folders_above(store, where):
-            if not _is_group(group := StorePath(store_at(folder, options, read_only=False))):
+    try:
+        for outer in _stores_above(store):
+            if not _is_group(group := StorePath(outer)):
                 break
             found.append(group)
+    except zarrs.Unanswered:
+        raise
+    except Exception:  # What lies outside the store may not be ours to read.
+        pass
     return found
 
 
@@ -99,11 +101,18 @@ def _may_be_a_group(folder: str) -> bool:
     return not is_public or all(os.lstat(path).st_uid == os.geteuid() for path in paths)
 
 
-def _folders_above(store: Any, where: Any) -> Iterator[str]:
+def _stores_above(store: Any) -> Iterator[Any]:
     """Through a link, an array is a member of the group that it really lies in."""
+    from zarr.storage import FsspecStore, ObjectStore
+
+    inner = zarrs.Stamps(store).store
     if (root := local_root(store)) is not None:
         folders = map(str, PurePosixPath(os.path.realpath(root)).parents[:-1])
-        yield from itertools.takewhile(_may_be_a_group, folders)
-    elif isinstance(where, str):
-        scheme, mark, path = where.rpartition("://")
-        yield from (f"{scheme}{mark}{own}" for own in PurePosixPath(path).parents if own.name)
+        for folder in itertools.takewhile(_may_be_a_group, folders):
+            yield store_at(folder, None, read_only=False)
+    elif isinstance(inner, ObjectStore):
+        for prefix in PurePosixPath(getattr(inner.store, "prefix", None) or "").parents:
+            yield ObjectStore(zarrs.client_like(inner.store, prefix="/".join(prefix.parts) or None))
+    elif isinstance(inner, FsspecStore):
+        paths = PurePosixPath(inner.fs._strip_protocol(inner.path)).parents
+        yield from (FsspecStore(inner.fs, path=str(path)) for path in paths if path.name)

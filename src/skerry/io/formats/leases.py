@@ -5,11 +5,14 @@ still being renewed. A writer that was only paused may still have requests on th
 lease is taken over. So before it sends any, its lease says what they are:
 
 - A copy is harmless once its source has gone, so the next writer first takes that draft away.
-- A deletion cannot be made harmless. So the lease names the chunks, and nobody may write those
-  while it is there. A lease that is taken over stays, under another name, until its writer wakes,
-  or is known to be dead and has been silent for an hour.
-- Nor can an upload, and a deletion of metadata would spoil any write. Such a lease is taken over
-  only if its holder is known to be dead, and otherwise the next writer is refused.
+- So is a deletion of metadata once it has been fenced, where the store allows that; see `fencing`.
+- A deletion of a chunk cannot be made harmless. So the lease names the chunks, and nobody may write
+  those while it is there. A lease that is taken over stays, under another name, until its writer
+  wakes or a person deletes it.
+- Nor can an upload, or any other deletion of metadata, and those would spoil any write. Such a
+  lease is never taken over, and the next writer is refused.
+
+That a writer is dead, or has long been silent, says nothing of the requests that it has sent.
 """
 
 import contextlib
@@ -32,11 +35,10 @@ from skerry.io.formats.folders import CLAIM, DRAFT, NEW, PATIENCE, UNTOUCHED, WH
 LEASES = f"{CLAIM}s"  # the folder that they are in
 _KEPT = "-kept"  # ends the name of a draft that has been taken from its writer
 _LATE = "-late"  # ends the name of a lease that was taken from a writer who may wake
-# Seconds for which a dead script's deletions may land. S3 refuses a request that is 15 minutes old.
-_LONGEST_DELETION = 3600.0
 _held = ContextVar[tuple["Lease", ...]]("leases", default=())
 _in_use = set[str]()  # the names of those that this process holds or waits for
-# Writers whose last requests have had time to land. Their other leases need not lapse in turn.
+_left_final = set[str]()  # those that it has given up with a final request unanswered
+# Writers that are known to be dead. Their other leases need not lapse in turn.
 _long_dead = deque[bytes](maxlen=16)
 
 
@@ -51,6 +53,7 @@ class Lease:
         self._drafts: frozenset[str] = frozenset()  # that we copy from, relative to its folder
         self._is_final = False  # we may have sent what cannot be made harmless
         self._deleted: list[str] = []  # the chunks that we may be deleting, relative to its folder
+        self._fenced: list[str] = []  # likewise, the metadata whose deletion can be fenced
         self._is_unanswered = self._is_lost = False
         self._late: dict[str, str] = {}  # chunks that others may yet delete, and their leases
 
@@ -118,37 +121,37 @@ class Lease:
         for key in keys:
             with contextlib.suppress(ValueError, KeyError, TypeError):
                 told = json.loads(self._tree.read(key) or b"")
-                if _has_ended(told["process"]) and not _may_yet_delete(told):
-                    self._delete(key)
-                else:
-                    self._late |= {join(self._location, x): key for x in told["deleted"]}
+                self._late |= {join(self._location, x): key for x in told["deleted"]}
 
     def _fence_off(self, key: str, sign: bytes) -> None:
         """See to it that nothing which a silent writer has sent can land."""
         try:
             told = json.loads(sign)
             drafts = [posixpath.normpath(join(self._folder, x)) for x in told["drafts"]]
+            fenced = [posixpath.normpath(join(self._folder, x)) for x in told.get("fenced", ())]
             is_final, process, deleted = told["is_final"], told["process"], told.get("deleted")
         except (ValueError, KeyError, TypeError):  # an earlier version's says nothing
             return
-        if _has_ended(process):
+        if has_ended := _has_ended(process):
             _long_dead.append(json.dumps(process).encode())
-            if _may_yet_delete(told):
-                self._tree.write(key + _LATE, sign)
-            return
-        if is_given_up := process == _process() and posixpath.basename(key) not in _in_use:
-            is_final = False  # we could not withdraw it, but have long stopped sending
-        if is_final or any(draft.startswith("../") for draft in drafts):
+        elif process == _process() and (name := posixpath.basename(key)) not in _in_use:
+            has_ended, is_final = True, name in _left_final  # We could not withdraw it.
+        if is_final or any(x.startswith("../") for x in (*drafts, *fenced)):
             raise _stopped(self._tree.name_of(key))
+        try:
+            for metadata in zarrs.metadata_in_order(fenced):
+                self._tree.salt(metadata)
+        except NotImplementedError:  # We reach the store through another client than it did.
+            raise _stopped(self._tree.name_of(key)) from None
         for draft in drafts:
             if posixpath.basename(draft).startswith((DRAFT, NEW)):
                 _take_away(self._tree, draft)
-        if deleted or not is_given_up:
+        if deleted or not has_ended:
             self._tree.write(key + _LATE, sign)
 
     def _write(self) -> None:
         told = {"drafts": sorted(self._drafts), "is_final": self._is_final, "process": _process()}
-        told |= {"deleted": self._deleted, "written": folders.now()}
+        told |= {"deleted": self._deleted, "fenced": self._fenced}
         try:
             self._tree.write(self._key, json.dumps(told | {"sign": secrets.token_hex(8)}).encode())
         except Exception as error:
@@ -197,8 +200,9 @@ class Lease:
         with self._writing:
             may_be_taken = self.has_lapsed() or len(self._names) > 1
             may_be_taken &= self._renewed is not None
-            self._renewed, self._is_final = None, False
+            self._renewed = None
             if self._is_unanswered:
+                _left_final.update(self._names * self._is_final)
                 self._write()
                 return
             self._delete(self._key)
@@ -223,6 +227,13 @@ class Lease:
                 self._drafts, self._is_final, self._deleted = before
                 raise
 
+    def announce_fenced(self, metadata: Sequence[str]) -> None:
+        """We are about to delete the metadata at these locations, in a way that can be fenced."""
+        if metadata:
+            with self._writing:
+                self._fenced = [*self._fenced, *map(self._relative, metadata)]
+                self._renew()
+
     def _relative(self, location: str) -> str:
         return posixpath.relpath(join("/", location), join("/", self._location))
 
@@ -232,10 +243,9 @@ class Lease:
 
     def settle(self, is_answered: bool) -> None:
         """Our requests have all ended. The next renewal says so."""
-        self._is_final = False
         self._is_unanswered |= not is_answered
         if not self._is_unanswered:
-            self._deleted = []
+            self._is_final, self._deleted, self._fenced = False, [], []
 
 
 def held() -> tuple[Lease, ...]:
@@ -254,12 +264,6 @@ def refuse_if_deleted_late(folder: str, keys: Iterable[str]) -> None:
 
 def _is_too_long(silence: float) -> bool:
     return silence > PATIENCE * 0.75
-
-
-def _may_yet_delete(told: dict[str, Any]) -> bool:
-    """Whether the store may, for a script that has died on this machine, and so had our clock."""
-    age = folders.now() - told.get("written", folders.now())
-    return bool(told.get("deleted")) and age < _LONGEST_DELETION
 
 
 def _stopped(lease: str) -> StoreError:

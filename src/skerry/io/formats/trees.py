@@ -26,7 +26,7 @@ from typing import Any, TypeVar
 
 from skerry.errors import StoreError
 from skerry.io import nfs
-from skerry.io.formats import errands, folders, leases, zarrs
+from skerry.io.formats import errands, fencing, folders, leases, zarrs
 from skerry.io.formats.folders import DRAFT, NEW, OLD, OURS, PATIENCE, UNDO, UNTOUCHED, closing
 from skerry.io.formats.leases import LEASES as LEASES
 from skerry.io.formats.zarrs import answered
@@ -40,6 +40,7 @@ _LARGEST_COPY = 4 * GiB  # S3 copies no object of over 5 GB in one request
 _PART, _MOST_PARTS = 8 * MiB, 9000  # of a larger one, which S3 takes in 10,000 parts at most
 _SLOWEST = 10 * MiB  # bytes a second, for a copy within an object store
 _TIMES = "last_modified", "LastModified", "mtime"  # as the clients call the time of a change
+_COPIES = 3  # attempts at each
 _TICK = 1.0  # seconds, of an object store's clock
 
 _T = TypeVar("_T")
@@ -397,6 +398,8 @@ class Objects(Tree):
         self._stamps = zarrs.Stamps(store)
         self._inner, self._is_fsspec = self._stamps.store, self._stamps.kind == "FsspecStore"
         self._sizes: dict[str, int] = {}  # of the files that have been listed
+        self._can_fence: bool | None = None  # until it has been tried
+        self._salted: dict[str, str | None] = {}  # the ETags of metadata that is to be deleted
 
     def wait(self, coroutine: Any) -> Any:
         return zarrs.sync(answered(coroutine, self.store))
@@ -460,10 +463,14 @@ class Objects(Tree):
 
     @_outlasting_pauses
     def version(self, key: str) -> object:
+        return zarrs.sync(self._version(key))
+
+    async def _version(self, key: str) -> list[str] | None:
+        """The time comes first, and then the size and what stands for the content."""
         self._forget_listings()
         ask = self._inner.fs._info if self._is_fsspec else self._inner.store.head_async
         try:
-            entry = self.wait(ask(self._path(key) if self._is_fsspec else key))
+            entry = await answered(ask(self._path(key) if self._is_fsspec else key), self.store)
         except FileNotFoundError:
             return None
         when = next((str(entry[name]) for name in _TIMES if entry.get(name)), "")
@@ -487,6 +494,22 @@ class Objects(Tree):
         leases.refuse_if_deleted_late(self.location_of(folder), keys)
 
     async def _copy(self, source: str, target: str) -> None:
+        """S3 may say 200 as a copy begins, and put an error in the body, which obstore does not
+        read. So a copy is done only once the target is seen to be new, or to be the same."""
+        if self._is_fsspec:  # botocore, which is beneath s3fs, reads the body.
+            await self._request_copy(source, target)
+            return
+        before = await self._version(target)
+        for _ in range(_COPIES):
+            await self._request_copy(source, target)
+            if (after := await self._version(target)) and after != before:
+                return
+            if after and (original := await self._version(source)) and after[1:] == original[1:]:
+                return
+            await asyncio.sleep(_TICK)  # so that even the same content will have a new time
+        raise StoreError(f"{self.store} answered {_COPIES} copies to {target}, but made none")
+
+    async def _request_copy(self, source: str, target: str) -> None:
         size = self._sizes.get(source, 0)
         if self._is_fsspec:  # its other calls take a name with brackets for a pattern
             copy = self._copy_with_fsspec(source, target)
@@ -515,12 +538,46 @@ class Objects(Tree):
 
     def delete(self, folder: str, keys: Iterable[str]) -> None:
         keys = list(keys)
+        if (metadata := zarrs.metadata_in_order(_visible(folder, keys))) and self._fences(folder):
+            keys = [key for key in keys if key not in metadata]
+            for key in reversed(metadata):
+                self._delete_fenced(folder, key)
         for batch in (keys[k : k + _DELETIONS] for k in range(0, len(keys), _DELETIONS)):
             self._announce(folder, batch, are_chunks_deleted=not zarrs.metadata_in_order(batch))
             self._each(lambda key: self._delete(join(folder, key)), batch)
 
+    @_outlasting_pauses
+    def _fences(self, folder: str) -> bool:
+        if self._can_fence is None:
+            probe = join(folder, folders.temporary_name("probe"))
+            self._can_fence = bool(self.wait(fencing.is_enforced(self.store, probe)))
+        return self._can_fence
+
+    def _delete_fenced(self, folder: str, key: str) -> None:
+        """The leases are checked between the salting and the deletion. Whoever takes one over after
+        that will change the salt."""
+        for lease in leases.held():
+            lease.announce_fenced(lease.covered(self.location_of(folder), [key]))
+        path = join(folder, key)
+        try:
+            self._salted[path] = self.salt(path)
+            self._each(self._delete, [path])
+        finally:
+            self._salted.pop(path, None)
+
+    @_outlasting_pauses
+    def salt(self, key: str) -> str | None:
+        """No conditional deletion of this metadata that has been sent so far can now succeed."""
+        if self._is_fsspec:
+            raise NotImplementedError
+        tag: str | None = self.wait(fencing.salt(self._inner.store, key))
+        return tag
+
     async def _delete(self, key: str) -> None:
-        await answered(zarrs.delete_key(self.store, key), self.store)
+        if key not in self._salted:
+            await answered(zarrs.delete_key(self.store, key), self.store)
+        elif tag := self._salted[key]:
+            await answered(fencing.delete_salted(self._inner.store, key, tag), self.store)
         self._progress += 1
 
     def remove(self, folder: str, wholly: bool = False) -> None:
@@ -563,7 +620,7 @@ class Objects(Tree):
         self, folder: str, keys: Sequence[str], draft: str = "", are_chunks_deleted: bool = False
     ) -> None:
         """Say in our leases that we are about to change these keys, from `draft` if it is given."""
-        seen = [key for key in keys if not any(map(is_ours, join(folder, key).split("/")))]
+        seen = _visible(folder, keys)
         seen += [UNDO] if draft and UNDO in keys else []
         for lease in leases.held():
             if own := lease.covered(self.location_of(folder), seen):
@@ -611,6 +668,11 @@ def claimed(tree: Tree, nodes: Sequence[str], outer: Sequence[Any] = ()) -> Iter
         if not any(taken) and not all(take(tree, node) for node in sorted(set(nodes))):
             raise StoreError(f"{tree.name_of(common)} cannot be written: permission was denied")
         yield
+
+
+def _visible(folder: str, keys: Iterable[str]) -> list[str]:
+    """Those that are in no draft or other folder of ours."""
+    return [key for key in keys if not any(map(is_ours, join(folder, key).split("/")))]
 
 
 def _place(tree: Tree, folder: str) -> Any:

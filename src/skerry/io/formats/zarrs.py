@@ -390,6 +390,12 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
     return LocalStore(path, read_only=read_only)
 
 
+def client_like(client: Any, **changes: Any) -> Any:
+    """One of obstore's stores, with some other arguments."""
+    arguments, options = client.__getnewargs_ex__()
+    return type(client)(*arguments, **options | changes)
+
+
 def portable(array: Any) -> Any:
     """The same array, reached in a way that depends on no working directory or cache."""
     from zarr.storage import StorePath
