@@ -23,6 +23,7 @@ from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.adapters.writing import as_errand, writing_from
+from skerry.api.adapters.xarray_encoding import checked, checked_for_encoding
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.files import (
     refuse_a_template_over_a_source,
@@ -266,10 +267,18 @@ def staging_writer(group: Any, region: dict[str, slice] | None, writer: Any) -> 
 
 
 @wraps("xarray.backends.common:ArrayWriter.add", always=True)
-def _add(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **kwargs: Any) -> Any:
     """It writes a NumPy variable at once. No signal lands on an errand's thread, to stop that."""
     errands.check_is_wanted()
-    return original(*args, **kwargs)
+    if errands.is_under_way() and hasattr(target, "variable_name"):  # An old one keeps its type.
+        source = checked(source, target.dtype, repr(target.variable_name))
+    return original(self, source, target, *args, **kwargs)
+
+
+@wraps("xarray.coding.variables:CFMaskCoder.encode")
+def _encode(original: Function, self: Any, variable: Any, name: Any = None) -> Any:
+    """It comes before every cast of a variable to the dtype of its encoding."""
+    return original(self, checked_for_encoding(variable, name), name)
 
 
 @wraps("xarray.backends.file_manager:CachingFileManager.__init__", always=True)

@@ -318,7 +318,7 @@ def _reopen(holder: int, held: os.stat_result, parent: int, name: str, new: int)
 def templates_together() -> Iterator[None]:
     """For a block that makes several. If it raises, nobody can fill those that it has made."""
     # An error drops the delayed writes, and a template that nobody holds deletes its old file.
-    token = _batch.set(made := [])
+    token = _batch.set(made := list[Template]())
     try:
         yield
     except BaseException:

@@ -1,0 +1,75 @@
+"""A value that its variable's stored type cannot hold is refused, and never wrapped."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+pytestmark = [pytest.mark.usefixtures("mesh"), pytest.mark.filterwarnings("ignore")]
+HOURS = np.array([1, 2, 3, 10**6], "m8[h]").astype("m8[ns]")
+DATES = np.datetime64("2000") + HOURS
+FILL, WIDE = {"_FillValue": -1}, {"dtype": "i4"}
+# Values, an encoding that cannot hold them, and a change to it that can.
+ENCODINGS = {
+    "integers": ([1, 2, 3, 2**15], {"dtype": "i2"}, WIDE),
+    "negative": ([1, 2, 3, -1], {"dtype": "u1"}, WIDE),
+    "rounded up": ([1, 2, 3, 127.9999], {"dtype": "i1"} | FILL, WIDE),
+    "packed": ([1, 2, np.nan, 400], {"dtype": "i2", "scale_factor": 0.01} | FILL, WIDE),
+    "gaps": ([1, 2, np.nan, 4], {"dtype": "i2"}, FILL),
+    "unsigned": ([1, 200, np.nan, 300], {"dtype": "i1", "_Unsigned": "true"} | FILL, WIDE),
+    "durations": (HOURS, {"dtype": "i4", "units": "seconds"}, {"units": "hours"}),
+    "dates": (DATES, WIDE | {"units": "seconds since 2000-01-01"}, {"dtype": "i8"}),
+}
+
+
+def plain(values, **attributes):
+    return xr.Dataset({"v": ("x", np.asarray(values), attributes)})
+
+
+def ours(values, **attributes):
+    return plain(values, **attributes).chunk(x=2, chunked_array_type="skerry")
+
+
+@pytest.mark.parametrize("kind", ENCODINGS)
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+def test_an_encoding_that_would_wrap_is_refused(tmp_path, kind, engine):
+    (values, narrow, change), path = ENCODINGS[kind], tmp_path / "out"
+    write = xr.Dataset.to_zarr if engine == "zarr" else xr.Dataset.to_netcdf
+    with pytest.raises(ValueError, match=r"is stored as .* cannot hold"):
+        write(ours(values), path, encoding={"v": narrow})
+    assert not (path.is_file() or (path / "zarr.json").exists())
+    write(ours(values), path, encoding={"v": narrow | change})
+    stored = xr.load_dataset(path, engine=engine, decode_timedelta=True)
+    xr.testing.assert_allclose(stored, plain(values))
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+@pytest.mark.parametrize(
+    ("values", "old"),
+    [(HOURS, {"units": "hours"}), ([1, 2, 3, 2**40], {}), ([1, 2, 3, 4.5], {})],
+    ids=["durations", "integers", "fractions"],
+)
+def test_an_append_that_the_old_variable_cannot_hold_is_refused(tmp_path, engine, values, old):
+    before, options = plain([values[0]] * 4), {"path": tmp_path / "out.nc", "engine": engine}
+    before.to_netcdf(encoding={"v": old | WIDE}, **options)
+    with pytest.raises(ValueError, match='write it anew with mode="w"'):
+        ours(values).to_netcdf(mode="a", **options)
+    xr.testing.assert_equal(xr.load_dataset(options["path"]), before)
+    ours(values).to_netcdf(mode="w", **options)
+    xr.testing.assert_equal(xr.load_dataset(options["path"]), plain(values))
+
+
+def test_nor_is_a_zarr_store_lengthened_by_what_it_cannot_hold(tmp_path):
+    plain([1, 2]).to_zarr(path := tmp_path / "out", encoding={"v": WIDE})
+    with pytest.raises(ValueError, match="cannot hold"):
+        ours([3, 2**40]).to_zarr(path, append_dim="x")
+    ours([3, 2**31 - 1]).to_zarr(path, append_dim="x")
+    xr.testing.assert_equal(xr.load_dataset(path, engine="zarr"), plain([1, 2, 3, 2**31 - 1]))
+
+
+@pytest.mark.parametrize("is_attribute", [False, True])
+def test_unsigned_values_may_be_stored_in_a_signed_type_that_says_so(tmp_path, is_attribute):
+    unsigned, values = {"_Unsigned": "true"}, np.array([1, 200], "u1")
+    attributes, encoding = (unsigned, {}) if is_attribute else ({}, unsigned | FILL)
+    data = ours(values, **attributes)
+    data.to_netcdf(tmp_path / "out.nc", encoding={"v": {"dtype": "i1"} | encoding})
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "out.nc"), plain(values))
