@@ -155,8 +155,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return func(*(np.asarray(x) if isinstance(x, Array) else x for x in args), **kwargs)
         arrays = [x for x in args if isinstance(x, Array)]
         encodes = dtype is not None and np.dtype(dtype).kind in "iu" and times.time_dtype(args[0])
-        if encodes and dtype != np.int64 and (args[0].mesh.dry_run or np.isnat(args[0]).any()):
-            dtype = np.int64  # whatever is stated, NaT is encoded as its least value, to be masked
+        if encodes:  # Times are encoded in 64 bits, and only later masked and cast to `dtype`.
+            dtype = np.int64
         constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
         if dtype is not None and np.dtype(dtype).kind in "mM":
             func = functools.partial(packing.decode_times_exactly, func, np.dtype(dtype))
