@@ -145,3 +145,21 @@ def test_a_group_by_of_all_dimensions_repeats_its_labels_on_the_mesh(statistic):
                 assert tracemalloc.get_traced_memory()[1] < values.nbytes / 2
             finally:
                 tracemalloc.stop()
+
+
+@pytest.mark.parametrize("func", ["any", "all"])
+@pytest.mark.parametrize("engine", [None, "numpy", "flox", "numbagg"])
+def test_a_gap_is_as_true_as_the_callers_engine_has_it(mesh, func, engine):
+    ice = xr.DataArray([0, np.nan, 1, np.nan, np.nan], {"month": ("t", [1, 1, 2, 2, 3])}, "t")
+    ours = ice.copy(data=sk.asarray(ice.values))
+    found, expected = (getattr(x.groupby("month"), func)(engine=engine) for x in (ours, ice))
+    xr.testing.assert_identical(found.compute(), expected)
+
+
+@pytest.mark.filterwarnings("ignore:overflow")
+@pytest.mark.parametrize("dtype", ["i1", "u1", "i4", "i8", "u8", "f4", "f8"])
+def test_a_product_of_a_group_overflows_as_numpys_does(mesh, dtype):
+    values, months = np.full(60, 101, dtype), np.repeat([1, 2], [4, 56])
+    ours = xr.DataArray(sk.asarray(values), {"month": ("t", months)}, "t").groupby("month").prod()
+    expected = np.array([values[months == month].prod() for month in (1, 2)])
+    np.testing.assert_allclose(ours.values, expected, rtol=1e-6 * ("f" in dtype), strict=True)
