@@ -1,6 +1,6 @@
 # pandas misses gaps in a column made of our scalars
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a tester of the core, and by the comparison that checked [the fix for a list of scalars](bug-pandas-misreads-a-list-of-scalars.md).
 
@@ -16,7 +16,7 @@ pandas chooses a column's dtype in compiled code, by the types of the items. It 
 
 The functions that choose a column's dtype are wrapped too, and read our scalars first. Of 26 ways to make a column, 23 had differed from NumPy's, and two still do.
 
-## What is left
+## What that left
 
 A column that is told to hold objects keeps them, and so does `pd.DataFrame(scalar, index, columns)`. A hash for scalars was built, and did not help. pandas finds NaN in compiled loops, which cannot be wrapped.
 
@@ -26,4 +26,8 @@ Three more patches, in any script that opens a mesh. A table waits for its scala
 
 ## Tests
 
-`tests/api/cases_values.py`: `pandas_sees_a_gap_in_a_column_made_of_our_scalars`, and `nor_does_it_miss_one_in_a_column_of_objects`, which is expected to fail.
+`tests/api/cases_values.py`: `pandas_sees_a_gap_in_a_column_made_of_our_scalars`, and `nor_does_it_miss_one_in_a_column_of_objects`.
+
+## The rest
+
+Scalars are now [read at each entrance to a table](pandas-entrances.md).

@@ -1,6 +1,6 @@
 # pandas refuses one of our scalars beside a column that was made of them
 
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 Found by the reader who wrote [this review](reading-wrappers-of-pandas.md).
 
@@ -19,4 +19,8 @@ Undoing that fix would bring back wrong answers with no error. Of 670 uses of su
 
 ## Tests
 
-`tests/api/cases_values.py`: `a_column_made_of_our_times_can_be_compared_with_one`, which is expected to fail.
+`tests/api/cases_values.py`: `a_column_made_of_our_times_can_be_compared_with_one`.
+
+## Fix
+
+Scalars are now [read at each entrance to a table](pandas-entrances.md). The few calls that still refuse one are in `docs/limits.md`.

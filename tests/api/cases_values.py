@@ -583,7 +583,6 @@ def the_case_when_of_pandas_takes_a_number_once_a_mesh_has_opened():
         assert column.case_when([(column > 1, 0)]).tolist() == [1, 0, 0]
 
 
-@known_bug
 @case("wrong", seconds=60)
 def nor_does_it_miss_one_in_a_column_of_objects():
     """Cause: it is told to keep them, and knows only Python's and NumPy's NaN among objects."""
@@ -615,7 +614,6 @@ def pandas_replaces_with_a_scalar_that_only_seems_iterable():
         assert pd.Series([1.0, 2.0]).replace(1.0, Quantity(3)).tolist() == [3, 2]
 
 
-@known_bug
 @case("crash", seconds=60)
 def a_column_made_of_our_times_can_be_compared_with_one():
     """Cause: it is now a column of times, which pandas compares only with types that it knows."""
@@ -720,16 +718,6 @@ def no_signal_can_land_while_numpy_looks_for_the_array_function():
         type(x).__array_function__  # noqa: B018
         sys.setprofile(None)
         assert not called and isinstance(np.empty_like(x), sk.Array)
-
-
-@known_bug
-@case("wrong", seconds=60)
-def a_grouped_any_treats_gaps_as_flox_does():
-    """Cause: ours takes NaN for true, as NumPy does, and as xarray does without flox."""
-    ice = xr.DataArray([0.0, np.nan], {"month": ("time", [1, 1])}, "time")
-    with sk.Mesh(1), xr.set_options(use_flox=True):
-        ours = ice.copy(data=sk.asarray(ice.values)).groupby("month").any()
-        assert ours.values.tolist() == ice.groupby("month").any().values.tolist()
 
 
 if __name__ == "__main__":

@@ -5,18 +5,19 @@ Run it for a new version of a package, and keep the result only if `make suites`
 
 import importlib
 import json
+import os
 import pkgutil
 import re
 from pathlib import Path
 
 from skerry import compat
-from skerry.api.adapters import for_pandas, for_xarray, patching
+from skerry.api.adapters import for_pandas, for_scipy, for_xarray, patching
 
 
 def installed():
     """The fingerprint of each patch that is declared. It needs a process with none in place."""
-    fingerprints = {}
-    for switch in (for_pandas, for_xarray, compat._switch):
+    fingerprints, os.environ["SCIPY_ARRAY_API"] = {}, "1"
+    for switch in (for_pandas, for_scipy, for_xarray, compat._switch):
         for library in switch.libraries:
             importlib.import_module(library)
             for name, patch in switch.patches(library).items():

@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.api.adapters import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
-MOST_PATCHES = 58
+MOST_PATCHES = 59
 
 SNAPSHOT = """
 import pickle, sys, warnings
@@ -54,10 +54,10 @@ def test_each_step_changes_only_what_it_says():
         assert {m for m in sys.modules if "skerry" in m} == {"skerry", "skerry.xarray_plugin"}
 
         import skerry as sk
-        from skerry.api.adapters import for_pandas
+        from skerry.api.adapters import for_pandas, for_scipy
         assert sk.Mesh and not changed() and sys.meta_path == hooks, changed()
         sk.Mesh(2).__enter__()
-        hooks.insert(0, for_pandas)
+        hooks[:0] = for_scipy, for_pandas
         assert np.sum(sk.ones(4)).item() == 4 and sk.compat
         assert not changed() and sys.meta_path == hooks, changed()
 
@@ -79,7 +79,7 @@ def test_each_step_changes_only_what_it_says():
     )
 
 
-def test_a_mesh_changes_only_nine_of_the_functions_of_pandas_or_none_if_it_is_interrupted():
+def test_a_mesh_changes_only_these_functions_of_pandas_or_none_if_it_is_interrupted():
     run(
         SNAPSHOT,
         """
@@ -95,8 +95,10 @@ def test_a_mesh_changes_only_nine_of_the_functions_of_pandas_or_none_if_it_is_in
         with sk.Mesh(1):
             assert packages(changed()) == {"pandas"}
             assert sorted(x.__name__ for x in set(changed().values())) == [
-                "construct_1d_arraylike_from_scalar", "is_bool_indexer", "isin", "isin",
-                "map_infer", "map_infer_mask", "maybe_convert_objects", "replace", "replace_list",
+                "apply", "comparison_op", "construct_1d_arraylike_from_scalar",
+                "infer_dtype_from_scalar", "insert", "is_bool_indexer", "isin", "isin", "map_infer",
+                "map_infer_mask", "maybe_coerce_values", "maybe_convert_objects", "maybe_promote",
+                "np_can_hold_element", "replace", "replace_list", "sanitize_array",
             ]
         """,
     )

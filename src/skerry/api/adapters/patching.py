@@ -18,7 +18,7 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import Path
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 Function = Callable[..., Any]
@@ -31,6 +31,7 @@ class Patch(NamedTuple):
     wrapper: Function  # called as `wrapper(original, ...)`
     places: tuple[str, ...]  # each is "module:name" or "module:owner.name"; the first names it
     applies: Function  # whether a call with these `args` and `kwargs` is the wrapper's
+    in_place: bool = False  # whether the functions themselves change, and their names do not
 
 
 declared: dict[str, dict[str, Patch]] = defaultdict(dict)  # by their module, and then by name
@@ -143,7 +144,8 @@ class Switch:
         fits, found = _fits(patch.wrapper, original), original
         # A script may have imported a public function by name, before anything was patched.
         is_public = not owners and getattr(sys.modules[package], name, None) is found
-        if is_redirected := is_public and package not in FOUNDATIONS and _can_redirect(found):
+        is_public &= package not in FOUNDATIONS and isinstance(found, FunctionType)
+        if is_redirected := patch.in_place or (is_public and not found.__closure__):
             original = _duplicate(found)
 
         @functools.wraps(original)
@@ -158,9 +160,11 @@ class Switch:
             return patch.wrapper(original, *args, **kwargs)
 
         wrapped.__module__, wrapped.__qualname__ = module, path  # where `pickle` will look for it
-        self._replace(owner, name, wrapped)
         if is_redirected:
             self._redirect(found, wrapped)
+        if patch.in_place:
+            return original
+        self._replace(owner, name, wrapped)
         if not owners and package not in FOUNDATIONS and original.__module__.startswith(package):
             # The package's own modules have imported the function by name.
             for key, other in list(sys.modules.items()):
@@ -173,24 +177,25 @@ class Switch:
         defaults = {**(function.__kwdefaults__ or {}), "_skerry_wrapped": wrapped}
         self._replace(function, "__dict__", {**vars(function), "__wrapped__": wrapped})
         self._replace(function, "__kwdefaults__", defaults)
-        self._replace(function, "__code__", _redirection.__code__)
+        self._replace(function, "__code__", _redirection(len(function.__closure__ or ())))
 
     def _replace(self, owner: Any, name: str, new: Any) -> None:
         self._replaced.append((owner, name, getattr(owner, name)))
         setattr(owner, name, new)
 
 
-def _redirection(*args: Any, _skerry_wrapped: Function, **kwargs: Any) -> Any:
-    return _skerry_wrapped(*args, **kwargs)
-
-
-def _can_redirect(function: Function) -> bool:
+@functools.cache
+def _redirection(cells: int) -> CodeType:
     """Code can take the place only of code that has as many free variables."""
-    return isinstance(function, FunctionType) and not function.__closure__
+    unused = "".join(f"_{k}, " for k in range(cells))
+    call = f"({unused}_skerry_wrapped(*args, **kwargs),)[-1]"
+    outer = eval(f"lambda {unused}: lambda *args, _skerry_wrapped, **kwargs: {call}")
+    return outer(*range(cells)).__code__
 
 
 def _duplicate(function: Function) -> Function:
-    twin = FunctionType(function.__code__, function.__globals__, None, function.__defaults__)
+    code, defaults = function.__code__, function.__defaults__
+    twin = FunctionType(code, function.__globals__, None, defaults, function.__closure__)
     twin.__kwdefaults__ = function.__kwdefaults__
     for name in (*functools.WRAPPER_ASSIGNMENTS, "__dict__"):
         setattr(twin, name, getattr(function, name))

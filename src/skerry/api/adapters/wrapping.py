@@ -21,9 +21,9 @@ from skerry.units import MiB
 sk: Any = skerry  # its names are found at run time
 # The attributes in which xarray's objects keep what they hold.
 _CONTENTS = ("_variables", "_variable", "_data", "_original_obj", "array", "_key")
-# With SciPy and Numba, flox takes a worker about 170 MiB, and with xarray, pandas takes about 80.
-# The rest of each fits in the margin by which it may pass its limit.
-_IMPORTS = {"flox": 128 * MiB, "pandas": 32 * MiB}
+# With SciPy and Numba, flox takes a worker about 170 MiB, and with xarray, pandas takes about 80,
+# as does `scipy.stats`. The rest of each fits in the margin by which it may pass its limit.
+_IMPORTS = {"flox": 128 * MiB, "pandas": 32 * MiB, "scipy.stats": 32 * MiB}
 
 
 def array_in(things: Iterable[Any]) -> Array | None:
@@ -86,22 +86,28 @@ def _has_ours(args: Any, kwargs: Any) -> bool:
 
 
 def wraps(
-    *places: str, always: bool = False, applies: Function = _has_ours
+    *places: str,
+    always: bool = False,
+    applies: Function = _has_ours,
+    name: str | None = None,
+    in_place: bool = False,
 ) -> Callable[[Function], Function]:
     """Declare that calls which involve our arrays, or `always` all, go to `wrapper(original, ...)`.
 
     Each place is "module:name" or "module:owner.name". An owner that is a module is not changed:
     the first module alone gets an overlay of it. The wrapper's named parameters must be the
-    original's first ones, or the calls raise. Each patch needs an entry in `patches.toml`.
-    `applies(args, kwargs)` is for a call that can be meant for us without having our arrays.
+    original's first ones, or the calls raise. Each patch needs an entry in `patches.toml`, under
+    its `name` or else its first place. `applies(args, kwargs)` is for a call that can be meant for
+    us without having our arrays. `in_place` changes the functions themselves, and not their names.
     """
     patches = declared[sys._getframe(1).f_globals["__name__"]]
 
     def declare(wrapper: Function) -> Function:
         if always:
-            patches[places[0]] = Patch(wrapper, places, lambda *_: True)
+            patch = Patch(wrapper, places, lambda *_: True, in_place)
         else:
-            patches[places[0]] = Patch(tracebacks.shortened(wrapper), places, applies)
+            patch = Patch(tracebacks.shortened(wrapper), places, applies, in_place)
+        patches[name or places[0]] = patch
         return wrapper
 
     return declare

@@ -1,7 +1,7 @@
-"""pandas knows only NumPy's scalars and Python's, and misreads a list of ours with no error.
+"""pandas knows only NumPy's scalars and Python's, and misreads ours with no error.
 
-It asks them nothing by which they could tell. These wrappers only convert arguments, so they do not
-depend on the version of pandas.
+It asks them nothing by which they could tell, so they are read at each entrance to a table. These
+wrappers only convert arguments and results, so they do not depend on the version of pandas.
 """
 
 import functools
@@ -17,12 +17,14 @@ from skerry.api.adapters.wrapping import wraps
 from skerry.api.array import Array
 
 
-def _has_ours(items: Any) -> bool:
+def _has_ours(items: Any, within: tuple[type, ...] = (tuple,)) -> bool:
     kinds = set(map(type, items))
     if any(issubclass(kind, Array) for kind in kinds):
         return True
-    rows = (x for x in items if type(x) is tuple)
-    return tuple in kinds and _has_ours(list(itertools.chain.from_iterable(rows)))
+    if kinds.isdisjoint(within):
+        return False
+    rows = (x for x in items if type(x) in within)
+    return _has_ours(list(itertools.chain.from_iterable(rows)), within)
 
 
 def _read(x: Any) -> Any:
@@ -79,32 +81,51 @@ def _is_readable_scalar(x: Any) -> bool:
     return issubclass(type(x), Array) and x._is_scalar and not x.mesh.dry_run
 
 
-def _with_scalars_read(items: Any) -> Any:
-    """None unless it is a column of objects with some of our scalars among them."""
-    if type(items) is not np.ndarray or items.dtype != object or items.ndim != 1:
-        return None
-    kind = pandas.api.types.infer_dtype(items, skipna=False)  # which is quicker than our search
-    if not kind.startswith(("mixed", "unknown")) or not any(map(_is_readable_scalar, items)):
-        return None
-    read = (_read(x) if _is_readable_scalar(x) else x for x in items)
-    return np.fromiter(read, object, len(items))
+def _with_scalars_read(x: Any) -> Any:
+    """`x` itself, unless it is one of our scalars, or a list or an array of objects with some."""
+    if type(x) in (list, tuple):
+        return type(x)(map(_with_scalars_read, x)) if _has_ours(x, (list, tuple)) else x
+    if type(x) is not np.ndarray:
+        return _read(x) if _is_readable_scalar(x) else x
+    if x.dtype != object:
+        return x
+    kind = pandas.api.types.infer_dtype(x, skipna=True)  # This is quicker than our search.
+    if not (kind.startswith(("mixed", "unknown")) and _has_ours(x.flat, ())):
+        return x
+    read = (_read(item) if _is_readable_scalar(item) else item for item in x.flat)
+    return np.fromiter(read, object, x.size).reshape(x.shape)
 
 
-@wraps("pandas._libs.lib:maybe_convert_objects", always=True)
-def _typed(original: Function, objects: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """It would leave a column of our scalars as objects, among which pandas sees no NaN."""
-    read = _with_scalars_read(objects)
-    return original(objects if read is None else read, *args, **kwargs)
+@wraps(
+    "pandas._libs.lib:maybe_convert_objects",
+    "pandas.core.dtypes.cast:construct_1d_arraylike_from_scalar",
+    "pandas.core.dtypes.cast:infer_dtype_from_scalar",
+    "pandas.core.dtypes.cast:maybe_promote",
+    "pandas.core.dtypes.cast:np_can_hold_element",
+    "pandas.core.indexes.base:Index.insert",
+    "pandas.core.internals.managers:BaseBlockManager.apply",
+    "pandas.core.ops.array_ops:comparison_op",
+    always=True,
+)
+def _reading_arguments(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """They choose a dtype by the type of what they are given, or put that in a column."""
+    named = {name: _with_scalars_read(x) for name, x in kwargs.items()}
+    return original(*map(_with_scalars_read, args), **named)
+
+
+@wraps(
+    "pandas.core.construction:sanitize_array",
+    "pandas.core.internals.blocks:maybe_coerce_values",
+    always=True,
+)
+def _reading_result(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """What they return becomes a column. That is our array if NumPy has passed a call on to us."""
+    column = original(*args, **kwargs)
+    return np.array(column) if isinstance(column, Array) else _with_scalars_read(column)
 
 
 @wraps("pandas._libs.lib:map_infer", "pandas._libs.lib:map_infer_mask", always=True)
 def _mapped(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     read = _with_scalars_read(result := original(*args, **kwargs))
-    is_typed = read is not None and kwargs.get("convert", True)
-    return pandas._libs.lib.maybe_convert_objects(read) if is_typed else result
-
-
-@wraps("pandas.core.construction:construct_1d_arraylike_from_scalar", always=True)
-def _filled(original: Function, /, *args: Any, **kwargs: Any) -> Any:
-    """`case_when` passes every argument by name, and never one of our scalars."""
-    return original(*(_read(x) if _is_readable_scalar(x) else x for x in args), **kwargs)
+    is_typed = read is not result and kwargs.get("convert", True)
+    return pandas._libs.lib.maybe_convert_objects(read) if is_typed else read
