@@ -29,3 +29,8 @@ One more pass over the samples. With gaps and the default policy, a call of Pyth
 ## Tests
 
 `tests/api/adapters/test_scipy_stats.py`.
+
+## The rest of SciPy
+
+1,226 calls of the plain functions of `stats`, `signal`, `ndimage`, `special`, `fft`, `integrate`, `linalg` and `cluster.vq`, with and without a gap, were compared with NumPy's. 1,171 agreed and 53 raised.
+`tf2zpk` and `sos2zpk` differed. The first was traced: it gives the same roots in another order, as SciPy builds its own companion matrix for a namespace with no `roots`.
