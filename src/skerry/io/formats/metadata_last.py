@@ -261,7 +261,9 @@ class MetadataLast(WrapperStore[Any]):
             for draft in self._drafts.values():  # the claim would make its folder again
                 self.tree.check_is_untouched(draft.key)
             # Down to the arrays' own group, which another job may have as the root of its store.
-            with trees.claimed(self.tree, [*self._drafts] or nodes, groups.outside(self._store)):
+            # That suffices in an object store, where a lease on a group above would block more.
+            outer = groups.outside(self._store) if isinstance(self.tree, Disk) else []
+            with trees.claimed(self.tree, [*self._drafts] or nodes, outer):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
                 for template in self.fills:  # a replacement may have been under way until now
                     template.check_template()
