@@ -52,6 +52,11 @@ another machine as it publishes leaves a small `-late` file. If it was deleting,
 One that is killed on this machine as it deletes chunks has other values for those chunks refused for an hour, unless that file is deleted.
 Leases are now JSON. An earlier version's says nothing, and is taken over as before.
 
+## No more expiry
+
+No request is now taken to have landed because time has passed. Deletions of metadata are [fenced](fencing.md) where the store allows it, and any other lease of that kind stays until a person deletes it.
+So nothing is lost, and `a_dead_scripts_slow_deletion_of_metadata_spoils_no_write` passes. The two other cases below that fail are refusals. See also `tests/io/formats/test_object_stores.py`.
+
 ## Tests
 
 `tests/io/formats/cases_files.py`: `a_copy_that_was_sent_before_a_pause_spoils_no_later_write`. `tests/io/formats/test_leases.py`.

@@ -63,6 +63,19 @@ That includes an append by plain xarray that has the same two-dimensional coordi
 Under a `Client` we no longer open the template again once xarray has closed it. So a script that has a NetCDF 4 template open to look at it cannot fill it, as with Dask's arrays.
 To keep it open would expose it to the damage above.
 
+## The third way
+
+There was one: close the template, and do not fill it where it lies. xarray now makes it in a draft, which is closed and renamed. The delayed write copies it to another draft,
+checks that copy, points xarray's opener there, fills it, and renames it if the template is unchanged. No library has the public file open for writing, so nothing is lost any more.
+A template's identity passes to each copy that we put in its place, so a second group or an append of ours does not orphan it.
+
+Of the five scripts that closing had broken, a reader in this process or another no longer stops the fill, nor does an append of ours. Plain xarray still cannot append while the script has the template open to read, as with any file.
+A fill is refused, and may be tried again, while another writer has the template open. A reader that opened the template goes on seeing the template.
+
+Each fill, and each group that joins a template, copies the file. In return the workers can now fill it, where the driver had to. FILLCOST
+
+Of the cases below, only `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` still fails, and it is a needless refusal. See also `tests/io/formats/test_netcdf_drafts.py`.
+
 ## Tests
 
 `tests/io/formats/test_leftovers.py`: `test_a_file_is_not_taken_for_the_template_whose_number_it_has_been_given`, `test_a_template_that_has_been_written_over_is_not_filled`,

@@ -1,6 +1,6 @@
 # A NetCDF write lost the old file, or what another program wrote
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by the outside check of 212931b.
 
@@ -47,6 +47,12 @@ writes by the old layout, over variables that have moved, and may put its old he
 ## Cost
 
 A sync for each file. An append to a file that is open for writing is refused. A delayed append copies the file.
+
+## Closed by refusing
+
+Since no append can be safe beside a writer that cannot be seen, we now refuse it. NetCDF 3 is appended to only on a listed local file system, and only if the kernel will say whether it has a writer.
+An overlay is not listed, as its layers can be written from beneath. The same goes for NetCDF 4 where there are no locks. The error says to merge and write with `mode="w"`.
+A program on another machine that has turned HDF5's lock off is still not seen. The case below that was expected to fail now passes; see also `tests/io/formats/test_netcdf_drafts.py` and `make nfs`.
 
 ## Tests
 

@@ -32,3 +32,9 @@ A sync for each chunk. New names on disk, which docs/data.md lists. A new array 
 `a_folder_that_cannot_be_listed_is_not_left_out_of_a_replacement`. `tests/io/cases_disks.py`:
 `a_power_cut_after_an_overwrite_leaves_one_of_the_two_arrays`. `tests/io/formats/test_publishing.py` and
 `test_replacing.py`.
+
+## A power cut that could not be explained
+
+Once in 170 tries, a cut on a loop-mounted ext4 just after `Dataset.to_zarr(mode="w")` was reported to leave neither store readable. No trace had been kept, so we traced that write's system calls.
+Every chunk and file of metadata is synced under its last name, and then every folder of the draft. The draft moves to the lobby and is synced. It is exchanged with the store, and both parents are synced.
+Only then is the first old file deleted. We found no fault in that order, and changed nothing.
