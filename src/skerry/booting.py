@@ -16,7 +16,6 @@ def python_command(module: str, *arguments: str) -> list[str]:
     boot = (
         "import signal as s, sys; s.signal(s.SIGUSR1, s.SIG_IGN); s.signal(s.SIGUSR2, s.SIG_IGN); "
         "s.signal(s.SIGCHLD, s.SIG_DFL); "
-        "import os; os.environ.pop('SKERRY_LOOKING', None); "  # ours serve only real meshes
         f"sys.path.insert(0, sys.argv.pop(1)); from {module} import main; main()"
     )
     return [sys.executable, "-P", "-c", boot, str(Path(__file__).parents[1]), *arguments]

@@ -8,7 +8,7 @@ import numpy as np
 from skerry.api.array import Array, Loaded
 from skerry.api.calls import operation, program_among, publish, running, value_of
 from skerry.api.placing import Placements, layout_for
-from skerry.driver import looks, operations
+from skerry.driver import dry_run, operations
 from skerry.driver.data import saving
 from skerry.driver.mesh import Mesh
 from skerry.layout import Layout
@@ -105,9 +105,10 @@ def share(name: str, readers: str | Iterable[str], *, device: Mesh | None = None
         The mesh to use, in place of the default one.
     """
     program, names = running(), [readers] if isinstance(readers, str) else list(readers)
-    looks.check_write(program)
+    dry_run.check_write(program)
     if not program.owner.dry_run:
         saving.store_of(program).share(_plain(name), list(map(_plain, names)))
+    dry_run.end_write(program)
 
 
 def _plain(text: Any) -> Any:

@@ -15,7 +15,7 @@ from skerry.api import lazy
 from skerry.api.array import TYPE_NAME, Array, caller
 from skerry.api.handle import Handle
 from skerry.api.wrappers import unmasked
-from skerry.driver import looks
+from skerry.driver import dry_run
 
 _NAMED = re.compile(r"([<=]?[mM]8|datetime64|timedelta64)(\[\w+\])?")
 # There is one array of each dtype over the same ticks, so that `x[1:].base is x`.
@@ -31,7 +31,7 @@ def _in_place(ufunc: np.ufunc) -> Any:
         if x._is_scalar:
             return ufunc(x, other)
         # While explaining, a copy of a real array is a stand-in, which its dataset must not get.
-        is_copied = lazy.shares_no_writes(x) and (x.mesh.dry_run or not looks.explanation())
+        is_copied = lazy.shares_no_writes(x) and (x.mesh.dry_run or not dry_run.explanation())
         return ufunc(x, other, out=x.copy() if is_copied else x)
 
     return in_place

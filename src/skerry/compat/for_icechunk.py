@@ -7,7 +7,7 @@ from skerry.api.adapters import writing
 from skerry.api.adapters.dry_writing import plan_reading
 from skerry.api.adapters.wrapping import Function, array_in, setting, wraps
 from skerry.api.array import Array
-from skerry.driver import looks
+from skerry.driver import dry_run
 
 
 @wraps("icechunk.xarray:LazyArrayWriter.add")
@@ -21,7 +21,7 @@ def _add(original: Function, self: Any, source: Any, target: Any, region: Any = 
 def _to_icechunk(original: Function, obj: Any, session: Any, **options: Any) -> None:
     variables = obj.variables.values() if hasattr(type(obj), "variables") else [obj]
     arrays = [x for own in variables if (x := array_in([own])) is not None]
-    if looks.here():  # before the write of the metadata is refused
+    if dry_run.here():  # It stops here, before the metadata is written.
         plan_reading(arrays)
     call = original if session.has_uncommitted_changes else partial(_once, original)
     with writing.writing_from({x._program for x in arrays}):

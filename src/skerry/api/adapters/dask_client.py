@@ -13,7 +13,7 @@ from xarray.core import indexing
 from xarray.namedarray.parallelcompat import guess_chunkmanager
 
 from skerry.api.adapters import xarray_files
-from skerry.driver import looks, sites
+from skerry.driver import sites
 
 
 def _is_dask_worker() -> bool:
@@ -70,6 +70,6 @@ def _arrive(file: File, key: Any) -> Any:
     if _is_dask_worker():
         return Selection(file, key)
     whole = guess_chunkmanager("skerry").from_array(file.array, file.chunks_asked, **file.options)
-    if file.opened and not looks.binding() and xarray_files.version_of(file.array) != file.version:
+    if file.opened and xarray_files.version_of(file.array) != file.version:
         file.opened.check(has_changed=True)  # which lets an append pass
     return indexing.apply_indexer(indexing.as_indexable(whole), key)

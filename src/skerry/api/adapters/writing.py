@@ -17,7 +17,7 @@ from skerry.api.adapters.pending_fills import PendingFill
 from skerry.api.adapters.without_dask import HAS_DASK, delayed
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
-from skerry.driver import looks, sites
+from skerry.driver import dry_run, sites
 from skerry.driver.program import Program
 from skerry.errors import StoreError
 from skerry.io.formats import errands, file_drafts, netcdf, openers, working_folder
@@ -202,7 +202,7 @@ def _filling(
         return template.filled(file.close) if template else contextlib.nullcontext()
 
     def fill() -> None:
-        if looks.here():  # It is only planned, or refused, and the template awaits the real one.
+        if dry_run.here():  # It is only planned, or refused, and the template awaits the real one.
             write()
             return
         try:
@@ -237,7 +237,7 @@ class DelayedWrite:
             self._write()
         except BaseException as error:
             for other in others:
-                if other._template and not looks.here():
+                if other._template and not dry_run.here():
                     other._template.give_up(error)
             raise
 
@@ -325,7 +325,7 @@ def _report(error: Exception | None) -> Callable[[], None]:
 def _write_special(x: Array, target: Any, region: Box) -> bool:
     """Whether the target is of a kind that has a way of its own, which has now written it."""
     kind = type(getattr(target, "store", target)).__name__
-    if x.size and x.ndim and not (x.mesh.dry_run or looks.here()) and kind in _BY_WORKERS:
+    if x.size and x.ndim and not (x.mesh.dry_run or dry_run.here()) and kind in _BY_WORKERS:
         ranges = ranges_of(region, x.shape, target)
         return all(side.step == 1 for side in ranges) and bool(_BY_WORKERS[kind](x, target, ranges))
     return False

@@ -32,7 +32,6 @@ from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
 from skerry.api.lazy import alias, marked
 from skerry.api.wrappers import is_wrapper
-from skerry.driver import looks
 from skerry.io.formats import packing
 
 _MOST_TIMES = 2**20
@@ -42,8 +41,7 @@ def _check_if_last(frame: FrameType, array: Any) -> None:
     """xarray has no hook at the end of opening, so its last lazy variable stands for one. `array`
     is what that has just become, unless it is a scalar."""
     name, chunked = frame.f_locals["name"], frame.f_locals["variables"]
-    # In a look, xarray may have been given a private copy in place of the file at that path.
-    if name != xarray_files.last_in(frame.f_locals["backend_ds"]) or looks.binding():
+    if name != xarray_files.last_in(frame.f_locals["backend_ds"]):
         return
     arrays = {key: x._data for key, x in chunked.items()} | ({} if array is None else {name: array})
     (opened := xarray_files.Opened(frame, arrays)).check()

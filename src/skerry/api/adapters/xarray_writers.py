@@ -19,7 +19,7 @@ from xarray.backends.common import BackendArray, _normalize_path
 from xarray.backends.zarr import _choose_default_mode
 from xarray.namedarray.pycompat import is_chunked_array
 
-from skerry.api.adapters.dry_writing import unless_looking
+from skerry.api.adapters.dry_writing import unless_dry_run
 from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.adapters.writing import as_errand, writing_from
@@ -111,7 +111,7 @@ def _shared_in(data: Any) -> set[str]:
 
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
 @even_without_dask
-@unless_looking
+@unless_dry_run
 @interrupts.held_back_at_locks()
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := _arrays_of(data)):
@@ -276,7 +276,7 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
 @even_without_dask
-@unless_looking
+@unless_dry_run
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := _arrays_of(data)):
         return original(data, *args, **kwargs)
@@ -386,7 +386,7 @@ def _shared_draft(drafts: list[Any]) -> int | None:
 
 @wraps(f"{_WRITERS}:save_mfdataset")
 @even_without_dask
-@unless_looking
+@unless_dry_run
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = _by_name(original, datasets, paths, *args, **kwargs)
     arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)]

@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.driver import looks, operations, progress
+from skerry.driver import dry_run, operations, progress
 from skerry.driver.graph import Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
@@ -88,7 +88,7 @@ class Place:
             self._stamp = store.take_place(name)
             self._ended.put(True)
 
-        is_real = program.checkpoints and not program.closed and not looks.here()
+        is_real = program.checkpoints and not program.closed and not dry_run.here()
         if is_real and (store := program.owner._store):
             in_background(take, store)
             self._is_pending = True
@@ -108,13 +108,14 @@ class Place:
 def save(program: Program, name: str, values: Mapping[Label, Value], place: Place) -> None:
     specs = {label: _reduced(value) for label, value in values.items()}
     check_names(name, specs)
-    looks.check_write(program)
+    dry_run.check_write(program)
     if program.checkpoints is None:
         program.flush()  # as a real save does
         for labels in batches(specs):
             for slab in _slabs(batch := [values[label] for label in labels]):
                 program.tell(*_aligned(batch, slab))
         _imagined.setdefault(program, {})[name] = specs
+        dry_run.end_write(program)
         return
     store = store_of(program)
     if store.has_one_disk:
