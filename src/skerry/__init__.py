@@ -3,7 +3,6 @@
 The public names load on first use, so that a worker imports only what it runs.
 """
 
-import os as _os
 from importlib import import_module
 from typing import TYPE_CHECKING
 
@@ -37,14 +36,3 @@ else:
     def _public():
         packages = map(import_module, ("skerry.api", "skerry.tools.public"))
         return {name: getattr(package, name) for package in packages for name in package.__all__}
-
-    def _is_in_a_look():
-        """See `driver.looks`, which is too slow to import for nothing."""
-        try:
-            with open("/proc/self/timerslack_ns") as slack:
-                return "SKERRY_LOOKING" in _os.environ or 50_731 <= int(slack.read()) <= 50_733
-        except OSError:
-            return "SKERRY_LOOKING" in _os.environ
-
-    if _is_in_a_look():  # A look's child may write before it uses any of our names.
-        import_module("skerry.api.adapters").guard_writers()

@@ -26,7 +26,6 @@ MAP_NORESERVE = 0x4000  # which Python names only from 3.13
 _MAP_FIXED, _SIOCGIFADDR = 0x10, 0x8915
 _Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
-_PR_SET_TIMERSLACK, _PR_GET_TIMERSLACK = 29, 30
 _UFFDIO_API, _UFFDIO_REGISTER, _UFFDIO_UNREGISTER = 0xC018AA3F, 0xC020AA00, 0x8010AA01
 _UFFD_API, _UFFD_USER_MODE_ONLY, _UFFD_WATCH, _UFFD_FEATURE_WP_ASYNC = 0xAA, 1, 2, 1 << 15
 
@@ -38,15 +37,6 @@ def end_with_parent(how: signal.Signals = signal.SIGKILL) -> None:
 def adopt_orphans() -> None:
     """Whatever this process starts stays its descendant, even if those between them die."""
     _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-
-
-def timer_slack() -> int:
-    """The nanoseconds by which this thread's timers may be late."""
-    return int(_prctl(_PR_GET_TIMERSLACK, 0, 0, 0, 0))
-
-
-def set_timer_slack(nanoseconds: int) -> None:
-    _prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(max(0, nanoseconds)), 0, 0, 0)
 
 
 def allow_descendants_of(pid: int) -> None:

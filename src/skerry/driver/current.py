@@ -5,7 +5,7 @@ import threading
 from contextvars import ContextVar
 from typing import TYPE_CHECKING
 
-from skerry.driver import looks
+from skerry.driver import dry_run
 
 if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
@@ -25,7 +25,7 @@ def closed(mesh: "Mesh") -> None:
 
 
 def enter(mesh: "Mesh") -> None:
-    looks.enter(mesh)
+    dry_run.enter(mesh)
     _entered.append(mesh)
     entered_here.set((*entered_here.get(), mesh))
 
@@ -34,16 +34,14 @@ def leave(mesh: "Mesh") -> None:
     with _leaving:  # a mesh may have been entered twice, and it is the inner block that ends
         del _entered[max(k for k, other in enumerate(_entered) if other is mesh)]
     entered_here.set(entered_here.get()[:-1])
-    looks.leave(mesh)
+    dry_run.leave(mesh)
 
 
 def innermost() -> "Mesh | None":
-    """That of this thread's innermost `with` block, or of the dry run that gave it its work, or
-    else of any thread's block. Another thread's dry run never takes a real mesh's place."""
+    """That of this thread's innermost `with` block, or else of any thread's block. Another
+    thread's dry run never takes a real mesh's place."""
     if entered := entered_here.get():
         return entered[-1]
-    if (look := looks.here()) and look.is_open and look.mesh:
-        return look.mesh
     return next((x for x in _entered[::-1] if not (x.dry_run and all_open())), None)
 
 

@@ -10,7 +10,6 @@ from typing import Any
 from zarr.abc.store import Store
 from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath, WrapperStore, ZipStore
 
-from skerry.errors import PlanError
 from skerry.io.formats.zarrs import METADATA, sync
 from skerry.units import MiB
 
@@ -57,7 +56,6 @@ class Imagined(WrapperStore[Any]):
         self._cleared: tuple[str, ...] = ()  # folders
         self._room = _ROOM
         self.check: Callable[[], object] = bool  # It raises once writes may no longer pretend.
-        self.lacks_values = False  # Some of its arrays were only planned.
 
     def __reduce__(self) -> Any:
         return operator.getitem, ([self._store], 0)
@@ -74,9 +72,6 @@ class Imagined(WrapperStore[Any]):
 
     def has_any(self, folder: str) -> bool:
         return not sync(self.is_empty(folder))
-
-    async def reopened(self) -> "_Reopened":
-        return _Reopened(self)
 
     def _check_writable(self) -> None:
         pass
@@ -144,21 +139,3 @@ class Imagined(WrapperStore[Any]):
 
     def _kept(self) -> dict[str, Any]:
         return {key: value for key, value in self._changes.items() if value is not None}
-
-
-class _Reopened(WrapperStore[Imagined]):
-    """For a job that opens what it has only pretended to write. Fill values would be made up."""
-
-    def __reduce__(self) -> Any:
-        return self._store.__reduce__()
-
-    def __str__(self) -> str:
-        return str(self._store)
-
-    async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
-        (store := self._store).check()
-        value = await store.get(key, prototype, byte_range)
-        is_unknown = store._room < 0 or (store.lacks_values and key not in store._changes)
-        if value is None and is_unknown and posixpath.basename(key) not in METADATA:
-            raise PlanError(f"{self} was only planned, so a dry run has no values to read from it")
-        return value

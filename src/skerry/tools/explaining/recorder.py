@@ -1,25 +1,23 @@
 """A dry run's program that notes which of the user's operations each instruction belongs to."""
 
 from collections.abc import Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
 
+from skerry.driver import dry_run, unfinished
 from skerry.driver.data.sinks import unread_files
 from skerry.driver.graph import Node, Value
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.program import Program, Replies
-from skerry.io.formats.writers import Write
 from skerry.layout import Spec
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step
-from skerry.worker.shards import CHECK
 
-
-class ValueRead(BaseException):
-    """The function wants a value, and there is none. Its own handlers must not swallow this."""
+READ = "a value is read"
 
 
 @dataclass(eq=False)
@@ -42,17 +40,23 @@ class Entry:
         return sum(self.collectives.values())
 
 
+current_entry: ContextVar[Entry | None] = ContextVar("entry", default=None)
+
+
 class Recorder(Program):
     """It plans as any program does, and shares out each schedule among the user's calls."""
 
     def __init__(self, like: Program) -> None:
         super().__init__(like.mesh, like.policy, like.ledger.blank(), like.fuse)
-        self.entry: Entry | None = None
         self.has_ended = False  # the explanation has
         self.sources: dict[int, int] = {}  # the bytes of each file that is read, by its node
         self.schedules: list[Schedule] = []
         self._issued_by: dict[int, Entry] = {}  # by the node's serial
         self._returned_by: dict[int, Entry] = {}
+
+    @property
+    def entry(self) -> Entry | None:
+        return current_entry.get()
 
     def run(
         self, plan: Plan, operands: Sequence[Value], arguments: tuple[Any, ...] = ()
@@ -65,13 +69,14 @@ class Recorder(Program):
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
         self.tell(step, operands, arguments)
-        raise ValueRead
+        raise dry_run.stop(READ)
 
     def read_through(self, values: Sequence[Value]) -> None:
-        """Plan a pass over results from files that are too large to keep, as writing them would."""
+        """Plan a pass over the results that are too large to keep, and over those of `values` that
+        still lie in files, as writing them would."""
         left = [x for x in values if x.program is self and unread_files(x)]
-        if left := [x for x in left if not x.deferred or x.deferred.form]:
-            self.tell(Write(CHECK.function), left)
+        nodes = [x.node for x in left if not x.deferred or x.deferred.form]
+        unfinished.read_through(self, nodes + unfinished.results(self))
 
     def returned(self, value: Value, entry: Entry) -> None:
         self._returned_by.setdefault(value.node.serial, entry)

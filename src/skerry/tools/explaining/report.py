@@ -1,8 +1,9 @@
 """An explanation, as figures and as text."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import cache
 
 from skerry.driver import sites
 from skerry.driver.forms.text import brief, grid, placed, table
@@ -21,6 +22,8 @@ class Line:
     filename: str
     number: int
     operations: list[Entry]
+    heading: str
+    alternatives: str  # the plans that lost
 
     @property
     def bytes_moved(self) -> int:
@@ -48,7 +51,16 @@ class Explanation:
         by_site: dict[int, list[Entry]] = {}
         for entry in operations:
             by_site.setdefault(entry.site, []).append(entry)
-        self.lines = [Line(*sites.place_of(site), entries) for site, entries in by_site.items()]
+        # Only text and figures can leave the sandbox, so the plans are put into words now.
+        compared = cache(lambda plan, policy: "\n".join(compare(plan, policy)))
+        self.lines = [
+            Line(
+                *sites.place_of(site), entries, sites.brief(site), _alternatives(entries, compared)
+            )
+            for site, entries in by_site.items()
+        ]
+        for entry in operations:
+            entry.plans = []
         if by_cost:
             self.lines.sort(key=lambda line: (-line.bytes_moved, -line.peak_bytes))
         self.bytes_moved = sum(line.bytes_moved for line in self.lines)
@@ -61,7 +73,7 @@ class Explanation:
         if not chosen:
             known = ", ".join(map(str, sorted({x.number for x in self.lines})))
             raise ValueError(f"line {line} has no operation; these lines do: {known or 'none'}")
-        return "\n\n".join(_alternatives(x) for x in chosen)
+        return "\n\n".join(x.alternatives for x in chosen)
 
     def text(self, top: int | None = None) -> str:
         """The table, of only the first `top` lines if that is given."""
@@ -70,11 +82,11 @@ class Explanation:
         rendered = table(_HEADINGS, list(itertools.chain(*groups)), {4, 5}, "    ")
         parts = [self._summary(), _KEY, "", next(rendered)]
         for line, rows in zip(lines, groups, strict=True):
-            parts += [sites.brief(line.operations[0].site), *itertools.islice(rendered, len(rows))]
+            parts += [line.heading, *itertools.islice(rendered, len(rows))]
         if rest := len(self.lines) - len(lines):
             parts.append(f"and {rest} more lines")
         if len(self.operations) == 1 and not self.stopped:
-            parts += ["", _alternatives(self.lines[0])]
+            parts += ["", self.lines[0].alternatives]
         return "\n".join(parts + [""] * bool(self.notes) + self.notes)
 
     __str__ = text
@@ -111,8 +123,8 @@ def _rows(line: Line) -> Iterator[list[str]]:
         ]
 
 
-def _alternatives(line: Line) -> str:
-    plans = {plan: entry.policy for entry in line.operations for plan in entry.plans}
+def _alternatives(entries: list[Entry], compared: Callable[..., str]) -> str:
+    plans = {plan: entry.policy for entry in entries for plan in entry.plans}
     telling = [plan for plan in plans if not all(call.step.view for call in plan.calls)]
-    tables = ["\n".join(compare(plan, plans[plan])) for plan in telling or plans]
+    tables = [compared(plan, plans[plan]) for plan in telling or plans]
     return "\n\n".join(tables) or "No plans lost: the placements leave only one way to do this."

@@ -12,9 +12,10 @@ from skerry.api.handle import Family, Handle
 from skerry.api.random.generator import Generator
 from skerry.api.time_array import TimeArray, with_dtype
 from skerry.driver.data.sources import Opened
-from skerry.driver.graph import Node, Value, ancestors
+from skerry.driver.graph import Node, Value
 from skerry.driver.mesh import Mesh
 from skerry.driver.program import Program
+from skerry.driver.unfinished import copy_to
 from skerry.tools.explaining.recorder import Recorder
 
 
@@ -103,17 +104,7 @@ class Twins:
         if real in self._values and (known := self._values[real]()):
             return known
         program = self.program(real.program)
-        for node in ancestors([real.node], lambda x: x.name is not None or x in self._nodes):
-            if node not in self._nodes:
-                operands = (
-                    () if node.name is not None else tuple(self._nodes[x] for x in node.operands)
-                )
-                own = self._nodes[node] = Node(node.step, operands, node.arguments, node.site)
-                own.seen, own.is_loaded = node.seen, node.rereadable and node.name is None
-                if node.name is not None:
-                    program.graph.store(own, node.name)
-                    program.graph.place(own, node.on_disk)
-        twin = Value(program, self._nodes[real.node])
+        twin = Value(program, copy_to(program, real.node, self._nodes))
         self._values[real] = weakref.ref(twin)
         if real.deferred:
             twin.deferred = copy.copy(real.deferred)

@@ -1,0 +1,213 @@
+"""What a write does in a dry run's block, or while a job is being explained.
+
+A skipped write that returns is a falsehood, on which a job may go on to delete its only copy. So a
+write is counted and then raises, and what has run is a true beginning of the real job. It returns
+only inside the kernel's sandbox, or on a mesh that has `past_writes=True`.
+"""
+
+import contextlib
+import os
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from functools import cache
+from typing import TYPE_CHECKING, Any
+
+from skerry.driver import hooks
+from skerry.driver.graph import next_serial
+from skerry.driver.old_files import EVENTS, OldFiles
+from skerry.errors import PlanError
+
+if TYPE_CHECKING:
+    from skerry.driver.graph import Value
+    from skerry.driver.mesh import Mesh
+    from skerry.driver.program import Program
+
+# It tells the programs that an explained job starts that their meshes are dry runs too.
+_VARIABLE = "SKERRY_EXPLAINING"
+
+
+class Stopped(BaseException):
+    """An explained job can go no further. Its own handlers must not swallow this."""
+
+
+@dataclass(eq=False)
+class Scope:
+    """A dry run's block, or an explanation."""
+
+    mesh: "Mesh | None" = None
+    past_writes: bool = False
+    explains: bool = False  # If so, every new mesh is a dry run, whatever it asks for.
+    # In the sandbox, the folders whose changes only the job sees. Outside it, None.
+    private_folders: tuple[str, ...] | None = None
+    stand_in: "Callable[[Program], Program]" = lambda program: program
+    files: OldFiles = field(default_factory=OldFiles)
+    stores: dict[str, Any] = field(default_factory=dict)  # planned Zarr stores, by location
+    began: int = field(default_factory=next_serial)
+    older_threads: list[threading.Thread] = field(default_factory=threading.enumerate)
+    thread: int = field(default_factory=threading.get_native_id)  # that began it
+    is_open: bool = True
+
+
+# This context's scopes, innermost last. A real mesh's block within a dry run's is None.
+_entered: ContextVar[tuple[Scope | None, ...]] = ContextVar("dry_runs", default=())
+_is_part_of_a_write: ContextVar[bool] = ContextVar("is_part_of_a_write", default=False)
+_open: list[Scope] = []  # in any thread
+_of_process: Scope | None = None
+if _VARIABLE in os.environ:
+    _of_process = Scope(past_writes=os.environ[_VARIABLE] == "past writes", explains=True)
+# They are called as a scope begins, to guard other packages' writers.
+guards: list[Callable[[], None]] = []
+
+
+def here() -> Scope | None:
+    """The scope that the calling code is in."""
+    if (entered := _entered.get()) and (scope := entered[-1]) and scope.is_open:
+        return scope
+    return _of_process
+
+
+def around_thread() -> Scope | None:
+    """For a thread that is in no block, an open scope during which it was started. Python does not
+    say who started it, so it may belong to that scope's job or to another."""
+    if not _open or _entered.get():
+        return None
+    thread = threading.current_thread()
+    return next((x for x in _open[::-1] if thread not in x.older_threads), None)
+
+
+def explanation() -> Scope | None:
+    return scope if (scope := here()) and scope.explains else None
+
+
+def enter(mesh: "Mesh") -> None:
+    """A mesh's block begins. Within an explanation, the explanation's rules go on holding."""
+    scope = explanation()
+    if mesh.dry_run and not scope:
+        _begin(scope := Scope(mesh, mesh._past_writes))
+        if outer := here():
+            scope.files, scope.stores = outer.files, outer.stores
+    _entered.set((*_entered.get(), scope))
+
+
+def leave(mesh: "Mesh") -> None:
+    innermost = _entered.get()[-1:]
+    _entered.set(_entered.get()[:-1])
+    if explanation():
+        return
+    for scope in (*innermost, *_open[::-1]):  # A block may end in another context than it began in.
+        if scope and scope.is_open and scope.mesh is mesh:
+            _end(scope)
+            break
+
+
+@contextlib.contextmanager
+def explaining(scope: Scope, whole_process: bool) -> Iterator[None]:
+    """The `whole_process` takes in every thread and every program that it starts, for good."""
+    global _of_process
+    _begin(scope)
+    try:
+        if whole_process:
+            _of_process = scope
+            os.environ[_VARIABLE] = "past writes" if scope.past_writes else "until a write"
+        with hooks.setting(_entered, (scope,)):
+            yield
+    finally:
+        _end(scope)
+
+
+def _begin(scope: Scope) -> None:
+    for guard in guards:
+        guard()
+    _add_audit_hook()
+    _open.append(scope)
+
+
+def _end(scope: Scope) -> None:
+    scope.is_open = False
+    _open.remove(scope)
+
+
+@cache
+def _add_audit_hook() -> None:
+    """Python cannot take such a hook away again, so it must be quick."""
+
+    def hook(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in EVENTS and (scope := here()) and scope.private_folders is None:
+            scope.files.audit(event, arguments)
+
+    sys.addaudithook(hook)
+
+
+def check_write(program: "Program") -> None:
+    """To be called before a file or a save is touched. It returns if `program` has workers and may
+    really write, or if it has none and may count the write, which `end_write` must then follow."""
+    if program.session is not None:
+        if here() or around_thread():
+            raise _refusal("write")
+    elif not (here() or around_thread()):
+        raise PlanError(
+            "these arrays are on a dry run, so nothing would be written. To plan the write, "
+            "do it inside the dry run's `with` block. To make it, use a real mesh's arrays"
+        )
+
+
+def end_write(program: "Program | None" = None) -> None:
+    """To be called after a write. If that was only counted, this raises unless the job may be told
+    that it has happened."""
+    if (program and program.session is not None) or _is_part_of_a_write.get():
+        return
+    scope = here() or around_thread()
+    if scope and scope.past_writes:
+        return
+    if scope and scope.explains:
+        raise stop("an array is written")
+    raise PlanError(
+        "a dry run has counted this write, but nothing was written, so the job stops here. To plan "
+        "the rest, use sk.explain(job). Or pass past_writes=True to the mesh, if nothing that "
+        "follows relies on the write, as removing the input or noting the work as done would"
+    )
+
+
+@contextlib.contextmanager
+def one_write() -> Iterator[None]:
+    """For a write of several parts, all of which are to be counted before it raises."""
+    with hooks.setting(_is_part_of_a_write, True):
+        yield
+    end_write()
+
+
+class _StoppedInPool(Stopped, PlanError):
+    """A pool passes only an `Exception` back to the thread that waits for its task."""
+
+
+def stop(where: str) -> Stopped:
+    """The exception that ends an explained job."""
+    scope = here() or around_thread()
+    is_its_own = scope and scope.thread == threading.get_native_id()
+    return Stopped(where) if is_its_own else _StoppedInPool(where)
+
+
+def check_change(value: "Value") -> None:
+    """To be called before an array that has this value is given another."""
+    scope = value.program.session is not None and (here() or around_thread())
+    if scope and value.node.serial < scope.began:
+        raise _refusal("change")
+
+
+def _refusal(verb: str) -> PlanError:
+    if not here():
+        return unknown_thread()
+    return PlanError(
+        f"this would really {verb} a real mesh's arrays inside a dry run's block. Open or make the "
+        f"job's arrays inside the block, or use sk.explain(job)"
+    )
+
+
+def unknown_thread() -> PlanError:
+    return PlanError(
+        "this thread was started during a dry run, and a real mesh is open too, so its work could "
+        "be meant for either. Say which, by `with mesh.as_default():` in the thread"
+    )
