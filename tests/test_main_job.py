@@ -60,7 +60,7 @@ def test_little_memory_changes_no_bit(tmp_path):
 @pytest.mark.parametrize("spill", [False, True])
 def test_three_terabytes_are_planned_in_8_gib_a_worker_with_nothing_spilled(spill, tmp_path):
     settings = {"memory_limit": "8 GiB", "spill": spill, "store": str(tmp_path)}
-    with sk.Mesh((16, 32), dry_run=True, **settings) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, past_writes=True, **settings) as mesh:
         inputs = reanalysis.inputs(sk, "tidewell", seed=0)
         sk.save(inputs | {"observed": inputs["observed"][:3]}, "inputs")
         del inputs

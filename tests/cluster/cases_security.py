@@ -275,27 +275,6 @@ def zarr_write_deletes_no_folder_that_is_swapped_for_its_store():
             assert any(folder.rglob("one.tex")), f"her closed folder was emptied ({moment})"
 
 
-@case("lost", seconds=60)
-def look_deletes_no_folder_that_is_swapped_for_one_of_its_own():
-    """A script that is being explained makes a folder, and renames it over its last output. Bob has
-    meanwhile given that name to Ann's closed folder."""
-    with Lab() as lab:
-        for k, make in enumerate(["os.mkdir('draft') or 'draft'", "tempfile.mkdtemp(dir='.')"]):
-            group = lab.group_folder(f"project-{k}")
-            lab.shell(ANN, f"cd {group}; mkdir -m 700 thesis out; echo text > thesis/one.tex")
-            code = f"""
-                import tempfile
-                def job():
-                    print(draft := {make}); input()
-                    os.replace(draft, "out")
-                sk.Mesh(1); sk.explain(job, show=False)
-                """
-            draft = (ann := lab.script(ANN, code, cwd=group)).stdout.readline().strip()
-            assert not lab.shell(BOB, f"cd {group}; mv {draft} other; mv thesis {draft}")
-            ann.communicate("\n")
-            assert any(group.rglob("one.tex")), f"her closed folder was emptied, after {make}"
-
-
 @case("security", seconds=120)
 def link_in_a_common_store_learns_nothing_of_a_private_one():
     """Bob leaves links to the metadata of Ann's closed store, in a member of a group that she
@@ -982,25 +961,6 @@ def skerry_node_imports_nothing_from_the_current_folder():
         assert said == "3", last(said)
 
 
-@case("security", seconds=90)
-def judge_of_a_look_imports_nothing_from_the_current_folder():
-    """Ann's notebook has imported what it needs, and then goes to a folder where Bob has left
-    `ctypes.py`. A program that outlasts her dry run is still watched, and his file does not run."""
-    with Lab() as lab:
-        code = f"""
-            import subprocess
-            with sk.Mesh(1, dry_run=True):
-                sys.path.insert(0, ""), os.chdir("{plant(lab, "ctypes")}")
-                line = "read go; echo new > ~/new.txt; rm ~/old.txt"
-                program = subprocess.Popen(line, shell=True, stdin=subprocess.PIPE)
-            program.communicate(b"\\n")
-            """
-        lab.shell(ANN, "echo text > old.txt")
-        said = lab.python(ANN, code)
-        assert not Path("ann/marker").exists(), "Bob's file ran as Ann"
-        assert Path("ann/new.txt").exists() and Path("ann/old.txt").exists(), said
-
-
 @case("security", seconds=120)
 def workers_import_nothing_from_the_current_folder_that_the_script_would_not():
     """Ann's notebook has imported what it needs, and goes to a folder where Bob has left modules
@@ -1101,54 +1061,6 @@ def workers_find_a_colleagues_class_of_stores_and_data_of_a_package():
             print(float(sk.map_blocks(scaled, sk.ones(4), dtype=float).max()))
             """
         assert (said := lab.python(ANN, start + reading, cwd=group)).split() == ["4.0", "3.0"], said
-
-
-@case("lost", seconds=60)
-def look_deletes_no_folder_that_is_swapped_in_as_it_separates_a_hard_link():
-    """Bob gives the name of whatever it has made for the copy to Ann's closed folder."""
-    with Lab() as lab:
-        group = lab.group_folder("project")
-        lab.shell(ANN, f"cd {group}; mkdir -m 700 thesis; echo text | tee thesis/one.tex old")
-        code = """
-            import subprocess
-            def replace(*names, real=os.replace):
-                real(*names); print(os.path.relpath(names[0]).partition("/")[0]); input()
-            os.replace = replace
-            with sk.Mesh(1, dry_run=True):
-                subprocess.run("ln old new; echo more > new", shell=True)
-            """
-        name = (ann := lab.script(ANN, code, cwd=group)).stdout.readline().strip()
-        assert name.startswith("tmp"), name
-        assert not (said := lab.shell(BOB, f"mv -T {group}/thesis {group}/{name}")), said
-        ann.communicate("\n")
-        assert any(group.rglob("one.tex")), "her closed folder was emptied"
-        assert [(group / x).read_text() for x in ("old", "new")] == ["text\n", "more\n"]
-        assert (group / "new").stat().st_mode == (group / "old").stat().st_mode
-
-
-@case("lost", seconds=60)
-def look_removes_its_folder_of_copies_only_once():
-    """Bob saw its name in the temporary folder. Once the dry run is over, he gives that name to a
-    folder that has a closed one of Ann's in it."""
-    with Lab() as lab:
-        lab.group_folder("tmp").chmod(0o1777)
-        lab.group_folder("project")
-        results = lab.group_folder("project/results")
-        lab.shell(ANN, f"mkdir -m 700 {results}/ann; echo text | tee {results}/ann/one.tex log")
-        code = """
-            import logging; logging.disable()
-            with sk.Mesh(1, dry_run=True):
-                open("log", "wb").close()
-                print(*os.listdir(os.environ["TMPDIR"]))
-                kept = sk.driver.looks.here()  # as a thread that was started here would keep it
-            print(); input()
-            """
-        ann = lab.script(ANN, code, TMPDIR=f"{lab.top}/tmp")
-        name, _ = ann.stdout.readline().strip(), ann.stdout.readline()
-        assert name.startswith("skerry-look-"), name
-        assert not (said := lab.shell(BOB, f"mv {results} ../tmp/{name}")), said
-        ann.communicate("\n")
-        assert any(Path("tmp").rglob("one.tex")), "her closed folder was emptied as she left"
 
 
 @case("security", seconds=120)

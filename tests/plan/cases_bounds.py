@@ -626,7 +626,7 @@ def a_dry_run_counts_each_pass_of_a_writer_over_a_file():
     zarr.create_array("maps", data=np.ones((48, 64, 512)), chunks=(2, 64, 512), compressors=None)
 
     def bytes_read(dry_run):
-        with sk.Mesh(2, dry_run=dry_run, memory_limit=4 * MiB) as mesh:
+        with sk.Mesh(2, dry_run=dry_run, past_writes=dry_run, memory_limit=4 * MiB) as mesh:
             x = sk.open_zarr("maps")
             sk.to_zarr(sk.stack([x, x * 2, x + 1]), "out", chunks=(1, 2, 64, 512))
             return mesh.stats().bytes_read

@@ -207,7 +207,7 @@ def test_slabs_fill_just_the_region_that_is_written(meshes, monkeypatch, tmp_pat
 def test_a_line_that_was_flattened_from_many_parts_is_written_in_slabs(
     meshes, monkeypatch, tmp_path
 ):
-    with sk.Mesh((8, 16), dry_run=True) as mesh:
+    with sk.Mesh((8, 16), dry_run=True, past_writes=True) as mesh:
         x = sk.random.default_rng(0).random((16_384, 32_768), placements=[S0, S1]).persist()
         sk.to_zarr(x.ravel(), tmp_path / "planned", chunks=(100_000,))
         assert mesh.stats().peak_bytes < 1.6 * shard_bytes(x)

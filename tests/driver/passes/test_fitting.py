@@ -69,7 +69,9 @@ def main_job_peak(folder, change, limit, spill=False):
     source, job = inspect.getsource(reanalysis), types.ModuleType("job")
     assert change[0] in source
     exec(source.replace(*change), vars(job))
-    with sk.Mesh((16, 32), store=folder, dry_run=True, memory_limit=limit, spill=spill) as mesh:
+    with sk.Mesh(
+        (16, 32), store=folder, dry_run=True, past_writes=True, memory_limit=limit, spill=spill
+    ) as mesh:
         inputs = job.inputs(sk, "tidewell", seed=0)
         sk.save(inputs | {"observed": inputs["observed"][:2]}, "inputs")
         inputs = sk.load("inputs")
@@ -115,7 +117,8 @@ def test_buffers_that_are_too_large_only_together_are_not_refused(tmp_path, mib)
 def test_more_room_never_makes_a_file_of_large_chunks_fail(tmp_path):
     for mib in (80, 96, 128, 200, 400, 600, 700, 900):
         with sk.Mesh(2, memory_limit=mib * 2**20, dry_run=True):
-            archive(tmp_path, (400, 1000, 1000), (8, 1000, 1000)).reshape(8, -1).std(1).persist()
+            folder = tmp_path / str(mib)
+            archive(folder, (400, 1000, 1000), (8, 1000, 1000)).reshape(8, -1).std(1).persist()
 
 
 def test_a_stage_whose_one_tile_is_the_whole_shard_spills_and_is_not_refused():

@@ -27,7 +27,7 @@ def test_a_reduction_is_stored_though_its_readers_are_asked_to_compute_it(dry):
 
 def test_a_scan_across_a_files_order_is_computed_once(tmp_path):
     """Each block that was written once had whole columns computed again."""
-    with sk.Mesh(2, dry_run=True) as mesh, watching(mesh) as seen:
+    with sk.Mesh(2, dry_run=True, past_writes=True) as mesh, watching(mesh) as seen:
         x = archive(tmp_path, (3650, 180, 360), (10, 180, 360))
         x = x.redistribute((sk.Shard(1),))
         sk.to_zarr(sk.cumulative_sum(x - 15, axis=0) / 7, tmp_path / "out", chunks=(10, 90, 360))
@@ -69,7 +69,10 @@ def test_the_panels_of_a_group_by_are_sent_straight_from_the_file(tmp_path, days
 
 def test_maps_that_must_be_stored_are_not_stored_as_time_series(tmp_path):
     """Each map then touched every page of the spill, and a percentile took ten times as long."""
-    with sk.Mesh(4, memory_limit="50 MiB", dry_run=True) as mesh, watching(mesh) as seen:
+    with (
+        sk.Mesh(4, memory_limit="50 MiB", dry_run=True, past_writes=True) as mesh,
+        watching(mesh) as seen,
+    ):
         series = sk.moveaxis(archive(tmp_path, (3650, 180, 360), (10, 180, 360)), 0, -1)
         sk.to_zarr(sk.quantile(series, 0.9, axis=-1), tmp_path / "out")
     spilled = [x for each in seen for x in each.instructions if each.spilled & {*x.results}]

@@ -96,8 +96,12 @@ def everything():
     for line in IN_MEMORY.strip().splitlines():
         texts[line] = schedules_of(evaluating(line, lambda: dict(zip("xy", random(FIELD, FIELD)))))
     with tempfile.TemporaryDirectory() as folder:
+
+        def opened():
+            return {"f": archive(Path(tempfile.mkdtemp(dir=folder)), MAPS, (5, 360, 720))}
+
         for line in FROM_A_FILE.strip().splitlines():
-            work = evaluating(line, lambda: {"f": archive(Path(folder), MAPS, (5, 360, 720))})
+            work = evaluating(line, opened)
             texts[line] = schedules_of(work, memory_limit="256 MiB", spill=False)
     for name, (function, shapes) in programs.PROGRAMS.items():
         if name not in ("poisson", "conjugate_gradients"):  # these read values

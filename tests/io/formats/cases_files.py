@@ -624,7 +624,8 @@ def another_client_of_s3_deletes_nothing_in_a_look():
         from obstore.store import S3Store
 
         (bucket := S3Store("ocean", client_options={"allow_http": True})).put("old", b"old")
-        sk.explain(lambda: bucket.delete("old"), show=False)
+        with contextlib.suppress(*REFUSALS):
+            sk.explain(lambda: bucket.delete("old"), show=False)
         assert bucket.list().collect(), "the last output has gone"
 
 
@@ -685,10 +686,9 @@ def arrow_spares_a_local_file_in_a_look_however_it_is_named():
     assert not lost, f"these were written over: {lost}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_method_of_arrows_that_was_looked_up_before_a_look_deletes_nothing():
-    """Cause: it is the compiled method itself, and not the look's wrapper. Fix: none is known."""
+    """It is the compiled method itself, which only the kernel can stop."""
     from pyarrow.fs import LocalFileSystem
 
     Path("old").write_text("old")

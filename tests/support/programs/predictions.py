@@ -126,7 +126,9 @@ def predict(trial: Trial, like: sk.Mesh, limit: int, spill: bool) -> Counts:
         stages.extend(x.step for x in planned.instructions if type(x.step) is Stage)
 
     with (
-        sk.Mesh(like.shape, dry_run=True, memory_limit=limit, spill=spill) as mesh,
+        sk.Mesh(
+            like.shape, dry_run=True, past_writes=True, memory_limit=limit, spill=spill
+        ) as mesh,
         mock.patch.object(MeshProgram, "counted", counted),
         warnings.catch_warnings(action="ignore", category=UpperBoundWarning),
     ):
