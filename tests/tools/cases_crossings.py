@@ -23,12 +23,13 @@ from pathlib import Path
 
 import h5py
 import numpy as np
+import pytest
 import xarray as xr
 from netCDF4 import Dataset
 from xarray.core import indexing
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError
@@ -42,7 +43,7 @@ def python(*words, seconds=80):
     return subprocess.run([sys.executable, *words], capture_output=True, text=True, timeout=seconds)
 
 
-# Looking must change nothing
+# Explanations and dry runs must change nothing
 
 
 @case("lost", seconds=60)
@@ -268,11 +269,9 @@ def explaining_leaves_no_new_template_behind():
 _WRITE = "import skerry as sk; sk.to_zarr(sk.ones(4), 'out.zarr')"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_c_library_that_is_not_wrapped_changes_nothing_in_a_look():
-    """Cause: such a library raises no audit event, and a seccomp filter cannot be lifted from
-    the caller's thread. Fix: only `skerry explain` has one. Another thread broke ordinary jobs."""
+    """Such a library raises no audit event, so only the kernel can stop it."""
     Path("old.txt").write_text("old")
     with sk.Mesh(1), contextlib.suppress(*REFUSALS):
         sk.explain(lambda: ctypes.CDLL(None).unlink(b"old.txt"), show=False)
@@ -294,13 +293,9 @@ def a_c_library_and_a_shell_change_nothing_in_a_look():
     assert os.path.exists("b.nc") and "sst" in xr.load_dataset("a.nc"), "the last output has gone"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_job_that_a_look_hands_to_a_running_server_writes_nothing():
-    """Here that is a shell, which was running before the look.
-
-    Cause: the job inherits nothing from the look. Fix: none, as its bytes might be any question.
-    """
+    """Here that is a shell, which was running before the explanation."""
     with subprocess.Popen("sh", stdin=subprocess.PIPE, text=True) as server, sk.Mesh(1):
         sk.explain(lambda: server.communicate(f'{sys.executable} -c "{_WRITE}"'), show=False)
     assert not os.path.exists("out.zarr"), "sk.explain has really written"
@@ -310,16 +305,15 @@ def a_job_that_a_look_hands_to_a_running_server_writes_nothing():
 def a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing():
     """As by `setsid`."""
     Path("old.txt").write_text("old")
-    with sk.Mesh(1, dry_run=True):
-        job = subprocess.Popen("sh", stdin=subprocess.PIPE, start_new_session=True)
-    job.communicate(b"rm old.txt")
+    with sk.Mesh(1):
+        sk.explain(lambda: os.system("setsid sh -c 'sleep 1; rm old.txt' &"), show=False)
+    time.sleep(2)
     assert os.path.exists("old.txt"), "the last output has gone"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_server_that_a_look_has_started_may_write_for_a_real_job():
-    """Cause: it makes the very calls that the case above forbids. Fix: none can serve both."""
+    """A block confines no program."""
     Path("old.txt").write_text("old")
     with sk.Mesh(1, dry_run=True):
         server = subprocess.Popen("sh", stdin=subprocess.PIPE)
@@ -347,28 +341,30 @@ def a_file_that_was_open_before_a_look_gets_no_zeros():
 
 @case("lost", seconds=60)
 def a_block_leaves_no_new_note_that_planned_work_is_finished():
-    """A block keeps its new files, but not text that follows a planned write."""
-    with sk.Mesh(1, dry_run=True):
+    """The write raises, so the note is never reached."""
+    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
         sk.to_zarr(sk.ones(4), "1998.zarr")
         Path("progress.json").write_text("[1998]")
     assert not os.path.exists("progress.json"), "the real job will skip that year"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_block_leaves_no_note_in_bytes_that_planned_work_is_finished():
-    """Cause: a download is written in the same way. Fix: a way to say which it is."""
-    with sk.Mesh(1, dry_run=True):
+    """The write raises, so the note is never reached."""
+    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
         sk.to_zarr(sk.ones(4), "1998.zarr")
         np.save("progress.npy", [1998])
     assert not os.path.exists("progress.npy"), "the real job will skip that year"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_block_adds_no_planned_year_to_a_list_that_was_open_before_it():
-    """Cause: a table of sizes is written in the same way. Fix: a way to say which it is."""
-    with open("done.txt", "a") as done, sk.Mesh(1, dry_run=True):
+    """The write raises, so the note is never reached."""
+    with (
+        open("done.txt", "a") as done,
+        sk.Mesh(1, dry_run=True),
+        pytest.raises(sk.PlanError, match="past_writes"),
+    ):
         sk.to_zarr(sk.ones(4), "1998.zarr")
         print(1998, file=done)
     assert not Path("done.txt").read_text(), "the real job will skip that year"
@@ -376,9 +372,9 @@ def a_block_adds_no_planned_year_to_a_list_that_was_open_before_it():
 
 @case("lost", seconds=60)
 def a_block_adds_no_planned_year_to_the_list_of_finished_ones():
-    """A block may add to a file, but not once it has planned a write."""
+    """The write raises, so the note is never reached."""
     Path("done.txt").write_text("1997\n")
-    with sk.Mesh(1, dry_run=True):
+    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
         sk.to_zarr(sk.ones(4), "1998.zarr")
         with open("done.txt", "a") as done:
             print(1998, file=done)
@@ -399,32 +395,28 @@ def a_look_that_is_killed_leaves_nothing_that_seems_to_be_output():
     assert not os.path.exists("out.zarr"), "the real job will take it for its output"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing():
-    """Cause: it is taken for a server, which may do real work. Fix: none can serve both."""
+    """It ends with the job's process."""
+
+    def job():
+        (timer := threading.Timer(1, os.remove, ["old.txt"])).daemon = True
+        timer.start()
+
     Path("old.txt").write_text("old")
-    has_ended = threading.Event()
-
-    def remove():
-        with contextlib.suppress(*REFUSALS):
-            has_ended.wait(60)
-            os.remove("old.txt")
-
-    with sk.Mesh(1, dry_run=True):
-        (thread := threading.Thread(target=remove, daemon=True)).start()
-    has_ended.set()
-    thread.join()
+    with sk.Mesh(1):
+        sk.explain(job, show=False)
+    time.sleep(2)
     assert os.path.exists("old.txt"), "the last output has gone"
 
 
 @case("lost", seconds=60)
 def a_mapping_that_a_look_has_made_swallows_no_later_write():
-    """It is a mapping of the private copy."""
+    """It is a mapping of the real file, or is refused."""
     Path("old.raw").write_bytes(b"old")
-    with sk.Mesh(1, dry_run=True), open("old.raw", "r+b") as file:
-        mapping = mmap.mmap(file.fileno(), 0)
     with contextlib.suppress(*REFUSALS):
+        with sk.Mesh(1, dry_run=True), open("old.raw", "r+b") as file:
+            mapping = mmap.mmap(file.fileno(), 0)
         mapping[:] = b"new"
         assert Path("old.raw").read_bytes() == b"new", "the write returned, but is not there"
 
@@ -444,10 +436,15 @@ def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
 
 @case("lost", seconds=60)
 def the_initialiser_of_a_pool_of_processes_changes_nothing_in_a_look():
-    """It is the look's work, though it comes with no task."""
+    """It is the job's work, though it comes with no task."""
+
+    def job():
+        with ProcessPoolExecutor(1, None, os.unlink, ["old.txt"]) as pool:
+            pool.submit(int).result()
+
     Path("old.txt").write_text("old")
-    with sk.Mesh(1, dry_run=True), ProcessPoolExecutor(1, None, os.unlink, ["old.txt"]) as pool:
-        pool.submit(int).result()
+    with sk.Mesh(1), contextlib.suppress(PermissionError):  # as under Landlock
+        sk.explain(job, show=False)
     assert os.path.exists("old.txt"), "the last output has gone"
 
 
@@ -457,9 +454,11 @@ def a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look():
     script = """if True:
         import atexit, os, skerry as sk
         from concurrent.futures import ThreadPoolExecutor
-        with sk.Mesh(1, dry_run=True):
+        def job():
             atexit.register(os.remove, "a")
             ThreadPoolExecutor(initializer=os.remove, initargs=["b"]).submit(int).result()
+        with sk.Mesh(1, dry_run=True):
+            sk.explain(job)
     """
     for name in "ab":
         Path(name).write_text("old")
@@ -485,10 +484,9 @@ def rows_outlast_an_explained_job_that_closes_their_connection():
     assert rows == [(1998,)], f"the table holds {rows}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_database_that_the_job_attaches_gets_no_zeros_from_an_explanation():
-    """Cause: SQLite opens it in C, after the look has chosen which connections to guard."""
+    """SQLite opens it in C."""
 
     def job():
         total = float(sk.ones(4).sum())
@@ -635,12 +633,11 @@ def a_query_that_is_being_read_goes_on_after_an_explanation():
     raise AssertionError("the query was aborted")
 
 
-@known_bug
 @case("crash", seconds=60)
 def a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run():
-    """Cause: a program's reads are not seen, so it is moved as a note. Fix: none is known."""
+    """A block moves none of its files aside."""
     make = functools.cache(lambda: Path("grid.txt").write_text("grid"))
-    with sk.Mesh(1, dry_run=True):
+    with sk.Mesh(1, dry_run=True, past_writes=True):
         sk.to_zarr(sk.ones(4), "planned.zarr")
         make()
         subprocess.run(["cat", "grid.txt"], capture_output=True, check=True)
@@ -648,10 +645,9 @@ def a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run():
     assert os.path.exists("grid.txt"), "the real run's program has no grid"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_folder_that_an_explained_job_remembers_is_there_for_the_real_run():
-    """Cause: an explanation removes what it has made. Fix: none that leaves nothing behind."""
+    """What the job remembers ends with its process, as the folder does."""
     make = functools.cache(lambda: os.mkdir("results"))
     with sk.Mesh(1):
         sk.explain(make, show=False)
@@ -659,24 +655,30 @@ def a_folder_that_an_explained_job_remembers_is_there_for_the_real_run():
     assert os.path.isdir("results"), "the real run has no folder to write to"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_block_that_has_planned_to_replace_a_store_finds_the_new_one():
-    """Cause: a block is left to read its last output. Fix: a way to say which is meant."""
-    xr.Dataset({"sst": ("x", np.ones(4))}).to_zarr("stage.zarr")
-    with sk.Mesh(1, dry_run=True):
+    """A block stops at the write, and `sk.explain`, which it advises, finds the new store."""
+
+    def job():
         xr.Dataset({"salt": ("x", sk.ones(4))}).to_zarr("stage.zarr", mode="w")
         assert "salt" in xr.open_zarr("stage.zarr", **SKERRY), "it has found the old one"
 
+    xr.Dataset({"sst": ("x", np.ones(4))}).to_zarr("stage.zarr")
+    with sk.Mesh(1, dry_run=True):
+        with pytest.raises(sk.PlanError, match=r"sk\.explain"):
+            job()
+        assert not sk.explain(job, show=False).stopped
 
-@known_bug
+
 @case("promise", seconds=60)
 def a_report_that_a_block_writes_replaces_the_last_one():
-    """Cause: nothing tells it from the job's output. Fix: a way for the user to say which it is."""
-    Path("report.txt").write_text("old")
-    with sk.Mesh(1, dry_run=True), open("report.txt", "w") as report:
-        report.write("new")
-    assert Path("report.txt").read_text() == "new", "the report is the last one"
+    """Nothing tells it from the job's output, so it is refused until the block has ended."""
+    (report := Path("report.txt")).write_text("old")
+    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="after the block"):
+        report.write_text("new")
+    assert report.read_text() == "old"
+    report.write_text("new")
+    assert report.read_text() == "new", "the report is the last one"
 
 
 @case("promise", seconds=60)
@@ -726,6 +728,23 @@ def a_dry_run_counts_a_delayed_netcdf_write_or_stops_there():
     with sk.Mesh(2, dry_run=True) as mesh, contextlib.suppress(sk.PlanError):
         (xr.open_zarr("in.zarr", **SKERRY) + 1).to_netcdf("out.nc", compute=False).compute()
         assert mesh.stats().peak_bytes, "the write is said to take no memory"
+
+
+@case("hang", seconds=120)
+def a_script_that_has_used_s3_can_explain_a_job_that_opens_it():
+    """The threads of S3's client do not survive a fork."""
+    from tests.io.formats.cases_files import s3_server
+
+    def job():
+        sk.save(sk.open_zarr("s3://ocean/in") + sk.load("x") + opened, "x")
+
+    with s3_server(), sk.Mesh(1, store="s3://ocean/saves"):
+        sk.save(sk.ones(4), "x")
+        sk.to_zarr(sk.ones(4), "s3://ocean/in")
+        opened = sk.open_zarr("s3://ocean/in")
+        assert "network=True" in str(sk.explain(job, show=False))
+        assert "an array is written" in str(sk.explain(job, network=True, show=False))
+        assert (sk.load("x").to_numpy() == 1).all()
 
 
 if __name__ == "__main__":

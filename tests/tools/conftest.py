@@ -1,3 +1,4 @@
+import contextlib
 import shutil
 
 import pytest
@@ -24,3 +25,28 @@ def page():
         tab.set_default_timeout(60_000)
         yield tab
         browser.close()
+
+
+@pytest.fixture(scope="session")
+def last_output(tmp_path_factory):
+    from tests.tools.harmful_jobs import make_last_output
+
+    with contextlib.chdir(folder := tmp_path_factory.mktemp("last")):
+        make_last_output()
+    return folder
+
+
+@pytest.fixture
+def folder(last_output, tmp_path, monkeypatch):
+    """The current folder, which holds the last run's output."""
+    monkeypatch.chdir(work := shutil.copytree(last_output, tmp_path / "work", symlinks=True))
+    return work
+
+
+@pytest.fixture
+def unchanged(folder):
+    from tests.tools.harmful_jobs import contents
+
+    before = contents()
+    yield
+    assert contents() == before

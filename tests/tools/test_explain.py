@@ -1,5 +1,5 @@
 import gc
-import threading
+from multiprocessing.pool import ThreadPool
 
 import numpy as np
 import pytest
@@ -111,17 +111,17 @@ def test_one_operation_shows_the_plans_that_lost():
     assert "not allowed: " in str(found) and " more" in str(found)
 
 
-def test_other_threads_still_compute_while_one_explains(mesh):
-    x, answers = sk.asarray(DATA), []
+def test_the_jobs_own_threads_are_explained_too(mesh):
+    x, w = sk.asarray(DATA), sk.asarray(DATA.T)
 
-    def meanwhile():
-        thread = threading.Thread(target=lambda: answers.append(float(sk.ones(5).sum())))
-        thread.start()
-        thread.join()
-        return x + 1
+    def in_a_pool(task):
+        with ThreadPool(1) as pool:
+            return pool.apply(task, (x, w))
 
-    assert len(sk.explain(meanwhile, show=False).operations) == 1
-    assert answers == [5]
+    moved = sk.explain(job, x, w, show=False).bytes_moved
+    assert sk.explain(in_a_pool, job, show=False).bytes_moved == moved
+    found = sk.explain(in_a_pool, lambda x, w: float(x.sum()), show=False)
+    assert found.stopped and not found.refused
 
 
 def test_a_movement_limit_refuses_only_what_was_not_asked_for(mesh, tmp_path):

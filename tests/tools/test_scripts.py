@@ -69,7 +69,7 @@ def test_a_refusal_names_the_users_line_and_has_no_traceback(tmp_path):
 
 
 def test_explain_starts_no_worker_even_for_a_script_that_opens_a_mesh(tmp_path):
-    own = "import skerry as sk; sk.Mesh((16, 32), cluster='192.0.2.1').__enter__(); "
+    own = "import skerry as sk; sk.Mesh((16, 32), cluster='127.0.0.1:1').__enter__(); "
     words = "explain", "600000", "--mesh", "16x32", "--costliest-first", "--top", "1"
     job = JOB.replace("sk.ones", "sk.random.default_rng(0).random")  # ones need not be moved
     for script in (job, own + job):

@@ -6,6 +6,7 @@ only inside the kernel's sandbox, or on a mesh that has `past_writes=True`.
 """
 
 import contextlib
+import math
 import os
 import sys
 import threading
@@ -54,6 +55,7 @@ class Scope:
 # This context's scopes, innermost last. A real mesh's block within a dry run's is None.
 _entered: ContextVar[tuple[Scope | None, ...]] = ContextVar("dry_runs", default=())
 _is_part_of_a_write: ContextVar[bool] = ContextVar("is_part_of_a_write", default=False)
+_older_than: ContextVar[float] = ContextVar("older_than", default=math.inf)  # a serial
 _open: list[Scope] = []  # in any thread
 _of_process: Scope | None = None
 if _VARIABLE in os.environ:
@@ -75,7 +77,12 @@ def around_thread() -> Scope | None:
     if not _open or _entered.get():
         return None
     thread = threading.current_thread()
-    return next((x for x in _open[::-1] if thread not in x.older_threads), None)
+    for scope in _open[::-1]:
+        if thread in scope.older_threads:  # The threads to which it lends its context are as old.
+            _older_than.set(min(scope.began, _older_than.get()))
+        elif scope.began < _older_than.get():
+            return scope
+    return None
 
 
 def explanation() -> Scope | None:

@@ -24,7 +24,7 @@ EVENTS: dict[str, tuple[int, int | None]] = {
 }
 
 
-class _ReadOnly(PlanError, PermissionError):
+class OldFileError(PlanError, PermissionError):
     """Packages that keep a cache, as Python does of bytecode, carry on after a PermissionError."""
 
 
@@ -55,7 +55,7 @@ class OldFiles:
         if not os.path.lexists(path):
             self.made[path] = None
         elif not only_adds:
-            self._check(path, _ReadOnly)
+            self._check(path, OldFileError)
 
     def _check(self, path: str, error: type[PlanError]) -> None:
         if os.path.lexists(path) and not self.is_own(path):

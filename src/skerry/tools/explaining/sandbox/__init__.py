@@ -7,5 +7,5 @@
 It guards against a job's ordinary effects, and is no defence against hostile code.
 """
 
-from skerry.tools.explaining.sandbox.kernel import Confinement, Unavailable
+from skerry.tools.explaining.sandbox.kernel import Confinement, Unavailable, has_missed_a_server
 from skerry.tools.explaining.sandbox.process import call

@@ -16,6 +16,9 @@ import stat
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from importlib import reload
+from importlib.machinery import ExtensionFileLoader, ModuleSpec
+from importlib.util import module_from_spec
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +26,7 @@ from skerry.linux import map_over
 from skerry.units import MiB
 
 _MOST_COPIED = 64 * MiB  # A file or a mapping that would need a larger copy becomes read-only.
+_OBSTORE = "obstore._obstore"
 own_descriptors = {1, 2}  # They lead to the caller, and are left as they are.
 
 
@@ -125,3 +129,20 @@ def renew_threads() -> None:
     threading.Thread.start = start_in_context  # type: ignore[assignment]
     if loky := sys.modules.get("joblib.externals.loky.reusable_executor"):
         vars(loky)["_executor"] = None  # joblib keeps its processes from one call to the next.
+    if _OBSTORE in sys.modules:
+        with contextlib.suppress(ImportError, OSError):  # The caller's timeout then has to serve.
+            _renew_obstore()
+
+
+def _renew_obstore() -> None:
+    """It reaches S3 through a pool of threads in Rust, which it can start only once. A second copy
+    of its library has yet to start one."""
+    copy = f"/proc/self/fd/{os.memfd_create('obstore')}"
+    Path(copy).write_bytes(Path(str(sys.modules[_OBSTORE].__file__)).read_bytes())
+    loader = ExtensionFileLoader(_OBSTORE, copy)
+    for name in [name for name in sys.modules if name.partition(".")[0] == "obstore"]:
+        del sys.modules[name]
+    sys.modules[_OBSTORE] = module_from_spec(ModuleSpec(_OBSTORE, loader, origin=copy))
+    loader.exec_module(sys.modules[_OBSTORE])
+    if bucket := sys.modules.get("skerry.io.store.disks.bucket"):
+        reload(bucket)

@@ -29,6 +29,7 @@ _NEWER_METADATA = 452, 463, 466, 469
 _RIGHTS, _WRITE_FILE, _SCOPE_SIGNALS = {1: 0x1FF2, 2: 0x2000, 3: 0x4000}, 2, 2
 _DEVICES = "/dev/null", "/dev/zero", "/dev/full"
 _LOAD, _IF_EQUAL, _RETURN, _ALLOW, _ERRNO = 0x20, 0x15, 0x06, 0x7FFF0000, 0x50000
+_own_counters: list[Path] = []  # of the network, if this process has one to itself
 
 
 class _Calls(NamedTuple):
@@ -86,6 +87,7 @@ def by_namespaces(scratch: str, network: bool) -> Confinement:
     if not network:
         with socket.socket() as sock:  # The job may run servers of its own.
             fcntl.ioctl(sock, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", 1))
+        _own_counters.append(Path("/proc/self/net/snmp"))
     inherited.detach_descriptors()
     _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
     _checked(_libc.capset(struct.pack("Ii", _CAPABILITIES_3, 0), bytes(24)))
@@ -108,6 +110,13 @@ def by_landlock(scratch: str, network: bool) -> Confinement:
 MEANS = {"namespaces": by_namespaces, "Landlock": by_landlock}  # best first
 
 
+def has_missed_a_server() -> bool:
+    """Whether the kernel has counted a failed connection. Under Landlock alone it counts none."""
+    rows = [line.split() for path in _own_counters for line in path.read_text().splitlines()]
+    counts = (x for names, row in zip(rows[::2], rows[1::2]) for x in zip(names, row))
+    return any(int(n) for name, n in counts if name in ("OutNoRoutes", "AttemptFails", "NoPorts"))
+
+
 def _continue_in_child() -> None:
     """The parent only waits, and passes on how the child has ended, as a shell does."""
     if child := os.fork():
@@ -126,7 +135,7 @@ def _overlay(folders: Iterable[str], scratch: str) -> list[str]:
     """Keep the changes to these in memory, and return those for which that has worked. The kernel
     refuses a folder that has other mounts within it, which then stays read-only."""
     _mount("tmpfs", scratch, "size=25%,mode=700")
-    # Descriptors name the layers, as a path may have a comma in it, or come to lie under an overlay.
+    # Descriptors name the layers, as a path may have a comma, or come to lie under an overlay.
     layers, covered = _by_descriptor(scratch), list[str]()
     for k, folder in enumerate(sorted(set(map(os.path.realpath, folders)))):
         if not any(map(Path(folder).is_relative_to, covered)):
