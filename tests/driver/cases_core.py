@@ -16,7 +16,7 @@ import zarr
 from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 logging.getLogger("skerry").setLevel(logging.ERROR)
@@ -221,13 +221,9 @@ def an_error_outlives_the_elements_that_had_it():
         assert float(x.mean()) == 3
 
 
-@known_bug
 @case("lost")
 def a_write_through_a_view_that_fits_only_by_itself_loses_the_whole_array():
-    """Cause: the view can be read, so the write is accepted, and its base can never be made.
-
-    Fix: give the program a way back to the elements from before a write that has been refused.
-    """
+    """The view could be read by itself, but its base could never be made."""
     data = np.random.default_rng(0).random((2000, 2000))
     with sk.Mesh(2, memory_limit="26 MiB", spill=False):
         x = sk.asarray(data).persist()
@@ -236,13 +232,9 @@ def a_write_through_a_view_that_fits_only_by_itself_loses_the_whole_array():
         assert x[-1, -1].item() == data[-1, -1]
 
 
-@known_bug
 @case("lost")
 def a_write_of_what_spill_cannot_help_loses_its_array():
-    """Cause: a mesh that can spill plans no write, and a long window's workspace cannot be spilled.
-
-    Fix: refuse such a write on its line, or give the program a way back to the old elements.
-    """
+    """The mesh can spill, but a long window's workspace cannot be spilled."""
     data = np.random.default_rng(0).random((3, 1_500_000))
     with sk.Mesh(2, memory_limit="40 MiB"):
         x = sk.asarray(data).persist()

@@ -48,6 +48,7 @@ class Node:
     refused = False  # the program has been told that it does not fit
     is_array = True  # if not, it cannot be copied out of the workers
     is_cut = False  # its lineage has been forgotten
+    came_from_files = False  # that lineage read files, and no copy has taken its place
     lacks_source = False  # a recovery has left it out, since a file has changed or gone
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
     sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
@@ -134,6 +135,7 @@ class Graph:
         self.pending: dict[Node, None] = {}  # all that are held and not stored
         self.stored: dict[Node, None] = {}
         self.nbytes = self.disk_bytes = 0  # of those, on one worker: in memory, and spilled
+        self.pinned: dict[Node, None] = {}  # held for lack of a copy; see `recovery.only_copies`
         self.drops: list[int] = []  # names that the workers have yet to be told to forget
         self.released: deque[Node] = deque()  # filled by finalisers, from any thread
         self.waited_at = -1  # a serial; the program has waited for all that is older
@@ -167,6 +169,20 @@ class Graph:
                         x.holds += 1
                     self.pending[own] = None
         node.holds += 1
+
+    def pin(self, node: Node) -> None:
+        """Hold a stored node on behalf of the lineages that start from it."""
+        if node not in self.pinned:
+            self.hold(node)
+            self.pinned[node] = None
+
+    def unpin(self, node: Node) -> None:
+        del self.pinned[node]
+        self.released.append(node)
+
+    def is_only_pinned(self, node: Node) -> bool:
+        """Whether the program itself has no more use for a pinned node."""
+        return node.holds == 1 and node in self.pinned
 
     def collect(self) -> None:
         """Act on the handles that have gone."""

@@ -27,7 +27,7 @@ from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
 from skerry.errors import PlanError
 from skerry.io.formats import blocks
 from skerry.net.threads import attended
-from skerry.units import MiB
+from skerry.units import MiB, format_bytes
 from skerry.worker.chunked import Read
 
 _T = TypeVar("_T")
@@ -37,12 +37,18 @@ _LONG = 256  # calls. A shorter batch is planned too quickly to be worth a threa
 _log = logging.getLogger("skerry")
 
 
+def usable_limit(graph: Graph, ledger: Ledger) -> int:
+    """What the workers' imports leave of the memory limit."""
+    assert ledger.limit is not None
+    return max(ledger.limit - sum(graph.libraries.values()), min(ledger.limit, MiB))
+
+
 def with_resources(
     graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], has_files: bool
 ) -> Batch:
     if ledger.limit is None:
         return batch
-    limit = max(ledger.limit - sum(graph.libraries.values()), min(ledger.limit, MiB))
+    limit = usable_limit(graph, ledger)
     batch = batch._replace(limit=limit, may_spill=ledger.disk is not None)
     if graph.disk_bytes:
         batch = batch._replace(on_disk=frozenset(k for k, x in enumerate(nodes) if x.on_disk))
@@ -122,9 +128,19 @@ def _fitted(
                 node, held = nodes[best.fullest], held + sum(graph.libraries.values())
                 has_others = _has_others(graph, batch, nodes)
                 error = ledger.refusal(node.step, held + best.peak, held, has_others)
-                raise PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
+                cause = f"\n  caused by {sites.describe(node.site)}"
+                raise PlanError(f"{error}{_advice_on_pins(graph)}{cause}")
     _evict_spare(graph, spare, batch.limit + sum(node.nbytes for node in idle) - planned.peak)
     return fitted, planned, [node for node in idle if node.name is not None]
+
+
+def _advice_on_pins(graph: Graph) -> str:
+    if not (nbytes := sum(x.nbytes for x in graph.pinned)):
+        return ""
+    return (
+        f", or give the mesh a store= with room, since each worker keeps {format_bytes(nbytes)} "
+        f"of arrays that have no other copy"
+    )
 
 
 def _evict_spare(graph: Graph, spare: list[Node], most: int) -> None:
@@ -153,7 +169,7 @@ def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, l
     What comes from files goes last, and only if they can still be read as they were. Nor does it go
     in vain: all that could go must make up what is `lacking`, unless it is `inside` the batch.
     """
-    unasked = (x for x in graph.stored if x.nbytes and not (x.is_asked or x.on_disk))
+    unasked = (x for x in graph.stored if _is_unasked(graph, x))
     unwanted = (x for x in unasked if x.nbytes > needed * (x.serial < graph.waited_at))
     large = (x for x in unwanted if x.nbytes * NEGLIGIBLE > needed)
     able = {x: own for x in large if (own := [] if x.rereadable else _files_behind(x)) is not None}
@@ -182,9 +198,14 @@ def _can_be_read_again(graph: Graph, file: Node) -> bool:
     return not is_target and blocks.is_unchanged(*file.arguments[1:3])
 
 
-def has_recipe(node: Node) -> bool:
-    """Whether a few steps would make a stored node again."""
-    return _files_behind(node) is not None
+def _is_unasked(graph: Graph, node: Node) -> bool:
+    return bool(node.nbytes) and not (node.is_asked or node.on_disk or node in graph.pinned)
+
+
+def may_give_way(graph: Graph, node: Node) -> bool:
+    """Whether a stored node would be made pending again before any batch was refused."""
+    is_unwanted = _is_unasked(graph, node) and node.serial >= graph.waited_at
+    return is_unwanted and (node.rereadable or _files_behind(node) is not None)
 
 
 def _files_behind(node: Node) -> list[Node] | None:

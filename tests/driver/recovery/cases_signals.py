@@ -304,13 +304,9 @@ def cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable():
         assert float(y.sum()) == 8
 
 
-@known_bug
 @case("promise", seconds=90)
 def ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy():
-    """Cause: workers free an operand as its last reader begins, and here it has no other copy.
-
-    Fix: keep it on the workers, or their disks, for as long as they have room.
-    """
+    """Workers usually free an operand as its last reader begins. This one has no other copy."""
     lineage.MOST_BYTES, copies.MOST_ON_DISK = 2**20, 0
     with sk.Mesh(2):
         x = sk.asarray(data := np.tile(DATA, (8, 1)) * (np.arange(3200) > 0)[:, None])

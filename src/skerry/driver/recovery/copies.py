@@ -59,10 +59,15 @@ def on_disk(data: np.ndarray, put: Put, look: Callable[[], None] = lambda: None)
     return None
 
 
+def check_room(nbytes: int) -> None:
+    """Raise `OSError` if `shelve` would have no room for so many bytes."""
+    if nbytes > (room := _room(_persisted, _SHARE_OF_PERSISTED)):
+        raise OSError(errno.ENOSPC, f"the driver's disk can spare only {format_bytes(room)}")
+
+
 def shelve(value: Value) -> Source:
     """Copy a value of one dimension to the driver's disk. Raises `OSError` if there is no room."""
-    if value.spec.nbytes > (room := _room(_persisted, _SHARE_OF_PERSISTED)):
-        raise OSError(errno.ENOSPC, f"the driver's disk can spare only {format_bytes(room)}")
+    check_room(value.spec.nbytes)
     _persisted.add(file := _File(value.shape, value.dtype, transfers.pieces_of(value)))
     return Source(partial(file.fetch, transfers.uploader(value.spec)))
 

@@ -36,7 +36,7 @@ def is_safe(node: Node) -> bool:
 def reads_files(node: Node) -> bool:
     """Whether it could be had again only from the user's files, which nothing pins."""
     needed = (x for x in ancestors([node], is_safe) if not is_safe(x))
-    return any(x.step.is_file and not x.step.stays_loaded for x in needed)
+    return any(x.came_from_files or (x.step.is_file and not x.step.stays_loaded) for x in needed)
 
 
 class Lineage:
@@ -47,6 +47,7 @@ class Lineage:
         self._graph = graph
         self.length = self.nbytes = 0  # at most; `measure` makes them exact
         self._measured = 0, 0
+        self.offers = 0  # how many sources have been added so far
         self._checkpoints: list[Source] = []
         self.unused: list[Callable[[], None]] = []  # the `discard` of each forgotten source
 
@@ -70,6 +71,7 @@ class Lineage:
         """Prefer `source` to the node's operands, which stay as a fallback."""
         node.sources = (source, *node.sources)
         self.nbytes += source.nbytes
+        self.offers += 1
         if source.discard:
             self._checkpoints.append(source)
 
@@ -86,8 +88,11 @@ class Lineage:
             node.sources = tuple(x for x in node.sources if x.pin or x.name != name)
 
     def stored(self) -> list[Node]:
-        self._graph.collect()
-        return [node for node in self._graph.stored if node.is_array and not node.step.borrows]
+        """The arrays that the workers hold for the program."""
+        graph = self._graph
+        graph.collect()
+        arrays = (node for node in graph.stored if node.is_array and not node.step.borrows)
+        return [node for node in arrays if not graph.is_only_pinned(node)]
 
     def nodes(self) -> list[Node]:
         return ancestors([*self.stored(), *self._graph.pending], lambda _: False)

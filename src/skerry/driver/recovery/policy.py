@@ -16,9 +16,10 @@ from skerry.driver.program import Program
 from skerry.driver.recovery import copies, lineage
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
 from skerry.driver.recovery.lineage import Lineage, Source, is_safe, reads_files
+from skerry.driver.recovery.only_copies import OnlyCopies
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError, NotSavedError, PlanError, StoreError
-from skerry.units import MiB
+from skerry.units import MiB, format_bytes
 from skerry.worker.shards import CHECK
 
 _LEAST_COPIED = 2 * MiB  # of small arrays, which costs too little to think about
@@ -47,6 +48,7 @@ class CheckpointPolicy:
         self._tried: tuple[Session, float] | None = None  # when, in that session's seconds of work
         self._program, self._supervisor, self._shelve = program, supervisor, shelve
         self.lineage = Lineage(program.graph)
+        self.only_copies = OnlyCopies(program, self.lineage)
         self.restartable = supervisor.restartable
         self._on_full = partial(self.restartable, self._bound)
         supervisor.on_rest = self._harvest_if_due
@@ -73,45 +75,48 @@ class CheckpointPolicy:
                 self._checkpoint([value.node])
             if not value.node.sources and (source := copies.on_disk(data, put, self._program.look)):
                 self.lineage.offer(value.node, source)
+            if not value.node.sources:
+                self.only_copies.pin([value.node])
             return value
 
         return self.restartable(attempt)
 
-    def persisting(self, node: Node) -> None:
-        """The user may now delete the files that this came from.
-
-        A mesh that is to outlast its workers refuses if no copy can be kept. Others go on, since
-        most jobs persist only for speed, and end with the first worker that they lose.
-        """
-        if not (error := self.restartable(partial(self._copy_persisted, node))):
+    def check_room_to_persist(self, node: Node) -> None:
+        """Refuse before a large file is read, if it is plain that no copy of it could be kept."""
+        if is_small(node.spec):
             return
-        if self._supervisor.automatic:
-            raise PlanError(
-                f"persist() could keep no copy of this array, which a recovery would need once its "
-                f"files had gone: {error}. Give the mesh a store= that has room for it, or keep "
-                f"the files and leave out persist()"
-            )
-        _log.warning(
-            "skerry: no copy of a persisted array could be kept, so a recovery would need its "
-            "files. Give the mesh a store= with room for it twice over (%s)",
-            error,
-        )
+        try:
+            copies.check_room(node.spec.nbytes)
+        except OSError as error:
+            if not self.restartable(partial(self._fits_store, node, 1)):
+                raise _no_copy(node, error) from None
+
+    def persisting(self, node: Node, must_copy: bool) -> None:
+        """The files that this came from may now be deleted, so keep a copy of it. If there is no
+        room for one, refuse, or pin it on the workers unless it `must_copy`."""
+        if error := self.restartable(partial(self._copy_persisted, node)):
+            if isinstance(error, StoreError) and error.is_of_spill:  # The array itself is damaged.
+                raise error
+            if must_copy or self._supervisor.automatic:
+                raise _no_copy(node, error, is_optional=must_copy)
+            self.only_copies.pin([node])
+
+    def _fits_store(self, node: Node, times: int) -> bool:
+        is_tiny = is_small(node.spec)
+        return bool(self._shelve) and (is_tiny or self._has_room(times * node.spec.nbytes))
 
     def _copy_persisted(self, node: Node) -> Exception | None:
         """Returns why there is no copy, if there is none."""
-
-        def fits_store(times: int) -> bool:
-            is_tiny = is_small(node.spec)
-            return bool(self._shelve) and (is_tiny or self._has_room(times * node.spec.nbytes))
-
-        if node.name is None:
-            return None
-        self._checkpoint([node], fits_store(2))  # The job's own save must still fit beside it.
+        program = self._program
+        if node.name is None:  # A recovery or a cancellation has come between.
+            program.compute([Value(program, node)])
+        # The job's own save should still fit beside it, so a fuller store is the last choice.
+        self._checkpoint([node], self._fits_store(node, 2))
         if is_safe(node):
             return None
-        with self._program.aside():
-            errors = checkpoint(self._program, self.lineage, [node], copies.shelve, math.inf)
-        if errors and self._supervisor.automatic and fits_store(1):
+        with program.aside():
+            errors = checkpoint(program, self.lineage, [node], copies.shelve, math.inf)
+        if errors and self._fits_store(node, 1):
             errors = self._checkpoint([node])
         return errors.get(node)
 
@@ -201,6 +206,7 @@ class CheckpointPolicy:
             if node.rereadable and not is_safe(node):
                 loads = (x for x in ancestors([node], lambda _: False) if x.renew)
                 node.is_loaded = all(can_read(partial(_loaded_again, x)) for x in loads)
+        self.only_copies.pin([x for x in self.lineage.stored() if x.is_cut and not is_safe(x)])
 
     def _is_faulty(self, node: Node, error: Exception) -> bool:
         """Whether a checkpoint failed only for an error that the value carries, and would again."""
@@ -296,11 +302,13 @@ class CheckpointPolicy:
             self._measure()
         if own.fullness > 0.75:
             _log.info("skerry: the lineage was too large to keep, so recover() may refuse")
-            for node in self._unsourced():
-                own.cut(node, None)
+            # A pending write was admitted on the understanding that its operand is not pinned.
+            self._program.flush()
+            self.only_copies.pin(self._unsourced(), forget_lineage=True)
             self._measure()
         for node in self._with_spare_copies():
-            if own.nbytes > 0.75 * lineage.MOST_BYTES:
+            if own.nbytes > 0.75 * lineage.MOST_BYTES and node.name is not None:
+                self.only_copies.pin([node])
                 own.nbytes, node.sources = own.nbytes - _size(node), ()
 
     def _move_copies_to_disk(self) -> None:
@@ -351,6 +359,16 @@ class CheckpointPolicy:
             pass
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
+
+
+def _no_copy(node: Node, error: Exception, is_optional: bool = True) -> PlanError:
+    other = "keep the files and call x.persist(copy=False)" if is_optional else "write elsewhere"
+    return PlanError(
+        f"no copy of this array ({format_bytes(node.spec.nbytes)}) could be kept, so it would not "
+        f"outlast both its files and a worker: {getattr(error, 'strerror', None) or error}. It is "
+        f"unharmed, and still needs its files. Give the mesh a store= that has room for it, or "
+        f"{other}"
+    )
 
 
 def _check(fetch: Callable[[Program], Value], program: Program) -> None:

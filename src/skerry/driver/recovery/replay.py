@@ -39,6 +39,8 @@ class Replay:
 
     def __init__(self, main: Program, gone: dict[Source, str]) -> None:
         main.graph.collect()
+        if main.checkpoints:
+            main.checkpoints.only_copies.release_unneeded()
         self._main, self._gone = main, gone
         # A copy of a file is read again when it is next needed, unless it has been saved since.
         self._wanted = [x for x in main.graph.stored if not x.rereadable or self._source(x)]
