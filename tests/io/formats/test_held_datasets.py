@@ -174,37 +174,36 @@ def test_persist_reads_a_variable_that_has_no_chunks(mesh, tmp_path):
     assert kept.area[0] == 3
 
 
-def test_or_else_has_its_reads_checked(mesh, tmp_path):
+def test_or_else_moves_it_to_the_mesh(mesh, tmp_path):
     kept = beside_the_mesh(tmp_path / "grid", 2**26).persist().persist()
-    assert kept.area[0] == kept.chunk(chunked_array_type="skerry").area[0] == 3
     shutil.rmtree(tmp_path / "grid")
-    with pytest.raises(sk.StoreError):
-        kept.area[:2].load()
+    assert kept.area[0] == kept.chunk(chunked_array_type="skerry").area[0] == 3
 
 
-def test_a_damaged_variable_raises_only_if_it_is_used(mesh, tmp_path):
+def test_a_damaged_variable_is_named_and_can_be_left_out(mesh, tmp_path):
     grid = beside_the_mesh(tmp_path / "grid", LONG)
     (tmp_path / "grid/area/c/0").write_bytes(b"junk")
-    kept = grid.persist()
-    assert kept.sst.sum() == 4
-    with pytest.raises(RuntimeError, match="decompression"):
-        kept.area.load()
+    with pytest.raises(RuntimeError, match=r"(?s)decompression.*drop_vars\('area'\)"):
+        grid.persist()
+    assert grid.drop_vars("area").persist().sst.sum() == 4
 
 
-def test_so_does_a_huge_one_whose_store_had_already_gone(mesh, tmp_path):
+def test_so_is_a_huge_one_whose_store_had_already_gone(mesh, tmp_path):
     grid = beside_the_mesh(tmp_path / "grid", 2**26)
     shutil.rmtree(tmp_path / "grid")
-    kept = grid.persist()
-    assert kept.sst.sum() == 4
-    with pytest.raises(sk.StoreError):
-        kept.area[:2].load()
+    with pytest.raises(sk.StoreError, match="drop_vars"):
+        grid.persist()
+    assert grid.drop_vars("area").persist().sst.sum() == 4
 
 
-def test_a_huge_one_may_be_in_a_store_that_cannot_be_pickled(mesh, tmp_path):
+def test_a_huge_one_that_the_workers_cannot_open_can_be_loaded_first(mesh, tmp_path):
     icechunk = pytest.importorskip("icechunk")
     repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path)))
-    kept = beside_the_mesh(repository.writable_session("main").store, 2**26).persist()
-    assert kept.area[0] == 3
+    grid = beside_the_mesh(repository.writable_session("main").store, 2**26)
+    with pytest.raises(ValueError, match=r"load\(\)"):
+        grid.persist()
+    grid.area.load()
+    assert grid.persist().area[0] == 3
 
 
 def short_variable_beside_the_mesh(path, side):

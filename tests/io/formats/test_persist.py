@@ -16,6 +16,7 @@ import skerry as sk
 from skerry.driver.recovery import copies
 
 DATA = np.random.default_rng(0).random((12, 20, 30))
+REFUSAL = r"no copy .* store=.* x\.persist\(copy=False\)"
 BEFORE = {
     "whole": lambda x: x,
     "transposed": lambda x: x.T,
@@ -94,11 +95,12 @@ def test_it_outlasts_its_file_and_a_worker(tmp_path, rows):
         assert_array_equal(y.to_numpy(), data[::-1] + 1)
 
 
-def test_a_mesh_that_can_keep_no_copy_keeps_its_workers_for_it(tmp_path, monkeypatch):
+def test_an_array_that_replaces_its_own_file_with_no_copy_keeps_its_workers(tmp_path, monkeypatch):
     monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
     with sk.Mesh(1) as mesh:
-        x = opened(tmp_path, np.ones((1000, 1000)), (500, 1000)).persist()
-        assert not mesh.release() and x.sum() == x.size
+        x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)) * 2
+        sk.to_zarr(x, tmp_path / "x", overwrite=True)
+        assert not mesh.release() and x.sum() == 2 * x.size
 
 
 def test_a_release_keeps_a_loaded_array_whose_save_is_damaged(tmp_path):
@@ -155,12 +157,53 @@ def test_a_dataset_may_replace_the_store_that_it_was_persisted_from(tmp_path):
     assert xr.open_zarr(tmp_path, chunks=None, **options).equals(whole + 1)
 
 
-def test_it_says_so_if_the_store_has_no_room_for_a_checkpoint(tmp_path, caplog, monkeypatch):
+def test_it_refuses_before_reading_if_the_store_has_no_room_either(tmp_path, monkeypatch):
     monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
     with sk.Mesh(1, store=(tmp_path / "store").as_uri()) as mesh:
         mesh._program.checkpoints._has_room = lambda nbytes: False
-        opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
-    assert "would need its files" in caplog.text
+        with pytest.raises(sk.PlanError, match=REFUSAL):
+            opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
+        assert mesh.stats().bytes_read == 0
+
+
+def test_or_afterwards_if_the_store_fails_and_the_file_is_still_the_source(tmp_path, monkeypatch):
+    def fail(value):
+        raise sk.StoreError("the disk has filled")
+
+    monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
+    with sk.Mesh(1, store=(tmp_path / "store").as_uri()) as mesh:
+        mesh._program.checkpoints._shelve = fail
+        x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000))
+        with pytest.raises(sk.PlanError, match=REFUSAL):
+            x.persist()
+        assert mesh.release() and x.sum() == x.size
+
+
+def test_without_a_copy_it_only_caches(mesh, tmp_path):
+    x = opened(tmp_path / "x")
+    assert x.persist(copy=False) is x
+    read = mesh.stats().bytes_read
+    assert_array_equal(x[2:].to_numpy(), DATA[2:])
+    assert mesh.stats().bytes_read == read and not x._get().node.sources
+    with pytest.raises(TypeError, match="True or False"):
+        x.persist(copy="no")
+
+
+@pytest.mark.parametrize("kind", ["dataset", "array", "tree", "no chunks", "dates"])
+def test_xarray_refuses_alike_and_takes_the_same_argument(mesh, tmp_path, monkeypatch, kind):
+    monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
+    monkeypatch.setattr(mesh._program.checkpoints, "_shelve", None)
+    monkeypatch.setattr("skerry.api.adapters.xarray_persisting._MOST_ON_DRIVER", 0)
+    data = np.arange(2**21).astype("M8[ns]" if kind == "dates" else float)
+    xr.Dataset({"sst": ("x", data)}).to_zarr(tmp_path, consolidated=False)
+    ds = xr.open_zarr(tmp_path, consolidated=False, chunked_array_type="skerry")
+    if kind == "no chunks":
+        ds = xr.open_zarr(tmp_path, consolidated=False, chunks=None).assign(a=("t", sk.ones(4)))
+    whole = ds.sst if kind == "array" else xr.DataTree(ds) if kind == "tree" else ds
+    with pytest.raises(sk.PlanError, match=REFUSAL):
+        whole.persist()
+    cached = whole.persist(copy=False)
+    assert_array_equal(cached if kind == "array" else cached["sst"], data)
 
 
 @pytest.mark.parametrize("loss", ["kill", "release"])
@@ -254,15 +297,19 @@ def test_a_file_that_has_gone_costs_a_recovery_only_its_own_arrays(tmp_path, the
         np.testing.assert_allclose(later, 1 - (2 * data).cumsum(1))
 
 
-def test_a_mesh_that_recovers_refuses_with_no_room_and_the_array_is_unharmed(tmp_path, monkeypatch):
+@pytest.mark.parametrize("on_failure", ["raise", "recover"])
+def test_it_refuses_with_no_room_and_the_array_is_unharmed(tmp_path, monkeypatch, on_failure):
     monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
-    with sk.Mesh(2, on_failure="recover") as mesh:
+    with sk.Mesh(2, on_failure=on_failure) as mesh:
         x = opened(tmp_path, np.ones((1000, 1000)), (500, 1000))
         for _ in range(2):
-            with pytest.raises(sk.PlanError, match=r"no copy .* store=.* leave out persist"):
+            with pytest.raises(sk.PlanError, match=REFUSAL):
                 x.persist()
             os.kill(mesh.workers[0].pid, signal.SIGKILL)
+            if on_failure == "raise":
+                mesh.recover()
             assert x.sum() == x.size
+            x.persist(copy=False)
 
 
 @pytest.mark.parametrize("place", ["a store with room for it once", "a driver with no disk"])
