@@ -162,10 +162,9 @@ def nor_do_they_if_xarray_has_so_far_chunked_only_for_dask():
     scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone()
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_huge_variable_without_chunks_outlives_its_store_once_persisted():
-    """Cause: it is on no mesh, and is too large to be read on the driver unasked."""
+    """It is on no mesh, and is too large to be read on the driver."""
     import zarr
 
     group = zarr.create_group("grid")
@@ -177,10 +176,9 @@ def a_huge_variable_without_chunks_outlives_its_store_once_persisted():
         assert kept.area[0] == 3
 
 
-@known_bug
 @case("wrong", seconds=60)
 def persisted_variable_is_not_read_from_what_replaces_its_closed_netcdf_file():
-    """Cause: xarray opens the file again by its name, and only reads of Zarr are checked."""
+    """xarray would open the file again by its name."""
     import netCDF4
 
     def write(first):

@@ -11,7 +11,6 @@ from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
-from xarray import Variable
 from xarray.backends import BackendArray, ScipyDataStore
 from xarray.core import indexing
 
@@ -101,22 +100,6 @@ class Reducer:
             return None
         self._room -= elements.nbytes
         return elements if elements.shape == x.shape else None
-
-
-def check_reads_of(variable: Variable) -> None:
-    """For one that stays in its file though its dataset has been persisted. Only Zarr gives
-    zeros for what has gone. An open NetCDF file is still read rightly, which a check would refuse.
-    """
-    if type(backend := xarray_files.innermost(variable._data)).__name__ != "ZarrArrayWrapper":
-        return
-    try:
-        watcher: xarray_files.Wrapped | str | None = xarray_files.watcher_of(backend)
-    except MeshError:
-        raise
-    except Exception as error:  # as for an Icechunk session, which cannot be pickled
-        watcher = str(error) if isinstance(error, StoreError) else None
-    if watcher:
-        variable._data = xarray_files.layers_over(_Checked(backend, watcher), variable._data)
 
 
 def _is_xarrays_backend(x: Any) -> bool:

@@ -27,8 +27,7 @@ from xarray import Dataset, DataTree, IndexVariable, Variable
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from skerry.api.adapters.wrapping import array_in
-from skerry.errors import MeshError, StoreError
+from skerry.errors import StoreError
 from skerry.io.formats import netcdf, packing, plain, rereading, sandbox, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import (
@@ -57,7 +56,6 @@ _USE_HDF5 = ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper")
 _HOLD_DESCRIPTORS = (*_USE_HDF5, "ScipyArrayWrapper")
 _READ_AT_ONCE = 2**16  # names or dates
 _MOST_COMPARED = 2**22  # of those, in a file that may have been written over
-_MOST_PERSISTED = 256 * MiB  # on the driver, of one dataset
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
 _FILLS, _SCALES = {"_FillValue", "missing_value"}, {"scale_factor", "add_offset"}
 _FROM_FILES = ("ZarrArrayWrapper", *_HOLD_DESCRIPTORS)
@@ -348,36 +346,6 @@ def has_lone_scalars(whole: Any) -> bool:
 def _lazy_array_of(variable: Variable) -> Any:
     """In the form in which xarray gives one to a chunk manager."""
     return indexing.ImplicitToExplicitIndexingAdapter(variable._data, indexing.OuterIndexer)
-
-
-def persist_on_driver(data: Any) -> list[Variable]:
-    """Read the variables of a dataset or a tree that have no chunks. Returns any that are too
-    large for that or cannot be read, and so are still in their files."""
-    nodes = data.subtree if isinstance(data, DataTree) else [data]
-    variables = sorted((x for node in nodes for x in node.variables.values()), key=lambda x: x.size)
-    backends = [innermost(x._data) for x in variables]
-    is_ours = any(isinstance(x, OnDriver) or array_in([x]) is not None for x in backends)
-    room, left = _MOST_PERSISTED, list[Variable]()
-    for variable, backend in zip(variables, backends, strict=True):
-        # Nothing tells whose a dataset of scalars is, but reading those harms nobody.
-        if not isinstance(backend, BackendArray) or (variable.ndim and not is_ours):
-            continue
-        if isinstance(backend, OnDriver) or variable.size <= _READ_AT_ONCE:
-            variable.load()
-        elif (room := room - variable.nbytes) < 0 or not _loads(variable):
-            left.append(variable)
-    return left
-
-
-def _loads(variable: Variable) -> bool:
-    """The script may never use it. If it does, it hears then why it could not be read."""
-    try:
-        variable._data = variable.copy(data=_unscrambled(variable._data)).load()._data
-    except MeshError:
-        raise
-    except Exception:
-        return False
-    return True
 
 
 def _positions_below(

@@ -129,9 +129,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             compute_together(ours)
         return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 
-    def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
+    def persist(self, *data: Any, copy: bool = True, **kwargs: Any) -> tuple[Any, ...]:
         def persisted(x: Any) -> Any:  # as Dask's is, a lazy one's result is an array of its own
-            return x.persist().rechunk(None) if getattr(x, "_is_lazy", False) else x.persist()
+            kept = x.persist(copy=copy)
+            return kept.rechunk(None) if getattr(x, "_is_lazy", False) else kept
 
         return tuple(_inside(x, persisted) for x in data)
 
