@@ -35,7 +35,7 @@ from skerry.worker.stages.guarding import Guard
 from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the_descriptors
 from tests.io.formats.test_spill import status
 from tests.support import workloads
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 warnings.simplefilter("ignore")
 
@@ -719,7 +719,6 @@ def spill_that_is_damaged_within_a_tile_is_noticed():
     damage_the_first_tile(is_within=True)
 
 
-@known_bug
 @case("wrong", seconds=120)
 def spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data():
     """As `ulimit -d` sets. It has no room for a shield, which counts as all of its file."""
@@ -777,7 +776,6 @@ def spill_that_is_damaged_within_a_huge_chunk_is_noticed():
     damage_as_files_are_read([3 * 2**20], "40 MiB")
 
 
-@known_bug
 @case("wrong", seconds=120)
 def spill_that_is_damaged_within_a_huge_chunk_of_a_join_is_noticed():
     """Chunks of 8 and of 12 MiB end together only every 24, and no plan counts a buffer of that."""

@@ -15,6 +15,7 @@ from skerry.plan.stages import Halo, Stage
 from skerry.plan.steps import Reading, Step
 from skerry.units import format_bytes
 from skerry.worker import chunked, pieces
+from skerry.worker.spill import SHIELD_MARGIN
 from skerry.worker.stages.boxes import Boxes
 
 _MOST_PASSES = 256  # beyond which only those of the leading dimensions are counted, to save time
@@ -24,6 +25,7 @@ class Ledger:
     def __init__(self, limit: int | None, disk: int | None = None) -> None:
         self.limit = limit
         self.disk = disk  # that each worker may spill to. None if spilling is not allowed
+        self._is_capped = False  # That is less than the disk has room for; see `cap_spill`.
         self.peak = self.moved = self.decoded = self.spilled = 0
         self.bounds = 0  # how many of the figures that went in were only upper bounds
 
@@ -39,6 +41,14 @@ class Ledger:
             edges = getattr(reader, "exchange", reader) if reader.reading is Reading.EDGES else None
             block = _block_of_a_pass(step, reader.blocks[place]) if reader.blocks else None
             self.decoded += _decoded_by(step, edges, place, type(reader) is Halo, block)
+
+    def cap_spill(self, mappable: int) -> None:
+        """A spill file can be checked as it is written only if it can be mapped privately. So a
+        worker spills no more than it is allowed to map, beside its memory limit."""
+        checkable = max(0, mappable - (self.limit or 0) - 2 * SHIELD_MARGIN)  # It will yet import.
+        self._is_capped = self.disk is not None and checkable < self.disk
+        if self._is_capped:
+            self.disk = checkable
 
     def blank(self) -> "Ledger":
         return Ledger(self.limit, self.disk)
@@ -67,7 +77,12 @@ class Ledger:
         if has_others and needed - held <= limit:
             advice.append(f"drop or donate {format_bytes(needed - limit)} a worker of other arrays")
         advice.append(f"use {needed / limit:.2g} times the workers or the memory_limit")
-        if self.disk is not None and needed - limit > self.disk // 2:
+        if self._is_capped:
+            advice.append(
+                f"raise the workers' `ulimit -d` and let their machines overcommit memory, as each "
+                f"can now check only {format_bytes(self.disk or 0)} of spill for damage"
+            )
+        elif self.disk is not None and needed - limit > self.disk // 2:
             advice.append(f"spill to a disk with more than {format_bytes(self.disk)} for each")
         return PlanError(
             f"{making} needs {format_bytes(needed)} ({needed} bytes) on each worker, of which "

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from skerry.layout.chunks import Window, decoded_in, edges
-from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
+from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles, whole
 from skerry.plan.steps import Task
 from skerry.units import MiB
 from skerry.worker import memory
@@ -88,35 +88,43 @@ class Chunked(Lazy):
 
     @abstractmethod
     def _decode(self, box: Box, out: np.ndarray) -> None:
-        """Fill `out` with a box of the shard that cuts no chunk."""
+        """Fill `out` with a box of the shard. Every chunk that it touches is decoded whole."""
 
     def store(self) -> np.ndarray:
         self._held = {}
         return self._decoded(whole(self.shape))
 
     def _decoded(self, box: Box) -> np.ndarray:
-        """On disk, the bits of each block are added up before it is written, and again at the end.
-        A chunk's buffer takes over from its compressed bytes. One that is put together from
-        smaller pieces has none of those, and goes straight to its place if memory has no room."""
+        """On disk, the bits of each block are added up in memory, and again at the end."""
         with spill.unshielded():
             out = memory.empty(extent(box), self.dtype)
         if pages_of(out) is None or failure_of(out):
             if out.size:
                 self._decode(box, out)
             return out
-        window, written = tuple(p[side] for p, side in zip(self._window, box, strict=True)), 0
-        for own in blocks(window, self._grain, self.dtype.itemsize):
-            into = inside(out, own)
-            is_buffered = not self._is_pieced or spill.can_buffer(into.nbytes, 2 * into.nbytes)
-            part = np.empty(into.shape, into.dtype) if is_buffered else into
-            self._decode(_within(box, own), part)
+        written = 0
+        for own in self._buffered_blocks(box):
+            self._decode(_within(box, own), part := np.empty(extent(own), self.dtype))
             written += spill.sum_of_bits(part)
-            if part is not into:
-                assign(into, part)
+            assign(inside(out, own), part)
         spill.seal(out)  # first, so that no damage falls between the check and the checksums
         spill.check_sum(out, written)
         spill.shield(out)
         return out
+
+    def _buffered_blocks(self, box: Box) -> Iterator[Box]:
+        """The parts of a box that pass through memory, one at a time, on their way to the disk.
+
+        A chunk's buffer takes over from its compressed bytes. One that is put together from smaller
+        pieces has none of those. So it is cut up if memory has no room, though a piece that lies
+        across a cut is then decoded twice.
+        """
+        window, itemsize = tuple(p[side] for p, side in zip(self._window, box)), self.dtype.itemsize
+        for block in blocks(window, self._grain, itemsize):
+            most = size = math.prod(extent(block))
+            if self._is_pieced:
+                most = min(size, spill.largest_buffer(2 * size * itemsize) // itemsize)
+            yield from (_within(block, part) for part in tiles(extent(block), most))
 
     def read(self, box: Box) -> np.ndarray:
         if not box or 0 in extent(box):

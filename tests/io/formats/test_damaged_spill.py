@@ -50,6 +50,7 @@ WORK = {
     "product": lambda *_: sk.ones((2**11, 256)).persist() @ sk.ones((256, 2**10)).persist(),
     "one scan": lambda x, _: sk.cumsum(x),
     "reordering": lambda x, _: x.reshape(-1, 512)[np.arange(N // 512) * 7 % (N // 512)],
+    "diagonal": lambda x, _: np.diagonal(x.reshape(-1, 2, 2), axis1=1, axis2=2).copy(),
     "unique": lambda x, _: sk.unique(x),
     "generated": lambda *_: noise(N),
     "zarr": lambda _, folder: sk.open_zarr(folder / "x.zarr"),
@@ -114,7 +115,7 @@ def test_nor_once_half_of_the_descriptors_are_taken(tmp_path, name):
 
 
 def test_an_array_that_kept_no_descriptor_needs_no_more_disk_to_be_shielded(tmp_path, monkeypatch):
-    """It moves to a new file a piece at a time, and is still whole if the disk fills meanwhile."""
+    """It moves to a new file a piece at a time. If the disk fills, the step is refused."""
 
     def fallocate(descriptor, start, length, sound=os.posix_fallocate):
         assert os.fstat(old).st_blocks * 512 + start <= line.nbytes + 2**20
@@ -131,7 +132,7 @@ def test_an_array_that_kept_no_descriptor_needs_no_more_disk_to_be_shielded(tmp_
     with disk.shielding([line]):
         line += 1
     assert os.fstat(old).st_blocks * 512 < line.nbytes
-    assert disk.error is None
+    assert "could not be checked" in str(disk.error)
     assert np.array_equal(line, np.arange(N) + 1)
 
 
@@ -188,6 +189,8 @@ WRITTEN_ONCE = {
     "stencil in place": lambda x, _: in_place(x, lambda y: y + sk.roll(y, 1)),
     "upload": lambda *_: sk.asarray(np.arange(N + 77.0)),
     "move": moved,
+    "diagonal": WORK["diagonal"],
+    "unique": WORK["unique"],
     "sort": lambda x, _: sk.sort(x[77:]),
     "large chunks": lambda _, folder: sk.open_zarr(folder / "large.zarr"),
     "zarr": WORK["zarr"],

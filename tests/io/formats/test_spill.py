@@ -6,6 +6,8 @@ import logging
 import os
 import resource
 import signal
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -546,5 +548,44 @@ def test_spill_does_not_use_up_a_cap_on_data(tmp_path):
         x = sk.ones((2**11, 2**13)).persist()
         assert plus_one(x).max() == 2
         cap = status(mesh, "VmData") + x.nbytes + 8 * MiB
-        resource.prlimit(mesh.workers[0].pid, resource.RLIMIT_DATA, (cap, cap))
+        resource.prlimit(mesh.workers[0].pid, resource.RLIMIT_DATA, (cap, resource.RLIM_INFINITY))
+        with pytest.raises(sk.StoreError, match="ulimit -d"):
+            plus_one(x)
+        assert x.max() == 1
+        resource.prlimit(mesh.workers[0].pid, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
         assert plus_one(x).max() == 2
+
+
+def test_a_write_that_cannot_be_checked_is_done_again_once_the_cap_is_raised():
+    with sk.Mesh(2, memory_limit="4 MiB") as mesh:
+        x = sk.asarray(data := np.arange(2.0**22))
+        assert x.max() == data[-1]
+        pid, cap = mesh.workers[1].pid, status(mesh, "VmData") + 32 * MiB
+        resource.prlimit(pid, resource.RLIMIT_DATA, (cap, resource.RLIM_INFINITY))
+        x[-5:] = data[-5:] = 0
+        with pytest.raises(sk.StoreError, match="ulimit -d"):
+            x.to_numpy()
+        resource.prlimit(pid, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+        assert np.array_equal(x.to_numpy(), data)
+
+
+def test_a_cap_that_is_there_from_the_start_refuses_a_write_on_its_line():
+    script = """if True:
+        import resource, pytest, skerry as sk
+        resource.setrlimit(resource.RLIMIT_DATA, (2**30, resource.RLIM_INFINITY))
+        with sk.Mesh(1, memory_limit="64 MiB") as mesh:
+            x = sk.arange(2.0**24).persist()
+            assert mesh.stats().bytes_spilled
+            with pytest.raises(sk.PlanError, match="ulimit -d"):
+                x[:] = sk.sort(sk.tile(x, 8))[::8]
+            assert x.cumsum()[4] == 10
+    """
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=120)
+
+
+def test_a_cap_on_the_size_of_files_does_not_stop_a_write_in_place():
+    with sk.Mesh(1, memory_limit="4 MiB") as mesh:
+        x = sk.asarray(data := np.arange(2.0**21 + 5)).persist()
+        resource.prlimit(mesh.workers[0].pid, resource.RLIMIT_FSIZE, (MiB, MiB))
+        x[-9:] = data[-9:] = 0
+        assert np.array_equal(x.to_numpy(), data)

@@ -15,13 +15,9 @@ class Guard:
     A tile leaves its cell in a `buffer`, where its bits are added up before the disk can touch
     them. The result must have that sum once all of its runs have their checksums. So must the
     bits that the cells replace have the sum that they had at the start.
-
-    A cell with no buffer is added up in its place.
     """
 
-    def __init__(
-        self, out: np.ndarray, cells: Spans, is_over: bool, buffer: Operand | None
-    ) -> None:
+    def __init__(self, out: np.ndarray, cells: Spans, is_over: bool, buffer: Operand) -> None:
         self.out, self._cells, self._is_over, self.buffer = out, cells, is_over, buffer
         self._checked, self._left = set[int](), out.size
         self._unread = self._written = 0
