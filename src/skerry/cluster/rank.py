@@ -123,7 +123,9 @@ def _serve(
                 executor = Executor(worker)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
-                channel.send(frame(Done(0, {rank: values.encode(free // len(settings.ranks))})))
+                mappable = 0 if message.spill is None else spill.mappable()
+                room = free // len(settings.ranks), mappable
+                channel.send(frame(Done(0, {rank: values.encode(room)})))
             elif isinstance(message, Work) and not message.batch:
                 board[Slot.BATCH] = message.number
                 interrupts.look_for_swallowed()

@@ -96,7 +96,9 @@ class Session:
             with held_back():
                 self._thread.start()
             try:
-                self.disk_per_worker: int = min(self.wait().values(), default=0)  # to spill to
+                rooms = self.wait().values()
+                self.disk_per_worker: int = min((x[0] for x in rooms), default=0)  # to spill to
+                self.mappable_per_worker: int = min((x[1] for x in rooms), default=0)
             except MeshError as error:
                 raise misuse(*error.args) if self.lasting else FalseStart(*error.args) from None
         except BaseException:
