@@ -57,5 +57,6 @@ def _first_copy(axes: tuple[int, ...], worker: Worker, shards: list[Any]) -> lis
         if (seen[0] & seen[1]).any():
             is_first = peers(worker.mesh, axes, worker.rank)[0] == worker.rank
             for part in np.array_split(data, -(-data.size // MiB)):
+                spill.trim()
                 part[...] = tree.run([part if is_first else np.zeros_like(part)], ())[0]
     return [shard]

@@ -247,14 +247,14 @@ class Task(Step):
     may_fault: bool = False
     replies: bool = False
     moved_is_bound: bool = False
-    overwrites: bool = False  # its result can take the place of its first operand
+    overwrites: bool = False  # its result can take its first operand's place. It must trim
     alone: bool = False
     lag: int | None = None  # it frees a donated first operand, this far behind its result
     spills_buffers: bool = False
 
     @property
     def trims(self) -> bool:  # type: ignore[override]
-        return getattr(self.function, "trims", False)
+        return self.overwrites or getattr(self.function, "trims", False)
 
     @property
     def may_forget(self) -> bool:  # type: ignore[override]
