@@ -12,7 +12,8 @@ No test had ever met that client. We read every writer and reader against what i
 | It remembers what a name led to | Readers gave a replaced file's old values. A waiting writer took a claim whose file had been removed, and failed on its stale handle |
 | It remembers sizes and times | A file that was changed while a reader had it open was not noticed |
 
-`sk.save` and `sk.load` on a folder were right in both of their tests.
+`sk.save` and `sk.load` on a folder passed both of their tests twice, and we took them for right. A third run said that nothing was saved, just after another machine had saved it.
+The test had started a mesh after the absence was cached, which gave that time to expire. It no longer does. The store has its own fix, in `bug-folder-store-stale-on-nfs.md`.
 
 ## The mechanism
 

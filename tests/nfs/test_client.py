@@ -238,9 +238,9 @@ def test_each_save_is_loaded_by_workers_that_did_not_write_it():
 
 def test_what_another_machine_has_saved_is_loaded(mesh):
     sk.save(sk.ones(2), "first")
-    with pytest.raises(FileNotFoundError):
-        sk.load("progress")
     with sk.Mesh(1, store="/mnt/client-0/saves"):
+        with pytest.raises(FileNotFoundError):  # Any sooner, and the cache might expire meanwhile.
+            sk.load("progress", device=mesh)
         for k in range(3):
             sk.save(sk.asarray(VALUES + k), "progress")
             assert_array_equal(sk.load("progress", device=mesh).to_numpy(), VALUES + k)
