@@ -1,6 +1,6 @@
 # Ctrl-C loses an array that came from a large `asarray`
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by the outside check of 212931b.
 
@@ -31,10 +31,14 @@ The files were at first held to 16 GiB, however large the disk. Still open: an a
 With no store, an `asarray` of over 256 MiB is also written to the driver's temporary folder, and those files
 may take half of the free room, up to 1 TiB. Every 100,000 calls, such a mesh also copies its live arrays there, within the room for persisted ones. This was not timed.
 
+## How it was closed
+
+An upload that has no copy, and an array whose lineage is dropped, are [pinned on the workers](only-copies.md). Only that root is held twice, so later steps still write in place.
+
 ## Tests
 
 tests/driver/recovery/cases_hangs.py: `ctrl_c_loses_a_large_asarray`,
 `cancelled_array_is_dropped_though_the_mesh_has_a_store`. tests/driver/recovery/test_kept_arrays.py: the two
 on the driver's disk.
 tests/driver/recovery/cases_signals.py: `ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped`,
-and, expected to fail, `ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy`.
+and `ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy`. tests/driver/recovery/test_only_copies.py.

@@ -1,6 +1,6 @@
 # A persisted array still needs its file
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by the outside check of 212931b.
 
@@ -68,10 +68,14 @@ If no copy could be kept, `release()` returns False while such an array lives. T
 of a persisted array is stored, and not streamed. Opening a dataset reads its small variables of
 names and dates.
 
+## How it was closed
+
+By the refusal, on every mesh, with `persist(copy=False)` for those who persist only for speed. See [the design](only-copies.md).
+
 ## Tests
 
 `tests/io/formats/test_persist.py`; the cases on `persist` and
 `a_saved_array_is_recovered_from_its_save_and_not_from_its_file` in
 `tests/io/formats/cases_files.py`; `release_drops_the_only_copy_of_a_persisted_array` in
 `tests/driver/recovery/cases_hangs.py`.
-Expected to fail, in `cases_files.py`: `a_persisted_array_with_no_copy_is_recovered_by_hand`.
+In `cases_files.py`: `a_persisted_array_with_no_copy_is_recovered_by_hand`.

@@ -1,6 +1,6 @@
 # `persist()` left a variable that had no chunks in its file
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a tester of files and connectors.
 
@@ -30,7 +30,11 @@ Up to 256 MiB on the driver for each dataset that is persisted.
 A checked variable raises once the dataset has been written back to its own store, though its values are the same. Open it again.
 If it is chunked after `persist()`, the mesh does not know its source, so a write of it with `compute=False` replaces no existing file.
 
+## How it was closed
+
+What is described above as left is gone. Larger variables move to the mesh, and `persist()` raises if any cannot be read or copied. See [the design](only-copies.md).
+
 ## Tests
 
-`tests/io/formats/test_held_datasets.py`: `test_persist_reads_a_variable_that_has_no_chunks` and `test_or_else_has_its_reads_checked`, and the tests after those.
-Expected to fail, in `tests/io/formats/cases_opening.py`: `a_huge_variable_without_chunks_outlives_its_store_once_persisted` and `persisted_variable_is_not_read_from_what_replaces_its_closed_netcdf_file`.
+`tests/io/formats/test_held_datasets.py`: `test_persist_reads_a_variable_that_has_no_chunks` and `test_or_else_moves_it_to_the_mesh`, and the tests after those.
+In `tests/io/formats/cases_opening.py`: `a_huge_variable_without_chunks_outlives_its_store_once_persisted` and `persisted_variable_is_not_read_from_what_replaces_its_closed_netcdf_file`.

@@ -1,6 +1,6 @@
 # Spill that is damaged while it is written or read gives wrong numbers
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-looking-fixes.md).
 
@@ -68,9 +68,23 @@ With few descriptors, a scan in place took 1.0 s against 0.6. A stage whose resu
 
 A step that finds damage only through a collective, such as a sort, may end the workers, who are then recovered.
 
+## How it was closed
+
+What cannot be checked is refused, and the three fallbacks under "What is left" are deleted.
+
+- **A cap on memory.** Each worker reports what it may map as the mesh opens, and the driver allows no more spill than that. So the refusal is a `PlanError` before anything runs, and a write keeps its array.
+  This counts all spill, though only the files of one step are mapped privately at once. A machine that never overcommits may therefore spill little.
+- **A cap that tightens later, no free descriptor, or no disk for the move.** The step plays its part, and its result carries an error of the kind that workers drop. Its next use computes it again, so `x[i] = v` does not lose `x`.
+- The room is now read from the cap, and not found by a trial mapping. A shield must leave the limit and 24 MiB, by which buffers may pass it, where it had to leave 48. The case under a tight cap then has its shield, and passes unchanged.
+- **A cap on the size of files** no longer prevents a shield, which then writes back through a mapping. Refusing would have stopped writes in place that work today.
+- **A join's large chunk** needs no refusal. It passes through buffers of 16 MiB or more, and a piece that lies across a cut is decoded twice. This was not timed.
+- A guard's path for a cell with no buffer could be reached only by an empty result, and is deleted.
+
+A search for other unchecked results found [one more](bug-diagonal-spilled-unchecked.md).
+
 ## Tests
 
 `tests/io/formats/test_damaged_spill.py`, which damages each kind of step at six moments, and just before its checksums are taken. The cases named `spill_that_is_damaged_...` in `tests/io/cases_disks.py`.
 The tests of damage and of false alarms in `tests/io/formats/test_spill.py`.
 In `tests/history/cases_found.py`: `tile_that_is_damaged_in_spill_before_its_checksum_gives_no_wrong_value`.
-Expected to fail, in `tests/io/cases_disks.py`: `spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data` and `spill_that_is_damaged_within_a_huge_chunk_of_a_join_is_noticed`.
+In `tests/io/cases_disks.py`: `spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data` and `spill_that_is_damaged_within_a_huge_chunk_of_a_join_is_noticed`.

@@ -1,6 +1,6 @@
 # A write in place that is refused late, for memory, leaves its array unreadable
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a tester of the core.
 
@@ -43,6 +43,10 @@ These are still refused late, and lose the array if no drop makes room:
 Refusing the first two or the last would stop programs that run. Undoing a write when it is refused was not built: a program that catches the error, drops an array and reads again would get the old elements for the new.
 *A fix is left to try:* a call that gives back the elements from before a refused write.
 
+## How it was closed
+
+Every write is now [admitted or refused on its line](admitting-writes.md), and the exemptions above are gone.
+
 ## Tests
 
-`tests/plan/test_writes.py`. `a_write_through_a_view_that_fits_only_by_itself_loses_the_whole_array` and `a_write_of_what_spill_cannot_help_loses_its_array` in `tests/driver/cases_core.py` are expected to fail.
+`tests/plan/test_writes.py`. `a_write_through_a_view_that_fits_only_by_itself_loses_the_whole_array` and `a_write_of_what_spill_cannot_help_loses_its_array` in `tests/driver/cases_core.py`.
