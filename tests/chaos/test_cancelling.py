@@ -111,10 +111,17 @@ def test_an_array_that_was_written_over_comes_back_from_where_it_began(tmp_path,
         assert (x.to_numpy() == DATA * 2 + 6).all()
 
 
-def test_what_cannot_be_computed_again_raises_and_harms_nothing_else(tmp_path, monkeypatch):
-    monkeypatch.setattr(lineage, "MOST_BYTES", DATA.nbytes // 2)
+@pytest.mark.parametrize("copy", ["none", "damaged"])
+def test_it_is_right_with_no_copy_and_raises_if_its_copy_is_damaged(tmp_path, monkeypatch, copy):
+    def damaged(program):
+        raise sk.StoreError("the driver's copy of it has been damaged on disk")
+
+    if copy == "none":
+        monkeypatch.setattr(lineage, "MOST_BYTES", DATA.nbytes // 2)
     with sk.Mesh((2,), shard_above=0, on_failure="recover") as mesh:
         lost, kept = (sk.asarray(DATA + k, placements=ROWS) for k in (0, 2))
+        for source in lost._get().node.sources:
+            source.fetch = damaged
         lost = gated(lost * 2, tmp_path)
         with cut_short(tmp_path):
             float(lost.sum())
@@ -122,7 +129,10 @@ def test_what_cannot_be_computed_again_raises_and_harms_nothing_else(tmp_path, m
         (tmp_path / "open").touch()
         later = lost + 1
         assert (kept.to_numpy() == DATA + 2).all()
-        for x in (lost, later):
+        for k, x in enumerate((lost, later), 1):
+            if copy == "none":
+                assert (x.to_numpy() == DATA * 2 + k).all()
+                continue
             with pytest.raises(sk.PlanError, match=r"cancelled(.|\n)*sk\.asarray\(DATA \+ k"):
                 x.to_numpy()
         mesh.wait()
