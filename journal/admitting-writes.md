@@ -36,3 +36,5 @@ A shard has 61 MiB, and the tight limit is 100.
 | `x[k] += 1` | 148 → 164 | 151 → 169 | 249 → 222 |
 | `x[k] = x[k - 1] * 2` | 149 → 164 | 181 → 150 | 193 → 158 |
 | `x += 1` | 42 → 33 | 25 → 33 | 59 → 225 |
+
+Two runs of one version differed by up to a half, so the writes to rows are within the noise. Only the last cell is plainly slower, as each of those writes is planned.
