@@ -27,6 +27,9 @@ Pages of a shielded file stay in memory until `spill.trim`, which `_householder`
 
 A `trim` after each strip of `_householder` gave 157 MiB for 175, and 247 for 248, so that is not enough. The plan could count all of it and refuse, but work that now ends rightly would then stop.
 
+10a6934e counted twice the block and 16 MiB, for blocks of over 16 MiB, and was taken out. Under the least limit that it accepted, `mode="r"` kept within the margin: 75 MiB under 64 for 1,000 columns, and 182 under 156 for 1,500.
+With Q it did not: 177 under 84, and 248 under 156. It also refused `test_a_block_of_rows_that_is_far_over_the_limit_is_spilled`, which runs today.
+
 ## Tests
 
 Expected to fail, in `tests/plan/cases_bounds.py`: `qr_of_a_wide_block_stays_within_a_tiny_limit`.

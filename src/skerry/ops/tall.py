@@ -17,12 +17,10 @@ from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
-from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored, writable
 from skerry.worker.spill import spill
 
-_SMALL_BLOCK = 16 * MiB
 _NARROW = 32  # columns that LAPACK is given at once
 
 
@@ -36,8 +34,7 @@ def tall_qr(operands: Operands, policy: Policy, with_q: bool) -> Plan:
     for layout, above in _levels(operands[0].layout):
         results = (Spec(above, _double(dtype)), Spec(layout, dtype))[: 1 + with_q]
         in_place, dtype = with_q and dtype == _double(dtype), _double(dtype)
-        block = _block_bytes(layout, dtype)
-        kernel = Triangulate(0 if in_place else block, _resident(block))
+        kernel = Triangulate(0 if in_place else _block_bytes(layout, dtype))
         x = plan.compute(kernel, [plan.align(x, layout)], *results)
         vectors += [x + 1] * with_q
     return plan.returning(_everywhere(plan, x), *vectors)
@@ -49,8 +46,7 @@ def q_times(operands: Operands, policy: Policy) -> Plan:
     plan, x = Draft("q times", operands, policy), 0
     for slot in range(len(operands) - 1, 0, -1):
         x = plan.align(x, _triangles(operands[slot].layout))
-        block = _block_bytes(operands[slot].layout, operands[slot].dtype)
-        x = plan.compute(Reflect(_resident(block)), [x, slot], operands[slot])
+        x = plan.compute(Reflect(), [x, slot], operands[slot])
     return plan.returning(x)
 
 
@@ -62,8 +58,7 @@ def projection(operands: Operands, policy: Policy) -> Plan:
     for layout, above in _levels(operands[0].layout):
         slots = [plan.align(x, layout), plan.align(b, layout.with_dim(1, whole))]
         results = Spec(above, operands[0].dtype), Spec(above.with_dim(1, whole), dtype)
-        block = _block_bytes(layout, operands[0].dtype)
-        x = plan.compute(Project(block, _resident(block)), slots, *results)
+        x = plan.compute(Project(_block_bytes(layout, operands[0].dtype)), slots, *results)
         b = x + 1
     return plan.returning(_everywhere(plan, x), _everywhere(plan, b))
 
@@ -153,12 +148,6 @@ def _block_bytes(layout: Layout, dtype: np.dtype) -> int:
     return longest * columns * _double(dtype).itemsize
 
 
-def _resident(block: int) -> int:
-    """A block is written over many times, so it stays in memory with its products even if it has
-    been spilled. A small one fits in the margin by which a worker may pass its limit."""
-    return 2 * block + _SMALL_BLOCK if block > _SMALL_BLOCK else 0
-
-
 def _count(rows: int, columns: int) -> int:
     return max(1, -(-rows // max(8 * columns, 4 * TILE // columns)))
 
@@ -169,7 +158,6 @@ class Triangulate(Kernel):
     each one's scale in place of its leading 1."""
 
     scratch: int = 0
-    resident: int = 0
     spills_buffers = trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
@@ -190,7 +178,6 @@ class Project(Kernel):
     """Gives the blocks' triangles, and each one's Q* times its rows of the second operand."""
 
     scratch: int = 0
-    resident: int = 0
     spills_buffers = trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
@@ -214,7 +201,6 @@ class Project(Kernel):
 class Reflect(Kernel):
     """Multiplies each block's Q by its rows of the first operand, over its Householder vectors."""
 
-    resident: int = 0
     accumulates = trims = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:

@@ -85,7 +85,6 @@ class Kernel(ABC):
     # These may depend on a kernel's fields.
     releases = False  # it frees a donated first operand as fast as it fills its results
     scratch = 0  # bytes that it needs while it runs, besides its results and a few tiles
-    resident = 0  # bytes of its results and scratch that stay in memory though those are on disk
     costly = True  # it takes much longer than reading its result from memory
     may_raise = True  # so it runs just once on every element, and no schedule can hide an error
     foreign = False  # it runs the user's own code, which a replay cannot trust to do the same again

@@ -162,9 +162,6 @@ class Compute(Step):
     def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
         return replace(self, results=(result,))
 
-    def scratch_when_spilled(self, limit: int) -> int:
-        return max(self.kernel.resident, super().scratch_when_spilled(limit))
-
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         if self.kernel.releases:
             made = sum(x.shard_bytes for x in self.results)
