@@ -19,7 +19,7 @@ docs/reliability.md describes the harness, and has the last counts.
 | MPI **aborted in silence** with unequal numbers of workers on machines of one host name | The first MPI cluster. Open MPI files a machine's facts under that name | Not mended: the refusal says what to do | `test_mpi_faults.py`, long form |
 | `Mesh.close()` **hung** while a stand-in disk was frozen | Once in 13 freezes. The disk's server, caught in a write, outlived SIGKILL, and was waited for | The wait is 2 s | `test_found_by_chaos.py` |
 | Ctrl-C **failed the mesh** a moment later | Once in about 1,000 interrupted calls. It fell between making a value and counting it, so the next got the same name and was dropped in its place. The test of every point read each result only once | The count comes first | `test_ctrl_c.py` |
-| `isin` gave a **wrong value** for integers above 2**53 among 32 floats or fewer | One random program in about 15,000, and only because NumPy's answer was wrong in other places. The kernel called NumPy's `isin`, which takes two integers that round alike for a match | They are cast first, in the reference too | `test_corners.py` |
+| `isin` gave a **wrong value** for integers above 2**53 among 32 floats or fewer | One random program in about 15,000, and only because NumPy's answer was wrong in other places. The kernel called NumPy's `isin`, which takes two integers that round alike for a match | They are cast first, in the reference too | `test_hard_values.py` |
 | A save **waited** for as long as a stopped process held a disk's lock | The timeout lost its number on the link, so the disk was waited for anew at every step | It counts as silent, and is given no chunks | `test_found_by_chaos.py`, long form |
 | `recover()` **queued** until a cut healed, beside free cores | It followed a replay that had been refused, after which the launcher asked as for a new mesh | A failed replay counts as a failure | `test_ray.py` |
 | A silent bucket was again reported late, **after 36 s** | Each worker waited once, but not at the same time: one that had nothing left to read of an array waited for the others, and then for the bucket | After each array the workers pool what they know; see below | `test_found_by_chaos.py`, long form |

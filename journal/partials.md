@@ -2,7 +2,7 @@
 
 **Problem.** Applying a function to each term of a partial saves a reduction, and is right only if
 f(a ⊕ b) = f(a) ⊕ f(b) for every value of the dtype. DTensor decides by lists that mostly ignore dtype.
-These were reproduced in its version 2.13 on 4 ranks, and are now in `tests/api/test_others_bugs.py`:
+These were reproduced in its version 2.13 on 4 ranks, and are now in `tests/api/test_awkward_shards.py`:
 
 | | DTensor | NumPy |
 |---|---|---|

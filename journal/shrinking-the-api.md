@@ -64,7 +64,7 @@ about six lines. To lose 2,100 would take dropping features.
 ## What the reading found
 
 About 425 expressions that looked doubtful were compared with NumPy, many of them in nine dtypes, on two
-meshes and under two policies. Each of these now has a test in `tests/api/test_wrong_answers.py`.
+meshes and under two policies. Each of these now has a test in `tests/api`, by subject (at first in `test_wrong_answers.py`).
 
 | Found | Cause |
 |---|---|

@@ -1,7 +1,7 @@
 # Wrong answers at the edges
 
 Trying the library from outside found 29 silent differences from NumPy, or lost meshes. None was in
-the rules. These are the choices that fixing them needed. Tests are in `tests/api/test_wrong_answers.py`.
+the rules. These are the choices that fixing them needed. Tests are in `tests/api`, by subject (at first in `test_wrong_answers.py`).
 
 | Problem | Options | Chosen |
 |---|---|---|

@@ -10,6 +10,7 @@ from skerry import Shard
 from skerry.api.grouping import reduce_groups
 from skerry.ops.grouping import GroupReduce
 from skerry.plan.kernel import ShapeDtype
+from tests.support.arrays import assert_matches
 
 ROWS = (Shard(0), Shard(0))
 
@@ -351,3 +352,71 @@ def test_extreme_parameters_give_the_exact_distributions(mesh):
     assert abs(float(rng.beta(1e-310, 3e-310, count).mean()) - 0.25) < noise
     shares = rng.dirichlet([1e-310, 0, 3e-310], count).mean(0).to_numpy()
     np.testing.assert_allclose(shares, [0.25, 0, 0.75], atol=noise)
+
+
+@pytest.mark.parametrize("shape", [(2, 3), (60, 40), (900, 4)])
+def test_a_cumulative_sum_keeps_the_sign_of_zero(mesh, shape):
+    for dtype in ("f8", "c8"):
+        zeros = -np.zeros(shape, dtype)
+        x = sk.asarray(zeros, placements=(sk.Shard(0), sk.Shard(0)))
+        for initial in (False, True):
+            got, want = (np.cumulative_sum(y, axis=0, include_initial=initial) for y in (x, zeros))
+            assert got.to_numpy().tobytes() == want.tobytes()
+
+
+@pytest.mark.parametrize("line", [[-0.0], [-0.0, -0.0], [-1, -0.0, 1], [-5e-324, 0.0]])
+def test_a_median_of_zero_has_the_sign_of_numpys(mesh, line):
+    for data, axis in ((np.array(line), None), (np.array([line] * 7), 1)):
+        for median in (np.median, np.nanmedian):
+            got = median(sk.asarray(data), axis).to_numpy()
+            assert got.tobytes() == median(data, axis).tobytes()
+
+
+def test_sets_of_signed_and_unsigned_integers_are_compared_exactly(mesh):
+    """NumPy rounds them to floats first, so here it is no reference."""
+    big = 2**60
+    x = sk.asarray(np.array([-1, 5, big, big + 1, 2 * big, 4 * big + 1], "i8"))
+    y = sk.asarray(np.array([5, 2 * big, 4 * big + 2, 2**64 - 1], "u8"))
+    both, one = [5, 2 * big], [-1, big, big + 1, 4 * big + 1, 4 * big + 2, 2**64 - 1]
+    for pair in ((x, y), (y, x)):
+        assert_matches(sk.intersect1d(*pair), np.array(both, "f8"), exact=True)
+        assert_matches(sk.setxor1d(*pair), np.array(one, "f8"), exact=True)
+
+
+def test_integers_that_round_alike_are_not_found_among_other_floats(mesh):
+    x = sk.asarray(2**60 + np.arange(40))
+    assert not sk.isin(x, np.arange(30.0)).any()
+    assert sk.isin(x, np.append(np.arange(30.0), 2.0**60)).all()
+
+
+def test_long_runs_of_singles_do_not_drift(mesh):
+    x, codes = sk.full(2_000_000, 0.1, np.float32), np.zeros(2_000_000, int)
+    codes[::10] = np.arange(200_000)
+    assert abs(float(np.add.reduceat(x, [0])[0]) / 200_000 - 1) < 1e-6
+    assert abs(float(reduce_groups(x, codes, 200_000, "sum")[0]) / 180_000.1 - 1) < 1e-6
+    assert reduce_groups(sk.arange(4) // 3, np.arange(4) // 2, 2, "any").tolist() == [False, True]
+
+
+@pytest.mark.parametrize("function", [np.fmax, np.fmin])
+def test_the_greater_of_two_zeros_is_the_same_wherever_it_lies(mesh, function):
+    x = sk.asarray(np.random.default_rng(0).choice([0.0, -0.0], (301, 703)))
+    alone, whole = function(x, -0.0)[5:12, 3:10].copy().to_numpy(), function(x, -0.0).to_numpy()
+    np.testing.assert_array_equal(np.signbit(alone), np.signbit(whole[5:12, 3:10]))
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("shape", [(90_000,), (6, 30_000)])
+def test_half_precision_is_sorted_though_numpys_vector_sort_is_wrong(mesh, shape, seed):
+    """With AVX-512, NumPy 2.4.6 leaves such lines out of order. In singles it is right."""
+    rng = np.random.default_rng(seed)
+    singles = np.where(rng.random(shape) < 0.5, -np.inf, rng.normal(size=shape)).astype("f2")
+    x, singles = sk.asarray(singles), singles.astype("f4")
+    shares, bins = np.linspace(0, 1, 1001), np.linspace(-4, 4, 9)
+    for function in (
+        np.sort,
+        lambda a: np.concatenate(np.unique(a, return_counts=True)),
+        lambda a: np.quantile(a, shares, -1, method="lower"),
+        lambda a: np.histogram(a, bins)[0],
+        lambda a: np.isin(a, np.asarray(a[..., ::2])),
+    ):
+        np.testing.assert_array_equal(function(x).to_numpy(), function(singles))

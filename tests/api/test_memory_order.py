@@ -97,3 +97,9 @@ def test_options(code):
         return found.dtype, found.tolist()
 
     assert outcome(sk) == outcome(np)
+
+
+def test_a_sum_of_diagonals_is_not_taken_to_be_in_c_order(mesh):
+    x = np.diagonal(sk.arange(24.0).reshape(2, 3, 4))
+    with pytest.raises(TypeError, match="order in memory"):
+        (x + x).ravel("K")

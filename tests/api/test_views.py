@@ -2,6 +2,8 @@
 
 import numpy as np
 import pytest
+import xarray as xr
+from scipy import ndimage
 
 import skerry as sk
 from skerry.plan.policy import Policy
@@ -165,3 +167,55 @@ def test_a_write_to_every_element_drops_an_error_in_the_old_ones(mesh, write, co
         x.to_numpy()
     exec(write, {"x": x, "threes": sk.full(x.shape, 3.0)})
     assert (x.to_numpy() == 3).all()
+
+
+def test_reducing_no_axes_makes_a_copy(mesh):
+    x = sk.ones(5)
+    np.subtract.reduce(x, ()).fill(0)
+    assert x.all()
+
+
+def test_a_write_to_bytes_seen_as_booleans_is_refused(mesh):
+    with pytest.raises(ValueError, match="read-only"):
+        sk.arange(5, dtype="u1").view(bool)[0] = True
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda x: np.asarray(x).fill(5),
+        lambda x: np.asarray(x, float).fill(5),
+        lambda x: np.asarray(x.flat).fill(5),
+        lambda x: np.from_dlpack(x).fill(5),
+        lambda x: xr.DataArray(x).values.fill(5),
+        lambda x: ndimage.uniform_filter(np.ones(7), 3, output=x),
+        lambda x: x.__setitem__(0, np.ma.masked),
+        lambda x: x * np.matrix(np.ones((7, 7))),
+        lambda x: np.matrix(np.ones((7, 7))) * x,
+        lambda x: np.histogram(x, bins=[]),
+        lambda x: np.delete(x, True),
+    ],
+)
+@pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
+def test_what_would_be_lost_is_refused(mesh, write):
+    x = sk.zeros(7)
+    with pytest.raises((TypeError, ValueError)):
+        write(x)
+    assert float(x.sum()) == 0
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda x, bad: x.__setitem__(bad, 0),
+        lambda x, bad: np.add.at(x, bad, 1),
+        lambda x, bad: x.put(bad, 0),
+        lambda x, bad: x.flat.__setitem__(bad, 0),
+        lambda x, bad: np.put_along_axis(x, bad, 0, 0),
+    ],
+)
+def test_an_array_outlives_a_write_out_of_bounds(mesh, write):
+    x = sk.arange(7.0)
+    with pytest.raises(IndexError):
+        write(x, sk.asarray([1, 99]))
+    assert x.tolist() == list(range(7))

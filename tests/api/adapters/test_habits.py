@@ -4,11 +4,13 @@ import subprocess
 import sys
 
 import dask
+import dask.array
 import distributed
 import numba
 import numpy as np
 import pytest
 import xarray as xr
+from scipy import ndimage
 from sklearn.metrics.pairwise import chi2_kernel
 
 import skerry as sk
@@ -128,3 +130,13 @@ def test_dates_are_encoded_in_narrow_integers_and_keep_their_gaps(mesh, tmp_path
     encoding = {"day": {"units": "days since 2000-01-01", "dtype": "i2", "_FillValue": -9}}
     dates.chunk(**SKERRY).to_netcdf(tmp_path / "a.nc", encoding=encoding)
     xr.testing.assert_equal(xr.load_dataarray(tmp_path / "a.nc"), dates)
+
+
+@pytest.mark.parametrize("boundary", ["reflect", "periodic", "nearest", "none", 7])
+def test_map_overlap_has_dasks_boundaries(mesh, boundary):
+    def smooth(block):
+        return ndimage.uniform_filter1d(block, 5, mode="constant")
+
+    data, options = np.arange(20.0) ** 2, {"depth": 2, "boundary": boundary}
+    want = dask.array.map_overlap(smooth, dask.array.from_array(data, 5), **options).compute()
+    assert np.allclose(sk.map_overlap(smooth, sk.asarray(data), **options), want)

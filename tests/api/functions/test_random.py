@@ -1,5 +1,6 @@
 """Random arrays: the same everywhere, and distributed as they claim."""
 
+import random
 import warnings
 
 import numpy as np
@@ -207,3 +208,54 @@ def test_permuted_out_and_the_state(mesh):
     assert sorted(rng.permuted(x).flat) == sorted(x.flat)
     out = sk.zeros((4, 3))
     assert rng.random(out=out) is out and out.all()
+
+
+@pytest.mark.parametrize("make", [sk.asarray, np.asarray])
+def test_uniform_between_int16_extremes(mesh, make):
+    packed = make(np.array([-20000, 3, 20000], np.int16))
+    found = sk.random.default_rng(0).uniform(packed.min(), packed.max(), 1000).to_numpy()
+    assert -20000 <= found.min() < -19000 and 19000 < found.max() < 20000
+
+
+def test_variables_of_very_different_units_keep_their_spreads(mesh):
+    correlation, scales = np.array([[1, 0.9, 0.5], [0.9, 1, 0.3], [0.5, 0.3, 1]]), [1, 1e-6, 1e3]
+    cov = correlation * np.outer(scales, scales)
+    found = sk.random.default_rng(0).multivariate_normal(np.zeros(3), cov, 20_000).to_numpy()
+    np.testing.assert_allclose(np.cov((found / scales).T), correlation, atol=0.05)
+
+
+@pytest.mark.parametrize(
+    "source", [np.random.default_rng(0), np.random.RandomState(0), random.Random(0), np.random]
+)
+def test_draws_that_every_worker_would_repeat_are_refused(mesh, source):
+    x = sk.zeros((600, 4))
+    with pytest.raises(ValueError, match="same numbers"):
+        np.apply_along_axis(lambda line: source.random(), 1, x)
+    with pytest.raises(ValueError, match="same numbers"):
+        sk.apply_gufunc(lambda block: block + source.random(), "()->()", x).to_numpy()
+    assert np.apply_along_axis(lambda line: source is not None, 1, x).all()
+
+
+def test_a_function_may_make_its_own_generator_from_a_seed(mesh):
+    def draw(seed):
+        return np.random.default_rng(seed).normal()
+
+    draws = sk.apply_gufunc(draw, "()->()", sk.arange(60), vectorize=True).to_numpy()
+    assert draws.tolist() == [draw(seed) for seed in range(60)]
+
+
+def test_explain_leaves_a_generator_as_it_was(mesh):
+    rng, twin = sk.random.default_rng(0), sk.random.default_rng(0)
+    sk.explain(lambda x: x + rng.random(x.shape), sk.zeros((30, 30)), show=False)
+    assert rng.random(5).tolist() == twin.random(5).tolist()
+
+
+def test_numpys_shuffle_is_refused_for_our_arrays_alone(mesh):
+    class Array:  # as Dask's and JAX's are called
+        def __len__(self):
+            return 1
+
+    with warnings.catch_warnings(action="ignore"):
+        with pytest.raises(UserWarning, match="shuffling"):
+            np.random.default_rng(0).shuffle(sk.arange(7))
+        np.random.default_rng(0).shuffle(Array())

@@ -1,5 +1,9 @@
 """Unusual arguments, which must give NumPy's answer all the same."""
 
+import collections
+import warnings
+from fractions import Fraction
+
 import numpy as np
 import pytest
 
@@ -45,24 +49,6 @@ def test_expression(mesh, text):
     assert_matches(got, want)
 
 
-@pytest.mark.parametrize("shape", [(2, 3), (60, 40), (900, 4)])
-def test_a_cumulative_sum_keeps_the_sign_of_zero(mesh, shape):
-    for dtype in ("f8", "c8"):
-        zeros = -np.zeros(shape, dtype)
-        x = sk.asarray(zeros, placements=(sk.Shard(0), sk.Shard(0)))
-        for initial in (False, True):
-            got, want = (np.cumulative_sum(y, axis=0, include_initial=initial) for y in (x, zeros))
-            assert got.to_numpy().tobytes() == want.tobytes()
-
-
-@pytest.mark.parametrize("line", [[-0.0], [-0.0, -0.0], [-1, -0.0, 1], [-5e-324, 0.0]])
-def test_a_median_of_zero_has_the_sign_of_numpys(mesh, line):
-    for data, axis in ((np.array(line), None), (np.array([line] * 7), 1)):
-        for median in (np.median, np.nanmedian):
-            got = median(sk.asarray(data), axis).to_numpy()
-            assert got.tobytes() == median(data, axis).tobytes()
-
-
 def test_a_single_boolean_cannot_index_flat(mesh):
     for key in (True, False, np.True_):
         with pytest.raises(IndexError, match="single boolean"):
@@ -75,23 +61,6 @@ def test_a_misspelt_kind_of_sort_is_refused(mesh):
         sort(kind="mergesort")
         with pytest.raises(ValueError, match="sort kind"):
             sort(kind="bad")
-
-
-def test_sets_of_signed_and_unsigned_integers_are_compared_exactly(mesh):
-    """NumPy rounds them to floats first, so here it is no reference."""
-    big = 2**60
-    x = sk.asarray(np.array([-1, 5, big, big + 1, 2 * big, 4 * big + 1], "i8"))
-    y = sk.asarray(np.array([5, 2 * big, 4 * big + 2, 2**64 - 1], "u8"))
-    both, one = [5, 2 * big], [-1, big, big + 1, 4 * big + 1, 4 * big + 2, 2**64 - 1]
-    for pair in ((x, y), (y, x)):
-        assert_matches(sk.intersect1d(*pair), np.array(both, "f8"), exact=True)
-        assert_matches(sk.setxor1d(*pair), np.array(one, "f8"), exact=True)
-
-
-def test_integers_that_round_alike_are_not_found_among_other_floats(mesh):
-    x = sk.asarray(2**60 + np.arange(40))
-    assert not sk.isin(x, np.arange(30.0)).any()
-    assert sk.isin(x, np.append(np.arange(30.0), 2.0**60)).all()
 
 
 @pytest.mark.parametrize(
@@ -114,17 +83,6 @@ def test_a_sum_is_worked_in_the_wider_dtype_of_out(mesh, text):
 def test_einsum_works_in_the_wider_integers_of_out(mesh):
     x = sk.full((50, 2), 100, dtype="i1")
     assert np.einsum("ij,ij->j", x, x, out=sk.zeros(2, dtype=int)).tolist() == [500_000] * 2
-
-
-def test_reducing_no_axes_makes_a_copy(mesh):
-    x = sk.ones(5)
-    np.subtract.reduce(x, ()).fill(0)
-    assert x.all()
-
-
-def test_a_write_to_bytes_seen_as_booleans_is_refused(mesh):
-    with pytest.raises(ValueError, match="read-only"):
-        sk.arange(5, dtype="u1").view(bool)[0] = True
 
 
 def test_a_masked_scalar_is_refused(mesh):
@@ -169,3 +127,84 @@ def test_a_power_that_cannot_be_stored_is_refused_before_its_exponent_is(mesh, e
             x **= exponent
         except ValueError:  # A handler makes the call look at its exponent at once.
             pytest.fail("NumPy reports the cast first")
+
+
+def outcome(code, xp):
+    """What `code` leaves in `r`, or the kind of error that it raises, when `A` makes arrays."""
+    names = {"np": np, "xp": xp, "A": xp.asarray, "Fraction": Fraction, **vars(collections)}
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            exec(code, names)
+            found = names["r"]
+            data = np.asarray(found)
+    except (TypeError, ValueError, OverflowError, IndexError) as error:
+        return type(error)
+    return isinstance(found, (list, tuple)), data.dtype, data.shape, repr(data.tolist())
+
+
+@pytest.mark.parametrize(
+    "code",
+    """
+r = [np.nan] * (xp.arange(7) > 3).sum()
+r = (xp.arange(7) > 3).sum() * (1, 2)
+r = [1]; r *= xp.arange(3).sum()
+r = [1, 2] * xp.arange(3.0).sum()
+r = [1, 2] * A(3)
+r = xp.zeros(7, "i1"); np.copyto(r, 300, where=xp.arange(7) > 3)
+r = xp.zeros(7, "i1"); np.putmask(r, xp.arange(7) > 3, 300)
+r = xp.zeros(7, "i1"); np.put(r, [1], [300])
+r = xp.zeros(7, "i1"); np.place(r, xp.arange(7) > 3, [300])
+r = xp.zeros((3, 3), "i1"); np.fill_diagonal(r, 300)
+r = np.insert(xp.zeros(7, "i1"), 1, 300)
+r = np.max(-xp.arange(1, 8), out=xp.zeros(()), initial=0.5)
+r = np.minimum.reduce(xp.arange(1, 8, dtype="i1"), out=xp.zeros((), "f4"), initial=0.5)
+r = xp.arange(7) == {1}
+r = xp.arange(7) != object()
+r = xp.arange(7) / 2 == Fraction(1, 2)
+r = xp.arange(3) == deque([0, 5, 2])
+a = xp.full((1, 7), 100, "i1"); r = np.linalg.multi_dot([a, a.T, xp.ones((1, 7))])
+a = xp.full((2, 7), 100, "i1"); r = np.linalg.multi_dot([a[0], a.T, a, a.T, xp.ones((2, 9))])
+r = np.einsum("i,i", A([100, 2], "i1"), A([200, 0], "u1"), out=xp.zeros((), "f2"))
+r = np.einsum("i,i,i", *[A([30], t) for t in ("i1", "u1")], A([50], "u1"), out=xp.zeros((), "f2"))
+r = np.cumprod(A([complex(np.inf, 1), 2, 3]))[0]
+r, _ = both = np.nonzero(xp.ones((3, 3))); r.ravel()[:] = 99
+r, _ = both = xp.tril_indices(3); r.ravel()[:] = 99
+x = xp.zeros(7); items = iter(x.flat); next(items); x[1] = 5; r = next(items)
+r = chosen = np.choose(xp.arange(7)[1], [10, 20]); chosen += 1
+r = xp.ix_([0, 1], [])[1]
+r = np.union1d(xp.ones(7, "f4"), 2)
+r = np.concatenate([xp.ones(7, "f4"), 2.5], axis=None)
+r = np.append(xp.ones(7, "f4"), 2.5)
+r = s = xp.ones(7).sum().squeeze(); s += 1
+r = xp.array(0, ndmin=100)
+r = xp.tri(3, -1)
+r = xp.random.default_rng(0).permutation(-1)
+r = xp.random.default_rng(0).choice(5, 4, replace=False, p=[0.5, 0.5, 0, 0, 0])
+r = xp.random.default_rng(0).choice(5, 4, replace=False, p=A([0.5, 0.5, 0, 0, 0]))
+r = xp.random.default_rng(0).uniform(-np.inf, 0)
+r = np.array(xp.zeros(3)); r[0] = 5
+r = np.asarray(xp.zeros(3), "f4"); r[0] = 5
+r = np.asarray(xp.ones(3).sum()); r[...] = 5
+r = A([-np.inf, 1.0])[0] ** 0.5
+r = A([-0.0, 1.0], "f4")[0] ** 0.5
+r = A([-np.inf, -0.0, 4.0]) ** 0.5
+r = xp.arange(7).any() ** 2
+r = xp.triu_indices(4, np.uint8(0))
+h = xp.full((4, 5), 256, "f2"); r = np.einsum("ij,ij,ij->", h, h, 1 / h)
+r = np.ptp(A([-100, 100], "i1"), out=xp.zeros((), "i8"))
+r = np.unwrap(A([-0.0, 1.0]))
+r = np.fft.fft(xp.ones(7), 2.5)
+r = np.partition(xp.arange(7), [2, 7])
+r = np.argpartition(xp.arange(7), 1.5)
+r = np.choose(xp.arange(2), [10, 20], mode="nearest")
+""".strip().splitlines(),
+)
+def test_it_does_what_numpy_does(mesh, code):
+    assert outcome(code, sk) == outcome(code, np)
+
+
+def test_same_value_casting_checks_the_values(mesh):
+    x = sk.asarray([1.0, 70000.0])
+    assert x.astype(np.int32, casting="same_value").tolist() == [1, 70000]
+    with pytest.raises(ValueError, match="same_value"):
+        x.astype(np.int16, casting="same_value").to_numpy()

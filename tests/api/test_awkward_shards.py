@@ -1,4 +1,7 @@
-"""Wrong answers that other libraries have given. Numbers are those of their issue trackers."""
+"""Uneven, empty and partial shards change no answer, and move no more bytes than they must.
+
+Other libraries have got each of these wrong. The numbers are those of their issue trackers.
+"""
 
 import itertools
 
@@ -65,7 +68,8 @@ def test_answer(four, name):
     assert_matches(eval(text, {"np": np, "xp": sk, "x": by(0, np.array(data))}), want, exact=True)
 
 
-def test_dtensor_loses_writes_to_slices(four):
+def test_writes_to_slices_are_kept(four):
+    """DTensor loses them."""
     x, want = by(0, np.arange(8)), np.arange(8)
     for each in (x, want):
         each[1:3] += 100
@@ -74,41 +78,48 @@ def test_dtensor_loses_writes_to_slices(four):
 
 
 @pytest.mark.parametrize(("old", "new"), [((4, 4, 4), (8, 8)), ((12, 8), (16, 6))])
-def test_pytorch_179502_merge_then_split(four, old, new):
+def test_merge_then_split(four, old, new):
+    """See pytorch#179502."""
     data = np.arange(np.prod(old)).reshape(old)
     assert_matches(by(1, data).reshape(new), data.reshape(new))
 
 
-def test_pytorch_186282_unflatten_over_two_axes(mesh):
+def test_unflatten_over_two_axes(mesh):
+    """See pytorch#186282."""
     data = np.arange(5 * 14).reshape(5, 14)
     flat = sk.asarray(data, placements=(Shard(1), Shard(1))).reshape(-1)
     assert_matches([flat, flat.reshape(5, 14)], [data.ravel(), data])
 
 
-def test_pytorch_172610_replicas_agree(meshes):
+def test_replicas_agree(meshes):
+    """See pytorch#172610."""
     mesh, terms = meshes((2, 2, 2)), np.random.default_rng(0).normal(size=(4, 100))
     x = place(mesh, terms, Layout.of(mesh.shape, (100,), (Partial(), Replicate(), Partial())))
     shards = shards_of(x.redistribute([Replicate()] * 3)).values()
     assert len(shards) == 8 and len({shard.tobytes() for shard in shards}) == 1
 
 
-def test_jax_24576_concatenated_ones(mesh):
+def test_concatenated_ones(mesh):
+    """See jax#24576."""
     parts = [sk.ones(n, placements=(Shard(0), Replicate())) for n in (4, 12)]
     assert_matches(sk.concat(parts), np.ones(16))
 
 
-def test_pytorch_149447_a_slice_moves_nothing(four):
+def test_a_slice_moves_nothing(four):
+    """See pytorch#149447."""
     x = by(0, np.arange(40))
     assert moved_by(four, lambda: x[1:])[1] == 0
 
 
-def test_pytorch_167106_a_local_batched_product_moves_nothing(mesh):
+def test_a_local_batched_product_moves_nothing(mesh):
+    """See pytorch#167106."""
     x = sk.ones((12, 12, 5), placements=(Shard(0), Shard(1)))
     w = sk.ones((5, 1), placements=(Replicate(), Replicate()))
     assert moved_by(mesh, lambda: x @ w)[1] == 0
 
 
-def test_jax_21562_a_reshard_does_not_replicate():
+def test_a_reshard_does_not_replicate():
+    """See jax#21562."""
     with sk.Mesh((4, 2), dry_run=True) as mesh:
         x = sk.ones((1024,) * 3, placements=(Shard(2), Shard(0)))
         mesh.wait()
@@ -116,19 +127,22 @@ def test_jax_21562_a_reshard_does_not_replicate():
         assert y.nbytes / 8 < mesh.stats().peak_bytes <= 2.1 * x.nbytes / 8
 
 
-def test_pytorch_115310_an_uneven_gather(mesh):
+def test_an_uneven_gather(mesh):
+    """See pytorch#115310."""
     data = np.arange(5)
     for placements in itertools.product([Shard(0), Replicate()], repeat=2):
         whole = sk.asarray(data, placements=placements).redistribute([Replicate()] * 2)
         assert all(np.array_equal(shard, data) for shard in shards_of(whole).values())
 
 
-def test_pytorch_144109_ragged_shards(four):
+def test_ragged_shards(four):
+    """See pytorch#144109."""
     x = place(four, np.arange(8)[None], Layout(four.shape, [Dim.cut([1], (0, 1, 6, 6, 8))]))
     assert_matches([x, x[5], x + sk.arange(8)], [np.arange(8), 5, 2 * np.arange(8)])
 
 
-def test_heat_880_shifted_slices_move_one_row_a_boundary(four):
+def test_shifted_slices_move_one_row_a_boundary(four):
+    """See heat#880."""
     data = np.arange(400.0).reshape(40, 10)
     a, b = by(0, data), by(0, data)
     result, moved = moved_by(four, lambda: a[:-1] + b[1:])
