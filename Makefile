@@ -1,19 +1,27 @@
 PYTHON ?= python3
 BIN := .venv/bin
-EXTRAS := dev,bench,s3,examples,ray,mpi,packages
-# Every test starts several worker processes of its own.
-JOBS ?= $(shell n=$$(nproc); echo $$(( n < 6 ? 3 : n < 24 ? n / 2 : 12 )))
+EXTRAS := dev,bench,s3,examples,ray,mpi,packages,docs,deploy
+# Every test starts several worker processes of its own. So there are three jobs to four cores,
+# and at most one to 4 GiB. journal/test-budget.md has the figures.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { n = cores * 3 / 4; room = $$2 / 2^22; \
+	n = n < room ? n : room; print n < 3 ? 3 : int(n) }' /proc/meminfo)
+# The tests that count memory or seconds leave most of the machine idle.
+QUIET_JOBS ?= $(shell echo $$(( $(JOBS) < 6 ? ($(JOBS) + 1) / 2 : $(JOBS) / 3 )))
 # The tests start thousands of processes. None should compile the source again, or start a BLAS
 # thread for each core.
 PYTEST := env -u PYTHONDONTWRITEBYTECODE OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -q
 
-.PHONY: setup demo lint test rules movement recovery
+.PHONY: setup demo lint rules movement recovery
 
 setup: .venv/.installed
 
+# uv unpacks and compiles on every core, where pip uses one. It does not read pip's settings, so
+# name a mirror with UV_DEFAULT_INDEX.
 .venv/.installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[$(EXTRAS)]"
+	$(BIN)/pip install --quiet --constraint constraints.txt uv
+	UV_HTTP_TIMEOUT=180 $(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode \
+		--constraint constraints.txt --editable ".[$(EXTRAS)]"
 	touch $@
 
 # The library alone, with none of the tools and peers that the tests need.
@@ -44,22 +52,36 @@ docs: setup
 
 # Builds build/site/index.html, and runs every example in it. See docs/writing-docs.md.
 .PHONY: site
-site: .venv/.extra-docs
+site: setup
 	rm -rf build/site build/doctrees
 	$(BIN)/sphinx-build --quiet --fail-on-warning -c docs/tools -d build/doctrees . build/site
-	$(PYTEST) -n $(JOBS) docs/tools
+	$(PYTEST) -n 3 docs/tools
 
 # What can be checked of the files in deploy/ without running them.
 .PHONY: deploy
-deploy: .venv/.extra-deploy
-	@command -v systemd-analyze >/dev/null || { apt-get update -qq && \
-		DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends systemd >/dev/null; }
+deploy: setup tools
 	$(PYTEST) deploy/tests
 
+# What to run before each merge. It leaves out the cases, the measured tests, and these folders of
+# faults and campaigns. TESTS adds the whole of some paths, as in: make quick TESTS=tests/io/store
+NOT_QUICK := chaos cluster driver/recovery fuzzing io/store net programs
+.PHONY: quick quick-tests
+quick:
+	@$(MAKE) --no-print-directory -j2 lint quick-tests
+	$(if $(TESTS),$(PYTEST) -n $(QUIET_JOBS) $(TESTS))
+quick-tests: setup tools
+	$(PYTEST) -n $(JOBS) -m "not measured" --ignore-glob "*/cases_*.py" $(NOT_QUICK:%=--ignore tests/%)
+
+# ALSO names more targets to check. On a large machine, two checks at a time run beside the first
+# stage of the tests. The second stage always has the machine to itself.
+AT_ONCE = $(shell echo $$(( $(JOBS) < 16 ? 1 : 3 )))
+.PHONY: test unmeasured-tests
 test:
-	@$(MAKE) --no-print-directory -j3 lint tools newest
-	$(PYTEST) -n $(JOBS) -m "not measured"
-	$(PYTEST) -n $$(( ($(JOBS) + 1) / 2 )) -m measured
+	@$(MAKE) --no-print-directory -j2 setup tools
+	@$(MAKE) --no-print-directory -j$(AT_ONCE) lint unmeasured-tests newest $(ALSO)
+	$(PYTEST) -n $(QUIET_JOBS) -m measured
+unmeasured-tests: setup tools
+	$(PYTEST) -n $(JOBS) -m "not measured" --durations 20
 
 # The built wheel in a new environment: on the newest Python here with no pins, or on the oldest with
 # the lowest versions allowed. TESTS replaces the sample, as in: make oldest TESTS="tests -n 8"
@@ -99,11 +121,12 @@ thorough: setup tools
 	$(MAKE) programs
 
 # The tests open pages in Chromium, and cut networks with `ip`. As root, they also run Slurm,
-# and containers on it.
+# and containers on it, and `make deploy` has systemd check our units.
 SLURM := slurmctld slurmd slurm-client munge charliecloud-runtime
 MISSING = $(strip \
 	$(if $(shell command -v chromium || command -v chromium-browser || command -v google-chrome),,chromium) \
 	$(if $(shell command -v ip || true),,iproute2) \
+	$(shell [ "$$(id -u)" != 0 ] || command -v systemd-analyze >/dev/null || echo systemd) \
 	$(shell [ "$$(id -u)" != 0 ] || dpkg -s $(SLURM) >/dev/null 2>&1 || echo $(SLURM)))
 .PHONY: tools
 tools:

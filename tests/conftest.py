@@ -1,3 +1,4 @@
+import gc
 import logging
 import os
 from collections.abc import Callable, Iterator
@@ -44,9 +45,24 @@ def pytest_pycollect_makemodule(module_path: Path) -> Iterator[None]:
     return None if module_path.match("cases_*.py") else module
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_collection() -> Iterator[None]:
+    """Hide what the tests import from the garbage collector, which takes a second to walk it."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.collect()
+        gc.freeze()
+        gc.enable()
+
+
+@pytest.hookimpl(trylast=True)  # This runs after `-m` and `-k` have chosen the tests.
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     if not config.getoption("--thorough"):
         items[:] = [item for item in items if not item.get_closest_marker("long")]
+    if hasattr(config, "workerinput"):
+        items[:] = collecting.slowest_first(items, config.workerinput["workercount"])
 
 
 @pytest.hookimpl(wrapper=True)

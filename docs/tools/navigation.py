@@ -46,6 +46,16 @@ def unlink_folders(app, tree):
             link.replace_self(link.children)
 
 
+def unlist_journal_entry(app, tree):
+    """The journal's own index leads to its entries, so the sidebar leaves them out.
+
+    Every page has a copy of the sidebar, so listing them would take time by their count squared.
+    """
+    if app.env.docname.startswith("journal/"):
+        app.env.metadata[app.env.docname]["orphan"] = True
+
+
 def setup(app):
+    app.connect("doctree-read", unlist_journal_entry)
     app.connect("source-read", add_contents)
     app.connect("doctree-read", unlink_folders)

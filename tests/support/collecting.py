@@ -2,6 +2,7 @@
 
 import ast
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -105,3 +106,20 @@ class CaseItem(pytest.Item):
         if not verdict.exists():
             return f"the process ended with status {child.returncode}"
         return verdict.read_text()
+
+
+def slowest_first(items: list[pytest.Item], jobs: int) -> list[pytest.Item]:
+    """Deal the measured cases out to the jobs, with the longest time limits first.
+
+    xdist starts each job on an equal run of the list. Many of these cases wait out a deadline, so
+    one that started last would leave the other jobs idle.
+    """
+    slow = [x for x in items if isinstance(x, CaseItem) and x.case.measured]
+    slow.sort(key=lambda x: -x.case.seconds)
+    dealt = set(slow)
+    others, ordered = (x for x in items if x not in dealt), []
+    for jobs_left in range(jobs, 0, -1):
+        share, first = (len(items) - len(ordered)) // jobs_left, slow[jobs_left - 1 :: jobs]
+        ordered += [*first, *itertools.islice(others, share - len(first))]
+    assert len(ordered) == len(items)
+    return ordered
