@@ -109,13 +109,14 @@ class CaseItem(pytest.Item):
 
 
 def slowest_first(items: list[pytest.Item], jobs: int) -> list[pytest.Item]:
-    """Deal the measured cases out to the jobs, with the longest time limits first.
+    """Deal the slow tests out to the jobs, as one that started last would leave the others idle.
 
-    xdist starts each job on an equal run of the list. Many of these cases wait out a deadline, so
-    one that started last would leave the other jobs idle.
+    xdist starts each job on an equal run of the list. The slow tests are those marked `early`, and
+    then the measured cases by their time limits, since many of those wait out a deadline.
     """
-    slow = [x for x in items if isinstance(x, CaseItem) and x.case.measured]
-    slow.sort(key=lambda x: -x.case.seconds)
+    cases = [x for x in items if isinstance(x, CaseItem) and x.case.measured]
+    slow = [x for x in items if x.get_closest_marker("early")]
+    slow += sorted(cases, key=lambda x: -x.case.seconds)
     dealt = set(slow)
     others, ordered = (x for x in items if x not in dealt), []
     for jobs_left in range(jobs, 0, -1):

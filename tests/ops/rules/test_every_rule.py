@@ -78,6 +78,7 @@ def kernels_with_footprints(base=Kernel):
             yield kind
 
 
+@pytest.mark.early
 def test_every_rule_and_every_kind_of_candidate_is_forced(meshes):
     wanted, forced = {(rule, way) for rule, own in WAYS.items() for way in own}, set()
     pieced = set()
