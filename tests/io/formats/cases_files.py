@@ -624,7 +624,8 @@ def another_client_of_s3_deletes_nothing_in_a_look():
         from obstore.store import S3Store
 
         (bucket := S3Store("ocean", client_options={"allow_http": True})).put("old", b"old")
-        sk.explain(lambda: bucket.delete("old"), show=False)
+        with contextlib.suppress(*REFUSALS):
+            sk.explain(lambda: bucket.delete("old"), show=False)
         assert bucket.list().collect(), "the last output has gone"
 
 
@@ -685,10 +686,9 @@ def arrow_spares_a_local_file_in_a_look_however_it_is_named():
     assert not lost, f"these were written over: {lost}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_method_of_arrows_that_was_looked_up_before_a_look_deletes_nothing():
-    """Cause: it is the compiled method itself, and not the look's wrapper. Fix: none is known."""
+    """It is the compiled method itself, which only the kernel can stop."""
     from pyarrow.fs import LocalFileSystem
 
     Path("old").write_text("old")
@@ -916,13 +916,9 @@ def netcdf_3_append_takes_no_file_from_a_writer_on_another_machine():
     append_beside_a_netcdf_3_writer(*elsewhere)
 
 
-@known_bug
 @case("lost", seconds=90)
 def netcdf_3_append_takes_no_file_from_a_writer_that_its_kernel_cannot_see():
-    """Nor does one on another client of a file server. An overlay stands in for our mount of it.
-
-    Cause: NetCDF 3 takes no lock, so nothing tells the server's other clients of that writer.
-    """
+    """Nor does one on another client of a file server. An overlay stands in for our mount."""
     for folder in "lower", "work", "ours", "server":
         os.mkdir(folder)
     os.chdir("server")
@@ -998,17 +994,15 @@ def a_persisted_array_is_recovered_though_the_store_had_no_room():
         _outlasts_its_file_and_a_worker(mesh)
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_persisted_array_with_no_copy_is_recovered_by_hand():
-    """Cause: a mesh that does not recover by itself only warns that it has nowhere to keep a copy.
-
-    The journal says why no fix is possible but a refusal.
-    """
+    """Or else `persist` refuses, and so the file is not removed."""
     with mock.patch("skerry.driver.recovery.copies.MOST_ON_DISK", 0), sk.Mesh(2) as mesh:
         zarr.create_array("ocean.zarr", data=(data := noise(1000, 1000)), chunks=(100, 1000))
-        x = sk.open_zarr("ocean.zarr").persist()
-        shutil.rmtree("ocean.zarr")
+        x = sk.open_zarr("ocean.zarr")
+        with contextlib.suppress(sk.PlanError):
+            x.persist()
+            shutil.rmtree("ocean.zarr")
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         mesh.recover()
         assert np.array_equal(x.to_numpy(), data)
