@@ -15,13 +15,11 @@ PYTEST := env -u PYTHONDONTWRITEBYTECODE OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -q
 
 setup: .venv/.installed
 
-# uv unpacks and compiles on every core, where pip uses one. It does not read pip's settings, so
-# name a mirror with UV_DEFAULT_INDEX.
+# pip would compile on one core. Like pip, we pass over any file that does not compile.
 .venv/.installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --constraint constraints.txt uv
-	UV_HTTP_TIMEOUT=180 $(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode \
-		--constraint constraints.txt --editable ".[$(EXTRAS)]"
+	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable ".[$(EXTRAS)]"
+	$(BIN)/python -W ignore -m compileall -qq -j $$(nproc) -x /tests/ .venv/lib src || true
 	touch $@
 
 # The library alone, with none of the tools and peers that the tests need.

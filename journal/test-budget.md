@@ -35,7 +35,7 @@ with up to 150 threads ready to run. On 10 jobs the measured stage took 233 s. N
 |---|---|---|
 | 24 jobs in place of 12, and 8 in place of 6. Both are fewer than passed, to leave slack | 1,818 s and 271 s | 949 s and 219 s (all four simulated) |
 | Measured cases start first, by their time limits | 219 s | 162 s (both simulated) |
-| uv installs the packages | About 180 s with `pip` | 64 s for `make setup` on six busy cores, with an empty cache. Fetching and unpacking take 12 s, and compiling uses every core |
+| `pip --no-compile`, and then `compileall` on every core | About 180 s | SETUP_TIME |
 | The site's sidebar leaves out the journal's 558 entries. Each page had a copy | 0.7 s a page; we stopped Sphinx at 365 CPU-seconds, with a third left to write | 458 CPU-seconds for all of `make site`, with the pages' examples |
 | The lint, the wheel, the site and `deploy/` run beside the first stage, two at a time | The wheel and `deploy/` took 190 s, and the shorter site 357 s, in turn with the tests | They add only their CPU time. Under 16 jobs they still run in turn, so as not to starve the tests |
 | `gc.freeze()` after collecting, with no collection of garbage until then | 17.2 CPU-seconds to collect in each job, and 10.1 s of garbage collection in three sample tests | 11.9, and 3.0 with the one collection before the freeze |
@@ -53,6 +53,12 @@ CPU-seconds on six cores, from which we **estimate** four minutes on 32. That ru
 **Wrong guesses, and what we left alone.**
 
 - *Most tests only wait, so many more jobs would help.* On 28 jobs the cores were already over 88% busy.
+- *uv is a free gain.* It fetches and unpacks everything in 12 s, and 14aa6c12 used it. But
+  `test_a_library_that_workers_must_import_counts_against_the_limit` then failed every time, with 310 MiB
+  where 280 are allowed. Importing flox had 132 MiB of files resident, against 93 MiB after pip.
+  Copying the same libraries in small writes brought that to 94 MiB, and the test passed. So uv's
+  writes probably leave larger folios in the page cache. We went back to pip. A user who installs with uv
+  may see those 40 MiB too, which are clean pages that all workers share.
 - *The cases' interpreters are the cost.* An interpreter with a 2x3 mesh takes 2.4 CPU-seconds, so all
   700 take under a minute of 32 cores. We made no tables for that reason alone.
 - *Start the longest first in the first stage too.* Ordering by time limits gained nothing (955 s
@@ -64,4 +70,5 @@ CPU-seconds on six cores, from which we **estimate** four minutes on 32. That ru
 
 **One failure that is not explained.** In the run of `make quick`, `test_some_steps[region-s3-pause]`
 in `tests/io/formats/test_sweep.py` failed at step 4. The paused writer's output ended with no
-outcome, and it printed no error. The test did not record its exit status.
+outcome, and it printed no error. The test did not record its exit status. To get that, we ran
+the step 12 more times, and it never failed. The test is unchanged.
