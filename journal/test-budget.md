@@ -35,7 +35,7 @@ with up to 150 threads ready to run. On 10 jobs the measured stage took 233 s. N
 |---|---|---|
 | 24 jobs in place of 12, and 8 in place of 6. Both are fewer than passed, to leave slack | 1,818 s and 271 s | 949 s and 219 s (all four simulated) |
 | Measured cases start first, by their time limits | 219 s | 162 s (both simulated) |
-| `pip --no-compile`, and then `compileall` on every core | About 180 s | SETUP_TIME |
+| `pip --no-compile`, and then `compileall` on every core | About 180 s | 145 s on six busy cores, with the extras for the site and `deploy/` too |
 | The site's sidebar leaves out the journal's 558 entries. Each page had a copy | 0.7 s a page; we stopped Sphinx at 365 CPU-seconds, with a third left to write | 458 CPU-seconds for all of `make site`, with the pages' examples |
 | The lint, the wheel, the site and `deploy/` run beside the first stage, two at a time | The wheel and `deploy/` took 190 s, and the shorter site 357 s, in turn with the tests | They add only their CPU time. Under 16 jobs they still run in turn, so as not to starve the tests |
 | `gc.freeze()` after collecting, with no collection of garbage until then | 17.2 CPU-seconds to collect in each job, and 10.1 s of garbage collection in three sample tests | 11.9, and 3.0 with the one collection before the freeze |
@@ -43,7 +43,7 @@ with up to 150 threads ready to run. On 10 jobs the measured stage took 233 s. N
 
 "Simulated" means that xdist's work stealing was replayed 20 times on each test's time in those
 runs, varied by 30% each way. It overstates the time on 12 jobs, where each test would be quicker.
-From these figures we **estimate** 15 to 20 minutes for CI.
+From these figures we **estimate** 17 to 22 minutes for CI.
 
 **`make quick`** leaves out the cases, the measured tests and the folders of faults and campaigns. So
 a new test or folder is in it unless somebody takes it out. Its 5,395 tests and the lint took 4,690
