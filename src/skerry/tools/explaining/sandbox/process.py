@@ -83,6 +83,7 @@ def _run(answer: Callable[[str], bytes], lock: AbstractContextManager[Any]) -> A
             with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
                 supervisor = os.fork()  # Python warns of the threads, for which there is a timeout.
             if not supervisor:
+                ours.close()  # Any copy of it would hide the caller's death.
                 _exit_after(partial(_supervise, answer, lifeline, writers))
             stack.callback(_dismiss, supervisor, ours)
         if received := _receive(supervisor, *readers):
