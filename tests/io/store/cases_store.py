@@ -1026,7 +1026,6 @@ def store_of_several_disks_outlives_every_roster():
     assert np.array_equal(load("x", "saves", machines=2), field(0))
 
 
-@known_bug
 @case("promise", seconds=90)
 def explaining_a_load_does_not_make_a_lost_roster_again():
     """P42. Cause: a look reads the catalog as a real load does, and that mends it."""
