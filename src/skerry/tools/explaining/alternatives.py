@@ -1,10 +1,17 @@
 """Every plan that the engine could have taken for one operation, and why it did not."""
 
+import contextlib
+import io
+import pickle
+import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 from skerry.driver.forms.text import brief, placed, table
+from skerry.layout import Spec
 from skerry.plan.engine import Candidate, candidates
+from skerry.plan.operation import Operation
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.units import format_bytes
@@ -12,17 +19,37 @@ from skerry.units import format_bytes
 _MOST_SHOWN = 5  # of those that cost more, and again of those that are not allowed
 
 
-def compare(plan: Plan, policy: Policy) -> Iterator[str]:
+def packed(plan: Plan, policy: Policy) -> bytes | str:
+    """What `table_of` needs, in a form that can leave the sandbox. Making every table takes several
+    times as long as planning, so one is made now only if the operation has a user's code in it."""
     assert plan.origin
-    operands = plan.specs[: plan.arity]
+    question = plan.name, plan.origin, plan.specs[: plan.arity], policy
+    with contextlib.suppress(Exception):
+        _OursOnly(io.BytesIO(pickled := pickle.dumps(question))).load()
+        return pickled
+    return "\n".join(_compare(*question))
+
+
+def table_of(choice: bytes | str) -> str:
+    return choice if isinstance(choice, str) else "\n".join(_compare(*pickle.loads(choice)))
+
+
+class _OursOnly(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        if module.partition(".")[0] not in ("skerry", "numpy", *sys.stdlib_module_names):
+            raise pickle.UnpicklingError(module)
+        return super().find_class(module, name)
+
+
+def _compare(name: str, origin: Operation, operands: list[Spec], policy: Policy) -> Iterator[str]:
     # The sort is stable, so ties fall as they do in the engine.
-    ranked = sorted(candidates(plan.origin, operands, policy), key=lambda c: c.cost)
+    ranked = sorted(candidates(origin, operands, policy), key=lambda c: c.cost)
     best, *dearer = (c for c in ranked if not c.objection)
     refused = [c for c in ranked if c.objection]
     rows = [_row(best, "chosen")]
     rows += [_row(c, _why_not(c, best)) for c in dearer[:_MOST_SHOWN]]
     rows += [_row(c, f"not allowed: {c.objection}") for c in refused[:_MOST_SHOWN]]
-    yield f"Plans for {plan.name} of {' and '.join(map(brief, operands))}:"
+    yield f"Plans for {name} of {' and '.join(map(brief, operands))}:"
     yield from table(["operands as", "result", "collectives", "moved", "verdict"], rows, {3}, "  ")
     if rest := len(ranked) - len(rows):
         yield f"  and {rest} more, which cost more still or are not allowed"

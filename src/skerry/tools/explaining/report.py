@@ -7,7 +7,7 @@ from functools import cache
 
 from skerry.driver import sites
 from skerry.driver.forms.text import brief, grid, placed, table
-from skerry.tools.explaining.alternatives import compare
+from skerry.tools.explaining.alternatives import packed, table_of
 from skerry.tools.explaining.recorder import Entry
 from skerry.units import format_bytes
 
@@ -23,7 +23,7 @@ class Line:
     number: int
     operations: list[Entry]
     heading: str
-    alternatives: str  # the plans that lost
+    choices: list[bytes | str]  # between plans; see `alternatives.packed`
 
     @property
     def bytes_moved(self) -> int:
@@ -51,12 +51,9 @@ class Explanation:
         by_site: dict[int, list[Entry]] = {}
         for entry in operations:
             by_site.setdefault(entry.site, []).append(entry)
-        # Only text and figures can leave the sandbox, so the plans are put into words now.
-        compared = cache(lambda plan, policy: "\n".join(compare(plan, policy)))
+        pack = cache(packed)  # The plans themselves cannot leave the sandbox.
         self.lines = [
-            Line(
-                *sites.place_of(site), entries, sites.brief(site), _alternatives(entries, compared)
-            )
+            Line(*sites.place_of(site), entries, sites.brief(site), _choices(entries, pack))
             for site, entries in by_site.items()
         ]
         for entry in operations:
@@ -73,7 +70,7 @@ class Explanation:
         if not chosen:
             known = ", ".join(map(str, sorted({x.number for x in self.lines})))
             raise ValueError(f"line {line} has no operation; these lines do: {known or 'none'}")
-        return "\n\n".join(x.alternatives for x in chosen)
+        return "\n\n".join(_alternatives(x) for x in chosen)
 
     def text(self, top: int | None = None) -> str:
         """The table, of only the first `top` lines if that is given."""
@@ -86,7 +83,7 @@ class Explanation:
         if rest := len(self.lines) - len(lines):
             parts.append(f"and {rest} more lines")
         if len(self.operations) == 1 and not self.stopped:
-            parts += ["", self.lines[0].alternatives]
+            parts += ["", _alternatives(self.lines[0])]
         return "\n".join(parts + [""] * bool(self.notes) + self.notes)
 
     __str__ = text
@@ -123,8 +120,12 @@ def _rows(line: Line) -> Iterator[list[str]]:
         ]
 
 
-def _alternatives(entries: list[Entry], compared: Callable[..., str]) -> str:
+def _choices(entries: list[Entry], pack: Callable[..., bytes | str]) -> list[bytes | str]:
     plans = {plan: entry.policy for entry in entries for plan in entry.plans}
     telling = [plan for plan in plans if not all(call.step.view for call in plan.calls)]
-    tables = [compared(plan, plans[plan]) for plan in telling or plans]
+    return [pack(plan, plans[plan]) for plan in telling or plans]
+
+
+def _alternatives(line: Line) -> str:
+    tables = map(table_of, line.choices)
     return "\n\n".join(tables) or "No plans lost: the placements leave only one way to do this."
