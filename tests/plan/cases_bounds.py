@@ -342,7 +342,9 @@ def refused_under(limits, program, workers, **options):
     """The limits, in MiB, that refuse a program which a smaller one has accepted."""
     refused, is_accepted = [], False
     for limit in limits:
-        with sk.Mesh(workers, dry_run=True, memory_limit=limit * MiB, **options) as mesh:
+        with sk.Mesh(
+            workers, dry_run=True, past_writes=True, memory_limit=limit * MiB, **options
+        ) as mesh:
             try:
                 program(mesh)
                 is_accepted = True
@@ -482,7 +484,7 @@ def a_mesh_that_recovers_without_its_spill_disk_never_spills_again():
 def saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy():
     """The bound. docs/memory.md gives "About one shard" for a save. That holds for an array that
     is split both ways over 128 workers, and then flattened."""
-    with sk.Mesh((8, 16), dry_run=True) as mesh:
+    with sk.Mesh((8, 16), dry_run=True, past_writes=True) as mesh:
         x = noise((16_384, 32_768), (sk.Shard(0), sk.Shard(1))).persist()
         sk.save(x.ravel(), "line")
         shards = mesh.stats().peak_bytes / (x.nbytes / mesh.size)

@@ -456,7 +456,7 @@ def a_delayed_write_that_fails_says_so_though_a_future_of_its_explanation_lives(
             futures.append(client.compute(later))
             futures[-1].result()
 
-        sk.explain(job)
+        sk.explain(job, sandbox=False)
         with pytest.raises(ZeroDivisionError):
             job()
 
