@@ -1,6 +1,6 @@
 # An SQLite database that is only attached gets an explanation's zeros
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a tester of the fixes to looks.
 
@@ -30,3 +30,7 @@ beside an old database that was attached for writing. Attach it with `mode=ro`.
 
 In `tests/tools/cases_crossings.py`: `a_database_that_is_only_attached_gets_no_zeros_from_an_explanation`.
 Expected to fail: `a_database_that_the_job_attaches_gets_no_zeros_from_an_explanation`.
+
+## How it was closed
+
+[The kernel's sandbox](sandbox.md) protects the file however SQLite opens it. The guards on connections have gone, and so has their cost.

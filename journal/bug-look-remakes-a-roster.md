@@ -1,6 +1,6 @@
 # An explanation makes a lost roster again
 
-Kind: promise. State: open.
+Kind: promise. State: partly fixed.
 
 Found by the tester who wrote [this review](reading-store-surroundings.md).
 
@@ -21,4 +21,8 @@ A look could also refuse and name `skerry store repair`. That would stop explana
 
 ## Tests
 
-`explaining_a_load_does_not_make_a_lost_roster_again` in `tests/io/store/cases_store.py`, which is expected to fail.
+`explaining_a_load_does_not_make_a_lost_roster_again` in `tests/io/store/cases_store.py`.
+
+## Since the sandbox
+
+An explanation [cannot change the folder](sandbox.md), so that case passes. A dry run's block still reads the catalog as a load does.

@@ -1,6 +1,6 @@
 # Explaining a job, or a dry run of it, destroys its real output
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by the outside check of 212931b.
 
@@ -255,3 +255,8 @@ Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_i
 `a_folder_that_an_explained_job_remembers_is_there_for_the_real_run` and
 `a_block_that_has_planned_to_replace_a_store_finds_the_new_one`.
 In `tests/io/formats/cases_files.py`: `a_method_of_arrows_that_was_looked_up_before_a_look_deletes_nothing`.
+
+## How it was closed
+
+An explanation now runs in [the kernel's sandbox](sandbox.md), and the imitation that is described above has gone. In a block a write raises, so no note follows it,
+and nothing pretends, so no write is swallowed. The user's own code in a block really runs.
