@@ -77,7 +77,7 @@ def prepare(options: argparse.Namespace) -> None:
     with open_mesh(options):
         try:
             sk.load(name_of(options, "inputs"))
-        except FileNotFoundError:
+        except sk.StoreError:  # There may be no store yet. The inputs can always be made again.
             inputs = reanalysis.inputs(sk, shape_of(options.size), options.seed)
             sk.save(inputs, name_of(options, "inputs"))
 

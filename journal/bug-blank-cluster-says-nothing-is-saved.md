@@ -1,6 +1,6 @@
 # Machines that remember nothing say that nothing is saved, while the old ones are off
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by one of those who [checked the promises](promise-checks.md).
 
@@ -35,3 +35,7 @@ None.
 ## Tests
 
 `tests/cluster/cases_heads.py`: `machines_that_remember_nothing_do_not_say_that_nothing_is_saved`, which is expected to fail.
+
+## How it was closed
+
+Blank machines refuse loads and saves until `skerry store init`. See [store-identity.md](store-identity.md). The cases above are no longer expected to fail.

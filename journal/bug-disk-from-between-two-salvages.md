@@ -1,6 +1,6 @@
 # A pair of disks is refused if one is from between two salvages
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by [a reading of the salvage](reading-stamps-and-lists.md).
 
@@ -20,3 +20,7 @@ None was tried. Each salvaged store should be tried in turn. Delete `records/ros
 ## Tests
 
 Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `pair_loads_though_one_disk_is_from_between_two_salvages`.
+
+## How it was closed
+
+A salvage keeps the identity, and goes on to a higher epoch than the last one did. See [store-identity.md](store-identity.md). The cases above are no longer expected to fail.

@@ -1,6 +1,6 @@
 # One person's huge records slow repair for everybody
 
-Kind: security. State: partly fixed.
+Kind: security. State: fixed.
 
 Found by the reader who wrote [this review](reading-store-design.md).
 
@@ -32,3 +32,7 @@ A name cannot be shared with more than some thousands of people, other than by `
 
 `tests/cluster/cases_security.py`: `one_persons_huge_records_cost_the_others_nothing`, `no_part_of_an_entry_can_be_padded`, and
 `one_persons_dicts_of_many_arrays_cost_the_others_nothing`, which is expected to fail. `tests/io/store/test_standalone.py`: `test_nobody_waits_for_the_repair_of_one_who_has_far_more`.
+
+## How it was closed
+
+A record now has only the digest of a manifest, which no listing by another person and no change of voters reads. See [store-format-2.md](store-format-2.md). The cases above are no longer expected to fail.

@@ -1,6 +1,6 @@
 # An explanation makes a lost roster again
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by the tester who wrote [this review](reading-store-surroundings.md).
 
@@ -22,3 +22,7 @@ A look could also refuse and name `skerry store repair`. That would stop explana
 ## Tests
 
 `explaining_a_load_does_not_make_a_lost_roster_again` in `tests/io/store/cases_store.py`, which is expected to fail.
+
+## How it was closed
+
+A dry run reads the only disk's record without a roster, and makes none. The cases above are no longer expected to fail.

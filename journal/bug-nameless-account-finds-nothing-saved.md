@@ -1,6 +1,6 @@
 # A job whose account could not be looked up was told that nothing is saved
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a tester of the operator's tools.
 
@@ -26,3 +26,7 @@ A job that has always had a `USER` but no account must now set `SKERRY_USER` to 
 ## Tests
 
 In `tests/io/store/cases_outages.py`: `saves_are_not_hidden_while_the_directory_of_accounts_is_silent`. Expected to fail: `saves_are_not_hidden_from_a_container_that_has_only_the_accounts_number`.
+
+## How it was closed
+
+On machines' own disks, every account with no name must set `SKERRY_USER`. See [store-identity.md](store-identity.md). The cases above are no longer expected to fail.

@@ -1,6 +1,6 @@
 # A disk from well before a salvage is taken for another store's
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by the author of [the fix for other old disks](bug-salvage-cannot-tell-whose-disks.md).
 
@@ -24,3 +24,7 @@ Delete `records/roster` on such a disk before it is started.
 ## Tests
 
 Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `salvaged_store_loads_though_one_disk_has_missed_every_last_save`.
+
+## How it was closed
+
+Entries have the identity, and a salvage keeps it. See [store-identity.md](store-identity.md). The cases above are no longer expected to fail.

@@ -1,6 +1,6 @@
 # Two waiting saves lose their order if a later one is saved and removed
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the order of saves and of lost rosters.
 
@@ -20,3 +20,7 @@ To put that place in the stamp was weighed, and not built: the last part of a st
 ## Tests
 
 Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `the_later_of_two_waiting_saves_wins_though_a_third_was_saved_and_removed`.
+
+## How it was closed
+
+Both saves raise, before they write. Neither had returned, so nothing is lost. The case is now `two_waiting_saves_raise_if_a_third_was_saved_and_removed`. The cases above are no longer expected to fail.

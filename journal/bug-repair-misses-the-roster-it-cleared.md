@@ -1,6 +1,6 @@
 # A repair clears the last roster, and then takes the store for unmounted
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by [a reading of the salvage](reading-stamps-and-lists.md).
 
@@ -20,3 +20,7 @@ None was tried. A repair that clears a roster should forget that it has seen it.
 ## Tests
 
 Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `repair_salvages_a_store_though_one_disk_answers_late`.
+
+## How it was closed
+
+Disks with no roster show the identity in their entries, so the store is still recognised. See [store-identity.md](store-identity.md). The cases above are no longer expected to fail.

@@ -1,6 +1,6 @@
 # A store that was unmounted was taken for a new one
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a tester of the operator's tools.
 
@@ -41,3 +41,7 @@ After a store has been renamed on purpose, or every disk of a `disks://` store h
 
 `tests/io/store/cases_store.py`: `unmounted_store_is_not_taken_for_a_new_one`, and `store_that_is_opened_while_unmounted_is_not_called_empty`, which is expected to fail.
 `tests/io/store/test_surroundings.py`: the tests of a store that is moved aside or deleted, of chunks under the mount point, and of servers that restart without their drives.
+
+## How it was closed
+
+A load where there is no store raises, and a save begins one only if the parent folder exists. `sites.py` has gone. See [store-identity.md](store-identity.md). The cases above are no longer expected to fail.

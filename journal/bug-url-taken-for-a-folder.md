@@ -1,6 +1,6 @@
 # A store's URL was taken for a folder under the current one
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a tester of the operator's tools.
 
@@ -28,3 +28,7 @@ None.
 
 `tests/io/store/test_urls.py`.
 Expected to fail, in `tests/io/store/cases_store.py`: `host_in_a_files_url_is_not_taken_for_a_folder`.
+
+## How it was closed
+
+Any host in a `file://` URL is refused. The error gives the URL of the folder where earlier releases saved. The cases above are no longer expected to fail.

@@ -103,6 +103,8 @@ class World:
             os.environ.update(OMPI_MCA_btl_tcp_port_min_v4="0")
 
     def add_driver(self, name: str, mesh: dict[str, Any], *words: str) -> None:
+        if not self._commands:
+            subprocess.run([*_CLI, "store", "init", *self.store_words], check=True)
         command = [sys.executable, "-m", "tests.chaos.driver", str(self.folder), name, *words]
         command += [f"--mesh={json.dumps(self.mesh | mesh)}", f"--files={self.folder}/files"]
         self._commands[name] = command

@@ -21,7 +21,7 @@ import psutil
 import pytest
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 SKERRY, DRIVER = (sys.executable, "-m", "skerry"), "10.7.0.100"
 
@@ -40,6 +40,7 @@ class Cluster:
         Path("secret").write_text(secrets.token_hex(32))
         self.hosts = [f"10.7.0.{k + 1}" for k in range(machines)]
         self.heads, self._inside, self._nodes = ",".join(self.hosts[:heads]), {DRIVER: ()}, {}
+        self._has_store = False
         self._networks = [subprocess.Popen(["unshare", "-n", "sleep", "900"]) for _ in self.hosts]
         self._ip(DRIVER, "link add wire type bridge")
         for k, (host, network) in enumerate(zip(self.hosts, self._networks)):
@@ -82,8 +83,11 @@ class Cluster:
         return psutil.Process(self._nodes[k].pid).children(recursive=True)
 
     def wait(self):
-        """Until every machine that is running has joined."""
+        """Until every machine that is running has joined. The first time, it begins the store."""
         until(lambda: skerry("status", self.heads).stdout.count(" up\n") == len(self._nodes), 180)
+        if not self._has_store:
+            self._has_store = True
+            assert "began" in skerry("store", "init", self.heads).stdout
 
     def cut(self, k, others=None):
         """Packets both ways go to a hardware address that nobody has."""
@@ -176,9 +180,8 @@ def blank_machines_that_include_every_head_found_no_second_store():
 
 
 @case("lost", seconds=400)
-def second_store_is_joined_to_the_first():
-    """A blank head that remembers the store does not say that nothing is saved. One that does not
-    may found another, but then no save of either is lost when their disks meet."""
+def second_store_stays_apart_from_the_first():
+    """Somebody begins another store on blank machines. When the disks meet, neither is harmed."""
     with Cluster(3, heads=1) as cluster:
         cluster.start(0, 1)
         cluster.wait()
@@ -190,21 +193,25 @@ def second_store_is_joined_to_the_first():
         cluster.start(0, 2)
         cluster.wait()
         with sk.Mesh(2, cluster=cluster.heads, deadline=5):
-            with pytest.raises(sk.StoreError, match="remembers an earlier store"):
+            with pytest.raises(sk.StoreError, match=f"skerry store init {cluster.heads}"):
                 sk.load("old")
-            for reminder in Path().glob("voters-*"):
-                reminder.unlink()
+            assert not skerry("store", "init", cluster.heads).returncode
             for name in "new", "both":
                 sk.save(sk.arange(1000) + 1, name)
         cluster.start(1)
         cluster.wait()
-        said = skerry("store", "repair", cluster.heads)
-        assert said.returncode == 0, said
-        (kept,) = [x.split()[0] for x in said.stdout.splitlines() if "earlier save of 'both'" in x]
+        assert "different stores" in skerry("store", "repair", cluster.heads).stderr
         cluster.stop(1)
         with sk.Mesh(2, cluster=cluster.heads):
-            for name, added in ("old", 0), (kept, 0), ("new", 1), ("both", 1):
-                assert (sk.load(name).to_numpy() == np.arange(1000) + added).all()
+            for name in "new", "both":
+                assert (sk.load(name).to_numpy() == np.arange(1000) + 1).all()
+        cluster.stop(0, 2)
+        os.rename("n0", "of the second")
+        cluster.start(0, 1)
+        cluster.wait()
+        with sk.Mesh(2, cluster=cluster.heads):
+            for name in "old", "both":
+                assert (sk.load(name).to_numpy() == np.arange(1000)).all()
 
 
 @case("wrong", seconds=400)
@@ -220,7 +227,6 @@ def blank_head_does_not_say_that_nothing_is_saved():
                 raise AssertionError(f"it was sure that {error}") from None
 
 
-@known_bug
 @case("wrong", seconds=400)
 def machines_that_remember_nothing_do_not_say_that_nothing_is_saved():
     """P4: "Once `save` has returned, every later load [...] never says that nothing is saved".
@@ -234,8 +240,6 @@ def machines_that_remember_nothing_do_not_say_that_nothing_is_saved():
             sk.save(sk.arange(1000), "progress")
         cluster.stop(0, 1)
         shutil.rmtree("n0")
-        for reminder in Path().glob("voters-*"):
-            reminder.unlink()
         cluster.start(0, 2)
         cluster.wait()
         with sk.Mesh(2, cluster=cluster.heads), contextlib.suppress(sk.StoreError):
@@ -355,6 +359,7 @@ def verify_does_not_call_lost_a_version_that_nobody_reads():
             return server
 
         *_, last = map(serve, "abc")
+        assert not skerry("store", "init", f"disks://{disks}").returncode
         with sk.Mesh((2, 3), store=f"disks://{disks}", shard_above=0):
             sk.save(sk.arange(600_000), "state")
             state = sk.load("state") + 1

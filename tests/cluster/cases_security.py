@@ -22,7 +22,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 STORE, ANN, BOB, LAB = 62100, 62101, 62102, 62110  # three accounts, and Ann's and Bob's group
 NAMES = {STORE: "store", ANN: "ann", BOB: "bob"}
@@ -155,6 +155,7 @@ class Lab(contextlib.ExitStack):
             options = f"--disks {DISKS} --name 127.0.0.1:{port} --data {self.top}/scratch/{port}"
             self.servers[port] = self.start(STORE, [*SKERRY, "store", "serve", *options.split()])
             assert until(lambda port=port: listens(port), 30), "a server did not start"
+        assert "began" in (said := self.skerry(STORE, "store", "init", URL)), said
         for user in ANN, BOB:
             paper = self.skerry(STORE, "store", "admit", NAMES[user])
             self.skerry(user, "store", "join", given=paper)
@@ -819,7 +820,6 @@ def no_part_of_an_entry_can_be_padded():
         assert max(path.stat().st_size for path in Path("scratch").glob("*/re*/*")) < 10**5
 
 
-@known_bug
 @case("security", seconds=180)
 def one_persons_dicts_of_many_arrays_cost_the_others_nothing():
     """Bob commits what three saves of 600 arrays from 512 workers would. Ann's listing, like every

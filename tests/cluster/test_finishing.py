@@ -15,7 +15,7 @@ import reanalysis
 import skerry as sk
 from skerry.cluster.remote import secret
 from tests.support import network
-from tests.support.clusters import command, family, free_ports, has, wait_for
+from tests.support.clusters import command, family, free_ports, has, init_store, wait_for
 from tests.support.faults import signal_all
 
 pytestmark = pytest.mark.long
@@ -39,6 +39,7 @@ def losing_a_machine(folder, fault):
             words = "node", f"--head={heads}", f"--data={folder}/{name}", f"--name={name}"
             nodes[name] = stack.enter_context(command(*words, "--cores=2", inside=inside)), inside
         wait_for(heads, has(*"abcd"))
+        init_store(heads)
 
         def inject():
             name = "a" if "head" in fault else mesh.workers[-1].machine

@@ -26,7 +26,7 @@ from skerry.cluster.remote.protocol import Machine, NodeCall, NodeStatus, Reques
 from skerry.node import ray_keys
 from skerry.tools import cli
 from tests.support import faults, network
-from tests.support.clusters import command, family, free_ports, has, wait_for
+from tests.support.clusters import command, family, free_ports, has, init_store, wait_for
 from tests.support.faults import signal_all, strike
 from tests.support.processes import assert_all_end, script
 
@@ -125,6 +125,7 @@ def test_unlike_machines_agree_and_outlive_their_head(tmp_path):
             words = "node", f"--head={heads}", f"--name={name}", "--cores=2", *words
             nodes.append(stack.enter_context(command(*words, env=older)))
         wait_for(heads, has(*"abc"))
+        init_store(heads)
         with sk.Mesh((2, 3), cluster=heads.split(",")[0], shard_above=0) as mesh:
             assert not levels or mesh.instruction_set == levels[-1]
             want, x = bits(program()), program()
@@ -207,6 +208,7 @@ def test_the_tools_of_the_store_wait_for_a_head_that_pauses(tmp_path, capsys):
     heads = f"127.0.0.1:{first},127.0.0.1:{first + 100}"
     with node(tmp_path, first, 0, heads) as head, node(tmp_path, first, 1, heads):
         wait_for(heads, has("a", "b"))
+        init_store(heads)
         with sk.Mesh(1, cluster=heads):
             sk.save(sk.ones(3), "kept")
         head.send_signal(signal.SIGSTOP)
@@ -367,6 +369,7 @@ def test_a_machine_paused_at_start_up_is_named_and_its_disk_made_good(tmp_path, 
             words = "node", f"--head={head}", f"--name={name}", "--repair-after=1", *words
             nodes[name] = stack.enter_context(command(*words, "--cores=2"))
         wait_for(head, has(*"abcd"))
+        init_store(head)
         with sk.Mesh((2, 4), cluster=head, shard_above=0):
             want = bits(program())
             sk.save(program(), "kept")
@@ -395,6 +398,7 @@ def cuts_between_machines(folder, fault):
             words = "node", f"--head={heads}", f"--data={folder}/{name}", f"--name={name}"
             nodes.append(stack.enter_context(command(*words, "--cores=2", inside=inside)))
         wait_for(heads, has(*"abc"))
+        init_store(heads)
         victim = 0 if "head" in fault else 2
         _, inside = machines[victim]
         frozen = []

@@ -10,7 +10,7 @@ import skerry as sk
 from skerry.cluster.remote import seating, secret
 from skerry.cluster.remote.protocol import Offer
 from skerry.driver.data import saving
-from tests.support.clusters import command, free_ports, has, wait_for
+from tests.support.clusters import command, free_ports, has, init_store, wait_for
 
 
 def offers(*speeds):
@@ -59,6 +59,7 @@ def test_a_load_moves_idle_ranks_to_their_chunks(tmp_path, monkeypatch):
                 command("node", f"--head={head}", f"--name={name}", "--cores=1", *words)
             )
         wait_for(head, has(*"abcd"))
+        init_store(head)
         with monkeypatch.context() as patched:
             patched.setattr(seating, "seated", lambda seats, *_: list(seats)[::-1])
             with sk.Mesh(4, cluster=head):

@@ -277,10 +277,10 @@ class Nemesis:
                 self.repair(forget=self.world.name(k))
 
     def second_store(self, _, rng):
-        """As `blank_first`, but the two remember nothing, and so found a store of their own.
+        """As `blank_first`, but the two include the only head, and so might pass for a new cluster.
 
-        Each store is given a name that only it has, and one that both have. The old machines then
-        come back, and one machine may lose its power while the stores are being joined.
+        Saves are tried before and while they are alone. The old machines then come back, and one
+        machine may lose its power just then. Every save that returned must load.
         """
         world, added, number = self.world, self.world.machines, next(self._numbers)
         old, both, new = names = [f"apart/{number}-{x}" for x in ("old", "both", "new")]
@@ -293,8 +293,6 @@ class Nemesis:
             world.swap(0, "empty")
             world.rename(added)
             shutil.rmtree(world.disk(added), ignore_errors=True)
-            for reminder in (world.folder / "home").glob("voters-*"):
-                reminder.unlink()
             with self.fault("apart"):
                 world.power_on(0)
                 world.power_on(added)

@@ -26,6 +26,7 @@ def run_world(name, options):
     import zarr
 
     world = WORLDS[name](options.out / name, f"{options.seed} {name}")
+    world.begin_store()
     archive = world.folder / "files" / "archive.zarr"
     zarr.create_array(archive, data=jobs.archive(), chunks=(8, 20, 70))
     for _ in range(options.burners):

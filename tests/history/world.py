@@ -144,6 +144,11 @@ class Folder:
     def is_whole(self):
         return True
 
+    def begin_store(self):
+        """Its machines or its bucket may still be starting."""
+        words = *SKERRY, "store", "init", *self.store, f"--machines={self.machines or 1}"
+        until(lambda: not subprocess.call(words), 180)
+
     def prepare_for_audit(self):
         pass
 
@@ -326,7 +331,7 @@ class Cluster(Servers):
 
 
 class Rivals(Cluster):
-    """A cluster with only one head, so that two blank machines can found a second store."""
+    """A cluster with only one head, so that two blank machines might found a second store."""
 
     machines, head_count, faults = 3, 1, ("second_store",)
     removes = False  # A removal in one store rightly says nothing of a save in the other.

@@ -12,6 +12,7 @@ import psutil
 
 import skerry as sk
 from skerry.cluster.remote.finding import Finder
+from skerry.tools import cli
 from tests.support.faults import signal_all
 from tests.support.processes import assert_all_end
 
@@ -75,3 +76,7 @@ def wait_for(address, condition, patience=120):
 
 def has(*names):
     return lambda status: sorted(m.name for m in status.machines if not m.silent) == sorted(names)
+
+
+def init_store(where):
+    assert cli.main(["store", "init", str(where)]) == 0

@@ -107,6 +107,7 @@ class Lab:
         threading.Thread(target=self._route, daemon=True).start()
         if nodes:
             self._start_nodes()
+            assert "began" in (said := self.run(NODE, [*CLI, "store", "init", HEAD])), said
             said = self.on_mesh(BOB, "sk.save(sk.full((600, 600), 1234.5), 'thesis'); print('ok')")
             assert said.endswith("ok"), said
 
@@ -146,7 +147,9 @@ class Lab:
         home = os.path.abspath(str(user))
         command = [*self.inside(k), "setpriv", "--clear-groups"]
         command += [f"--reuid={user}", f"--regid={user}", sys.executable, *arguments]
-        return subprocess.Popen(command, env=os.environ | {"HOME": home}, cwd=home, **options)
+        return subprocess.Popen(
+            command, env=os.environ | {"HOME": home, "SKERRY_USER": str(user)}, cwd=home, **options
+        )
 
     def start(self, user, arguments, machine=LOGIN):
         """Start Python with these arguments, as that user, in their home."""

@@ -20,7 +20,17 @@ from skerry.linux import interfaces
 _log = logging.getLogger(__name__)
 
 FEWEST_PORTS = 60
-_STORES_NAMES = "ballast", "folders", "leases", "pins", "records", "retired", "versions", "writers"
+_STORES_NAMES = (
+    "ballast",
+    "folders",
+    "leases",
+    "manifests",
+    "pins",
+    "records",
+    "retired",
+    "versions",
+    "writers",
+)
 
 
 class Port(IntEnum):

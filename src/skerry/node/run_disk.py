@@ -6,12 +6,10 @@ import sys
 
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
-from skerry.cluster.remote.protocol import parse_places
 from skerry.io.store.cluster import ClusterStore
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.repair import Scrubber
-from skerry.node.reminder import Reminder
 
 
 def main() -> None:
@@ -24,10 +22,8 @@ def main() -> None:
         return best_head(ask_nodes([(host, int(first_port))], key)) is not None
 
     listener = socket.create_server((host, int(port)), backlog=4096)
-    reminder = Reminder(secret.location(), key, heads, folder)
-    DiskServer(name, folder, disk_secret(key), listener, remind=reminder)
-    # Founding needs every head, so it is done while they are all there. With only one head, blank
-    # machines cannot be told from a new cluster, so that is left until somebody saves.
-    founds = len(parse_places(heads)) > 1
-    Scrubber(ClusterStore(heads).catalog, float(grace), on_duty=is_head, founds=founds)
+    DiskServer(name, folder, disk_secret(key), listener)
+    store = ClusterStore(heads)
+    store.is_a_daemons = True
+    Scrubber(store.catalog, float(grace), on_duty=is_head)
     sys.stdin.read()

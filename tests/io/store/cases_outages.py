@@ -12,7 +12,7 @@ import pytest
 
 import skerry as sk
 from tests.cluster.cases_clusters import isolated, sh
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 from tests.support.clusters import command
 
 
@@ -54,11 +54,9 @@ def saves_are_not_hidden_while_the_directory_of_accounts_is_silent():
     lose_the_account({"LOGNAME": "root"})
 
 
-@known_bug
 @case("lost", seconds=180)
 @isolated
 def saves_are_not_hidden_from_a_container_that_has_only_the_accounts_number():
-    """Cause: nothing tells it from an account that has never had a name."""
     lose_the_account({})
 
 

@@ -15,7 +15,6 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import repair
-from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.places import StandIns
 from skerry.io.store.standalone import Standalone
@@ -137,10 +136,9 @@ def salvaged_store_loads_though_one_disk_is_out_of_date():
     assert np.array_equal(load("x", "saves", machines=3), field(0))
 
 
-@known_bug
 @case("promise")
 def salvaged_store_loads_though_one_disk_has_missed_every_last_save():
-    """P49. Cause: it has no stamp in common with the others, and nor has a stranger."""
+    """P49. It has no stamp in common with the others, but has their identity."""
     save("x", field(0), "saves", machines=3)
     shutil.copytree("saves/machine-2", "backup")
     save("x", field(1), "saves", machines=3)
@@ -150,31 +148,26 @@ def salvaged_store_loads_though_one_disk_has_missed_every_last_save():
     assert np.array_equal(load("x", "saves", machines=3), field(1))
 
 
-@known_bug
 @case("promise")
 def pair_loads_though_one_disk_is_from_between_two_salvages():
-    """P49. Cause: of two salvaged stores with one disk each, the first by name counts as later."""
+    """P49. Each salvage goes on to a higher epoch."""
 
     def salvage():
         lose_rosters("saves", 2)
         command("repair", "saves")
-        return Disk(os.path.abspath("saves/machine-1")).call("seat")["roster"][0]
 
     save("x", field(0), "saves", machines=2)
-    names = [salvage()]
-    while len(names) < 2 or names[-1] < names[-2]:  # They are random.
-        shutil.rmtree("backup", ignore_errors=True)
-        shutil.copytree("saves/machine-0", "backup")
-        names.append(salvage())
+    salvage()
+    shutil.copytree("saves/machine-0", "backup")
+    salvage()
     save("x", field(1), "saves", machines=2)
     go_back_in_time("saves/machine-0")
     assert np.array_equal(load("x", "saves", machines=2), field(1))
 
 
-@known_bug
 @case("promise")
 def repair_salvages_a_store_though_one_disk_answers_late():
-    """Cause: it has seen the roster that it then clears, and takes the store for unmounted."""
+    """It has seen the roster that it then clears, and must not take the store for unmounted."""
     with Servers(repair_after=600, a=1, b=2, c=3) as servers:
         servers.start("abc")
         save("x", field(0), url := servers.url("abc"))
@@ -240,10 +233,9 @@ def removed_name_stays_away_from_a_salvaged_cluster_with_a_disk_out_of_date():
             sk.load("removed")
 
 
-@known_bug
 @case("promise", seconds=90)
-def the_later_of_two_waiting_saves_wins_though_a_third_was_saved_and_removed():
-    """P45. Cause: the first to arrive moves above the removal, and so above the other."""
+def two_waiting_saves_raise_if_a_third_was_saved_and_removed():
+    """P45. If the first to arrive moved above the removal, it would pass the other too."""
     folder = Path.cwd()
     store = f"file://{folder}/store"
 
@@ -270,8 +262,12 @@ def the_later_of_two_waiting_saves_wins_though_a_third_was_saved_and_removed():
         command("rm", store, "result")
         for value, saving in saves.items():
             Path(f"{value}.go").touch()
-            saving.result()
-        assert float(sk.load("result", device=mesh)[0, 0]) == 2.5, "the earlier save has won"
+            with pytest.raises(sk.StoreError, match="save it again"):
+                saving.result()
+        with pytest.raises(FileNotFoundError):
+            sk.load("result", device=mesh)
+        wait_and_save(2.5)
+        assert float(sk.load("result", device=mesh)[0, 0]) == 2.5
 
 
 @case("promise", seconds=120, measured=True, long=True)

@@ -23,7 +23,7 @@ import skerry as sk
 from skerry.io.store import pins
 from skerry.net import rpc
 from tests.support.cases import Skipped, case, known_bug, main
-from tests.support.clusters import free_ports
+from tests.support.clusters import free_ports, init_store
 
 warnings.filterwarnings("ignore", "this store is one folder")
 SKERRY = sys.executable, "-m", "skerry"
@@ -87,6 +87,7 @@ class Servers(contextlib.AbstractContextManager):
     def __init__(self, repair_after=0, **hosts):
         own_secret()
         self.entries, self.running, self.repair_after = {}, {}, repair_after
+        self._has_store = False
         self._held = contextlib.ExitStack()
         for name, number in hosts.items():
             # It is bound but never listens, so a server can use the port and no other is given it.
@@ -112,7 +113,11 @@ class Servers(contextlib.AbstractContextManager):
         for name in names:
             log, server = Path(f"{name}.log"), self.running[name]
             until(lambda: "is serving" in log.read_text() or server.poll() is not None, 60)
-        return all(self.running[name].poll() is None for name in names)
+        are_serving = all(self.running[name].poll() is None for name in names)
+        if are_serving and not self._has_store and len(self.running) == len(among or self.entries):
+            self._has_store = True
+            init_store(self.url(names))
+        return are_serving
 
     def stop(self, names):
         for name in names:
@@ -773,36 +778,6 @@ def interrupted_save_does_not_sit_out_a_pause():
             assert (took := time.monotonic() - began) < 30, f"it took {took:.0f} s"
 
 
-WITHOUT_CUTS = """
-import sys
-if "serve" in sys.orig_argv:  # As the servers of 212931b are.
-    from skerry.io.store.format.schema import Record
-    from skerry.io.store.protocol.voter import Voter
-    def of(document, real=Record.of):
-        if any(len(saved) > 8 for _, saved in document["arrays"] or ()):
-            raise ValueError("Expected `array` of length 7 to 8, got 9")
-        return real(document)
-    def read(*arguments, real=Voter.read):
-        return {key: real(*arguments)[key] for key in ("current", "entry")}
-    Record.of, Voter.read = of, read
-"""
-
-
-@case("promise")
-def servers_of_an_earlier_release_take_an_unevenly_cut_array():
-    """People upgrade their own Skerry before whoever runs the disks does."""
-    from skerry.io.store import standalone
-    from skerry.io.store.disks.link import disk_secret
-
-    customise(WITHOUT_CUTS)
-    with Servers(a=1, b=2) as servers:
-        servers.start("ab")
-        standalone.install(standalone.admit("ann", disk_secret(Path("secret").read_bytes())))
-        with sk.Mesh(4, store=servers.url("a"), shard_above=0):
-            sk.save(sk.asarray(field(0))[7:, 7:], "x")
-            assert np.array_equal(sk.load("x").to_numpy(), field(0)[7:, 7:])
-
-
 BAD_SECTORS = """
 import errno, os
 from skerry.io.store.disks.volume import Folder
@@ -993,6 +968,7 @@ def unmounted_store_is_not_taken_for_a_new_one():
         store = f"scratch/ann/{machines}"
         with contextlib.ExitStack() as stack:
             with mounted():
+                os.makedirs("scratch/ann", exist_ok=True)
                 mesh = stack.enter_context(sk.Mesh(2, machines=machines, store=store))
                 sk.save(sk.asarray(field(0)), "x")
                 unread = sk.load("x")
@@ -1000,6 +976,7 @@ def unmounted_store_is_not_taken_for_a_new_one():
             assert is_refused(sk.load, "x") and is_refused(unread.to_numpy)
             assert is_refused(sk.save, sk.ones(3), "x")
             shutil.rmtree("scratch/ann", ignore_errors=True)
+            os.mkdir("scratch/ann")
             save("other", field(1), store, machines)
             assert is_refused(sk.load, "x") and is_refused(sk.save, sk.ones(3), "x")
             with mounted():
@@ -1007,13 +984,15 @@ def unmounted_store_is_not_taken_for_a_new_one():
                 assert np.array_equal(unread.to_numpy(), field(0))
 
 
-@known_bug
 @case("wrong")
 def store_that_is_opened_while_unmounted_is_not_called_empty():
     """P4: "Once `save` has returned, every later load [...] never says that nothing is saved"."""
-    with mounted():
-        save("x", field(0), "scratch/ann/saves")
-    assert is_refused(load, "x", "scratch/ann/saves")
+    for machines in 1, 2:
+        with mounted():
+            os.makedirs("scratch/ann", exist_ok=True)
+            save("x", field(0), store := f"scratch/ann/{machines}", machines)
+        assert is_refused(load, "x", store, machines)
+        assert is_refused(save, "x", field(1), store, machines) and not os.listdir("scratch")
 
 
 @case("lost")
@@ -1026,10 +1005,9 @@ def store_of_several_disks_outlives_every_roster():
     assert np.array_equal(load("x", "saves", machines=2), field(0))
 
 
-@known_bug
 @case("promise", seconds=90)
 def explaining_a_load_does_not_make_a_lost_roster_again():
-    """P42. Cause: a look reads the catalog as a real load does, and that mends it."""
+    """P42. A real load would."""
     save("x", field(0), store := Path("saves").absolute())
     (roster := store / ".skerry/records/roster").unlink()
     Path("job.py").write_text(
@@ -1115,10 +1093,8 @@ def save_that_began_a_moment_later_wins_though_the_earlier_one_waits():
         assert sk.load("result", device=later).shape == (3,)
 
 
-@known_bug
 @case("wrong")
 def host_in_a_files_url_is_not_taken_for_a_folder():
-    """Cause: only `localhost` is known for a host. Any other word may be a relative folder."""
     with contextlib.suppress(ValueError), sk.Mesh(1, store=f"file://node1{Path.cwd()}/lab"):
         sk.save(sk.ones(3), "x")
     assert not Path("node1").exists()

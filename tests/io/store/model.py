@@ -9,11 +9,13 @@ is a crash, and in every state a load is tried with any disks missing. The fault
   may also have that disk refuse some writes all along, as one that is full does;
 - or instead, a store's only disk loses its roster and keeps its records, and is founded again.
 
-A scenario may begin with two stores, which have each saved the name. A load then joins them if it
-can, and must find both saves.
+A scenario may begin with two stores, which have each saved the name. Whatever is done where they
+meet, no disk of one may take the other's record.
 
-Or it may begin with disks that have lost their rosters. In every state a repair must then succeed,
-and a load after it. The first disk may go back to before the loss, once the store is salvaged.
+A save may have a manifest, which a load must then find on a disk that answers.
+
+A scenario may begin with disks that have lost their rosters. In every state a repair must then
+succeed, and a load after it. The first disk may go back to before the loss, after the salvage.
 
 `cut_short` does one thing at a time, and so can afford more disks, any of which may be missing.
 
@@ -27,11 +29,12 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import cache
 from typing import Any, NamedTuple
 
-from skerry.io.store.protocol import joining, membership, records, salvaging
-from skerry.io.store.protocol.terms import Busy, Divided, NoQuorum, Roster, Round, stamp
+from skerry.io.store.protocol import manifests, membership, records, salvaging
+from skerry.io.store.protocol.terms import Busy, NoQuorum, Roster, Round, stamp
 from skerry.io.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
 
 KEY, FIRST, RIVAL = "name", stamp(1, "5"), stamp(1, "6")
+MANIFESTS = "manifests"
 Actor = Callable[[], Generator[Any, Any, None]]  # yields a Round, or an event for the history
 
 
@@ -90,6 +93,20 @@ def saver(roster: Roster | str, nonce: str) -> Actor:
     return act
 
 
+def publisher(disks: str, nonce: str) -> Actor:
+    """A save of format 2. Its manifest goes first."""
+
+    def act() -> Generator[Any, Any, None]:
+        roster = roster_of(disks)
+        version = yield from records.reserve(roster, KEY, 0, nonce)
+        yield "written", version
+        yield from manifests.write(roster, version, ["text"])
+        record = {"version": version, "format": 2, "arrays": {}}
+        yield "returned", (yield from records.commit(roster, KEY, record))
+
+    return act
+
+
 def retrier(roster: Roster, nonce: str) -> Actor:
     """Its first attempt ends after it has taken a stamp, as when a worker is lost."""
 
@@ -130,7 +147,7 @@ def restorer(disk: str, nonce: str) -> Actor:
 
     def act() -> Generator[Any, Any, None]:
         if not (view := (yield from membership.survey([disk]))).roster.epoch:
-            yield from membership.change(view, [disk], nonce)
+            yield from salvaging.salvage(view, [disk], nonce, is_alone=True)
 
     return act
 
@@ -139,11 +156,7 @@ def repairer(disks: Sequence[str], nonce: str, attempts: int = 2) -> Actor:
     """It looks at the disks as `Catalog.view` does for a repair, and again after a change."""
 
     def attempt() -> Generator[Any, Any, None]:
-        try:
-            view = yield from membership.survey(disks)
-        except Divided as error:
-            yield from salvaging.drop_old_rosters(error.seats)
-            raise
+        view = yield from membership.survey(disks)
         if len(view.seats) == len(disks):
             yield from salvaging.give_up_roster(view, disks)
         if not view.roster.epoch:
@@ -168,21 +181,6 @@ def chooser(disks: str, nonce: str, unfit: str = "", together: str = "") -> Acto
     return act
 
 
-def joiner(disks: str) -> Actor:
-    def act() -> Generator[Any, Any, None]:
-        yield from _joining(disks)
-
-    return act
-
-
-def _joining(disks: Sequence[str]) -> Generator[Any, Any, None]:
-    try:
-        yield from membership.survey(disks)
-    except Divided as error:
-        keys = joining.Keys(lambda _, record: (record["version"], record), "readers of {}".format)
-        yield from joining.join(error.seats, keys)
-
-
 def roster_of(members: str, store: str = "s") -> Roster:
     return Roster(store, 1, tuple(members))
 
@@ -192,14 +190,14 @@ def _first_contents(scenario: Scenario, disk: str) -> str:
         if disk in members:
             entry = BLANK_ENTRY | {"stamp": version, "record": {"version": version, "arrays": []}}
             seat = BLANK_SEAT | {"roster": roster_of(members, store), "caught_up": True}
-            return _text({SEAT: seat, KEY: entry})
+            return _text({SEAT: seat, KEY: entry | {"store": seat["roster"].label}})
     return _text({})
 
 
 def explore(scenario: Scenario) -> int:
     """The number of states. Raises `Violation`, with the steps that lead to it."""
-    look = _problem_of_joining if scenario.rivals else _problem
-    look = _problem_of_salvage if scenario.unseated else look
+    look = _problem_of_salvage if scenario.unseated else _problem
+    look = _problem_of_meeting if scenario.rivals else look
     first = {disk: _first_contents(scenario, disk) for disk in scenario.disks}
     start = State(
         tuple(_without_seat(x) if disk in scenario.unseated else x for disk, x in first.items()),
@@ -336,6 +334,11 @@ def _problem(
             return f"a load without {missing} gives the outdated {version}"
         if version is not None and version not in history.chunks:
             return f"a load without {missing} gives {version!r}, which has no chunks"
+        held = list(map(json.loads, present.values()))
+        record = {"version": version, "format": 2, "arrays": {}}
+        has_one = any(x.get(KEY, BLANK_ENTRY)["record"] == record for x in held)
+        if has_one and not any(version in x.get(MANIFESTS, ()) for x in held):
+            return f"a load without {missing} gives {version}, which has no manifest"
     for some in () if forgot else _subsets(names):
         if _load({x: disks[names.index(x)] for x in some}, len(names) == 1) in history.outdated:
             return f"a load from {some} alone gives an outdated version"
@@ -343,31 +346,15 @@ def _problem(
 
 
 @cache
-def _problem_of_joining(
+def _problem_of_meeting(
     names: str, _: bool, disks: tuple[str, ...], history: History, forgot: str | None
 ) -> str | None:
-    """At most one save runs. If it is in one store alone, it may replace that store's first."""
-
-    def load(present: list[str]) -> Generator[Any, Any, list[str]]:
-        yield from _joining(present)
-        roster = (yield from membership.survey(present)).roster
-        if not roster.ancestors:
-            return []  # With a disk missing, a store may be out of sight.
-        found = []
-        for key in KEY, FIRST, RIVAL, *sorted(history.chunks - {FIRST}):
-            found.append((yield from records.look_up(roster, key)).record["version"])
-        return found
-
-    begun = history.chunks - {FIRST}
-    for missing in (None, *(forgot or names)):
-        present = {name: disk for name, disk in zip(names, disks) if name != missing}
-        if not (found := _run(load(list(present)), present)):
-            if not (missing or forgot):
-                return "the stores cannot be joined"
-        elif found[0] not in (history.returned or {RIVAL, *begun}):
-            return f"a load without {missing} gives the outdated {found[0]}"
-        elif len({FIRST, RIVAL} - set(found)) > len(begun & set(found)):
-            return f"without {missing}, only {found} are left"
+    """The first disk may be emptied, and then joins either store."""
+    for name, disk in zip(names, map(json.loads, disks)):
+        entry, store = disk.get(KEY, {}), disk.get(SEAT, BLANK_SEAT)["roster"][0]
+        origin = {FIRST: "s", RIVAL: "r"}.get((entry.get("record") or {}).get("version"), "")
+        if len({store, origin, entry.get("store", [""])[0]} - {""}) > 1:
+            return f"{name} has parts of two stores: {disk}"
     return None
 
 
@@ -484,12 +471,16 @@ class _Documents(dict[str, Any]):
     put = dict.__setitem__
 
     def names(self) -> list[str]:
-        return [key for key in self if key != SEAT]
+        return [key for key in self if key not in (SEAT, MANIFESTS)]
 
 
 @cache
 def _deliver(disk: str, method: str, arguments: str) -> tuple[str, str | None]:
     documents = _Documents(json.loads(disk))
+    if method == "put_manifest":
+        version, store, *_ = json.loads(arguments)
+        documents[MANIFESTS] = sorted({*documents.get(MANIFESTS, ()), version})
+        return _text(documents), "null" if Voter(documents).seat()["roster"][0] == store else None
     try:
         answer = _text(Voter(documents).answer(method, *json.loads(arguments)))
     except Refused:
@@ -518,8 +509,8 @@ def _canonical(actor: Actor, past: tuple[str, ...]) -> tuple[str, ...]:
     """One past for all that led to the same requests. A procedure keeps nothing of a round's
     answers that its later requests or its result do not show, so their futures are alike."""
     requests = [_next(actor, past[:count]) for count in range(len(past) + 1)]
-    if isinstance(requests[-1], Round) and requests[-1].method in ("seal", "contents", "resign"):
-        return past  # But a join and a salvage keep what they have heard for several rounds.
+    if isinstance(requests[-1], Round) and requests[-1].method in ("contents", "resign"):
+        return past  # But a salvage keeps what it has heard for several rounds.
     return _alike.setdefault((actor, _text(requests)), past)
 
 
@@ -545,6 +536,6 @@ def _unwound(path: Any) -> list[str]:
 
 def forget() -> None:
     """Empty the caches, which a test that alters the protocol would otherwise share."""
-    for function in _problem, _problem_of_joining, _problem_of_salvage, _deliver, _next, _canonical:
+    for function in _problem, _problem_of_meeting, _problem_of_salvage, _deliver, _next, _canonical:
         function.cache_clear()
     _alike.clear()

@@ -1,16 +1,13 @@
 """A load gives an array the cuts that it was saved with."""
 
-import json
-
 import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store.catalog import Version
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.format import cuts
 from skerry.io.store.format.manifest import Saved
-from skerry.io.store.format.schema import Record
+from skerry.io.store.versions import Version
 from skerry.layout import Layout
 
 DATA = np.arange(2400.0).reshape(20, 12, 10)
@@ -28,20 +25,13 @@ def test_cuts_come_back_with_their_placements_and_on_their_mesh(tmp_path, change
         np.testing.assert_array_equal(sk.load("x"), change(DATA))
 
 
-def test_a_record_with_cuts_has_only_the_fields_that_212931b_knows(tmp_path):
-    """Its servers pass over any other record, and so never repair that save."""
+def test_a_record_of_format_1_may_have_its_cuts_in_a_ninth_field(tmp_path):
+    """Commit e7555b1 wrote them so."""
     with sk.Mesh(2, store=tmp_path.as_uri(), shard_above=0) as mesh:
         sk.save(sk.asarray(DATA)[3:], "x")
-        saved = mesh._store.find("x").arrays[None]
-    text = (tmp_path / ".skerry/records" / key_of("x")).read_text().partition("\n")[2]
-    record = json.loads(text)["record"]
-    ((_, fields),) = record["arrays"]
-    assert saved.cuts and len(fields) == 8
-    as_it_was_read = Record.of(record).arrays[0][1]
-    for index in saved.indices():
-        assert list(as_it_was_read.preference(index, ["store"])) == ["store"]
-    with_ninth_field = record | {"arrays": [[None, list(saved)]]}  # as e7555b1 wrote it
-    assert Version.of("x", key_of("x"), with_ninth_field).arrays[None] == saved
+        saved = (version := mesh._store.find("x")).arrays[None]
+    record = {"name": "x", "version": version.folder[33:], "arrays": [[None, list(saved)]]}
+    assert saved.cuts and Version.of("x", key_of("x"), record).arrays[None] == saved
 
 
 @pytest.mark.parametrize("text", ["", "[", "[[0], []]", "[" * 10**5, "\udc80"], ids=len)

@@ -1,6 +1,7 @@
-"""Stores of each kind that commit 212931b wrote, as "ann". They need no upgrade."""
+"""Stores of each kind that earlier commits wrote, as "ann"; see `write_old_stores.py`."""
 
 import contextlib
+import itertools
 import shutil
 import tarfile
 from pathlib import Path
@@ -26,33 +27,84 @@ def assert_has_old_arrays():
         sk.load("gone")
 
 
-@pytest.mark.parametrize("kind", ["plain", "stand-ins", "disks", "nodes", "bucket"])
-def test_it_loads_exactly_verifies_and_takes_saves(tmp_path, monkeypatch, request, kind):
-    """What `skerry node` wrote is served as docs/own-disks.md says, which needs no Ray."""
+@contextlib.contextmanager
+def unpacked(request, commit, kind):
+    """The store's address and folder. What `skerry node` wrote is served as docs/own-disks.md
+    says, which needs no Ray."""
+    root, monkeypatch = map(request.getfixturevalue, ("tmp_path", "monkeypatch"))
     monkeypatch.setenv("SKERRY_USER", "ann")
-    with tarfile.open(Path(__file__).with_name("written-by-212931b.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"written-by-{commit}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # it came in 3.11.4
-        archive.extractall(tmp_path)
-    store = str(folder := tmp_path / kind)
-    with contextlib.ExitStack() as stack:
-        if kind == "bucket":
-            for name, value in request.getfixturevalue("s3").items():
-                monkeypatch.setenv(name, value)
-            bucket = Bucket(store := "s3://ocean/old")
-            for path in filter(Path.is_file, folder.rglob("*")):
-                bucket.create(str(path.relative_to(folder)), path.read_bytes())
-        elif kind in ("disks", "nodes"):
-            if kind == "nodes":
-                shutil.rmtree(tmp_path / "disks")
-                folder.rename(tmp_path / "disks")
-            servers = Servers(tmp_path, monkeypatch)
-            stack.enter_context(servers.held)
-            stack.callback(lambda: servers.stop(*servers.processes))
+        archive.extractall(root / "old")
+    folder = root / "old" / kind
+    if kind == "bucket":
+        for name, value in request.getfixturevalue("s3").items():
+            monkeypatch.setenv(name, value)
+        bucket = Bucket(url := f"s3://ocean/{commit}")
+        for path in filter(Path.is_file, folder.rglob("*")):
+            bucket.create(str(path.relative_to(folder)), path.read_bytes())
+        yield url, folder, None
+    elif kind in ("plain", "stand-ins"):
+        yield str(folder), folder, None
+    else:
+        name = (folder / "machine-0/.node").read_text().partition("-")[0]
+        folder, servers = folder.rename(root / "disks"), Servers(root, monkeypatch, name)
+        with servers.held:
+            servers.held.callback(lambda: servers.stop(*servers.processes))
+            servers.has_store = True
             servers.start(0, 1, 2)
             servers.become("ann")
-            store = servers.url
+            yield servers.url, folder, servers
+
+
+KINDS = "plain", "stand-ins", "disks", "nodes", "bucket"
+
+
+@pytest.mark.parametrize(
+    ("commit", "kind"), [*itertools.product(["212931b", "1df7273"], KINDS), ("1df7273", "joined")]
+)
+def test_it_loads_verifies_is_repaired_and_takes_saves(request, tmp_path, commit, kind):
+    with unpacked(request, commit, kind) as (store, folder, servers):
+        operator = [f"--secret-file={tmp_path}/secret"] * bool(servers)
+        assert main(["store", "verify", store]) == main(["store", "init", store]) == 0
+        with sk.Mesh(3, store=store, shard_above=0):
+            assert_has_old_arrays()
+            if commit != "212931b":
+                assert same_bits(uneven := sk.load("uneven"), GRID[50:])
+                assert uneven._spec == sk.asarray(GRID)[50:]._spec
+            sk.save(sk.load("run/grid") + 1, "new")
+        for k in (0, 1) if (folder / "machine-0").exists() else ():  # Each is emptied in turn.
+            if servers:
+                servers.stop(k)
+            shutil.rmtree(folder / f"machine-{k}")
+            servers.start(k) if servers else (folder / f"machine-{k}").mkdir()
+            assert main(["store", "repair", store, *operator]) == 0
+        with sk.Mesh(2, store=store) as mesh:
+            assert_has_old_arrays()
+            sk.save(sk.load("new"), "run/grid")
+            assert same_bits(sk.load("run/grid"), GRID + 1)
+            assert main(["store", "repair", store, *operator]) == 0
+            with mesh._store.catalog() as catalog:
+                kept = [x.name for x in catalog.versions() if x.is_set_aside]
+            assert [same_bits(sk.load(x), np.arange(7)) for x in kept] == [True] * (
+                kind == "joined"
+            )
+        assert main(["store", "verify", store]) == 0
+
+
+@pytest.mark.parametrize("commit", ["212931b", "1df7273"])
+@pytest.mark.parametrize("kind", ["plain", "stand-ins"])
+def test_it_outlives_every_roster_though_its_records_have_no_identity(request, commit, kind):
+    with unpacked(request, commit, kind) as (store, folder, _):
+        for roster in folder.glob("*/records/roster"):
+            roster.unlink()
+        assert main(["store", "repair", store]) == 0
         with sk.Mesh(2, store=store):
             assert_has_old_arrays()
-            sk.save(sk.load("run/grid") + 1, "run/grid")
-            assert same_bits(sk.load("run/grid"), GRID + 1)
-        assert main(["store", "verify", store]) == 0
+
+
+def test_a_save_of_format_1_can_be_shared(request):
+    with unpacked(request, "1df7273", "disks") as (store, _, servers):
+        assert main(["store", "share", store, "run/grid", "bob"]) == 0
+        with servers.mesh("bob"):
+            assert same_bits(sk.load("~ann/run/grid"), GRID)

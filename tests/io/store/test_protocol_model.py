@@ -2,9 +2,9 @@
 
 import pytest
 
-from skerry.io.store.protocol import joining, records
-from skerry.io.store.protocol.terms import Roster, stamp
-from skerry.io.store.protocol.voter import Voter
+from skerry.io.store.protocol import manifests, records
+from skerry.io.store.protocol.terms import NoQuorum, Roster, stamp
+from skerry.io.store.protocol.voter import BLANK_SEAT, SEAT, Voter
 from tests.io.store import model
 from tests.io.store.model import Scenario, Violation, changer, cleaner, explore, loader, saver
 
@@ -50,20 +50,23 @@ def salvaging(disks, unseated, other):
     return Scenario(disks, disks, (model.repairer(disks, "x"), second), unseated=unseated)
 
 
-def meeting(other, disks="ABC", first="AC", second="AB"):
-    """A was a member of the first store, and was blank when it founded the second with B."""
-    actors = {
-        "a save in the second": saver(model.roster_of(second, "r"), "9"),
-        "a save in the first": saver(model.roster_of(first), "9"),
-        "a save in either": saver(disks, "9"),
-        "a change": changer(second, second, "x"),
-        "a join": model.joiner(disks),
-    }
-    return Scenario(disks, first, (model.joiner(disks), actors[other]), rivals=second)
+def meeting(unseated=""):
+    """C is another store's disk, which somebody tries to take in."""
+    actors = model.chooser("ABC", "x"), saver("ABC", "9")
+    return Scenario("ABC", "AB", actors, rivals="CD", unseated=unseated)
+
+
+def publishing(disks, **options):
+    return Scenario(
+        disks, disks, (model.publisher(disks, "9"), model.publisher(disks, "1")), **options
+    )
 
 
 SMALL = {
-    "a join and a save in the second store": lambda: meeting("a save in the second"),
+    "a stranger": meeting,
+    "a stranger that has lost its roster": lambda: meeting("C"),
+    "a save with a manifest after a crash, on 2": lambda: publishing("AB", in_turn=True),
+    "a save with a manifest after a crash, on 3": lambda: publishing("ABC", in_turn=True),
     "a save after a crash, on 2": lambda: two_savers("AB", in_turn=True, snapshots=True),
     "a save after a crash, on 3": lambda: two_savers("ABC", in_turn=True),
     "two saves at once, on 2": lambda: two_savers("AB"),
@@ -78,10 +81,7 @@ SMALL = {
     "a salvage of two rosters in three, and a save": lambda: salvaging("ABC", "AB", "save"),
 }
 LARGE = {
-    "a join and a save in the first store": lambda: meeting("a save in the first", "ABCD", "ACD"),
-    "a join and a save that finds its store": lambda: meeting("a save in either"),
-    "a join and a change of roster": lambda: meeting("a change"),
-    "two joins at once": lambda: meeting("a join"),
+    "two saves with manifests at once, on 2": lambda: publishing("AB"),
     "a save after a crash, on 3, with any past": lambda: two_savers(
         "ABC", in_turn=True, snapshots=True
     ),
@@ -157,16 +157,20 @@ def test_it_catches_a_cleaner_that_takes_no_promises(monkeypatch):
         explore(cleaning("AB"))
 
 
-def test_it_catches_a_join_that_does_not_stop_the_stores(monkeypatch):
-    monkeypatch.setattr("skerry.io.store.protocol.voter.is_sealed", lambda seat, roster: False)
-    with pytest.raises(Violation):
-        explore(meeting("a save in the second"))
+def test_it_catches_a_disk_that_is_known_only_by_its_roster(monkeypatch):
+    monkeypatch.setattr(Voter, "seat", lambda self: self._intact(SEAT) or BLANK_SEAT)
+    with pytest.raises(Violation, match="two stores"):
+        explore(meeting("C"))
 
 
-def test_it_catches_a_join_that_keeps_one_save_of_a_name(monkeypatch):
-    monkeypatch.setattr(joining, "_joined", lambda tables, _: joining.merged_by_key(tables))
-    with pytest.raises(Violation):
-        explore(meeting("a save in the second"))
+def test_it_catches_a_manifest_on_too_few_disks(monkeypatch):
+    def write(roster, *more):
+        if not (yield from manifests.copy_to(roster.members, roster, *more)):
+            raise NoQuorum
+
+    monkeypatch.setattr(manifests, "write", write)
+    with pytest.raises(Violation, match="no manifest"):
+        explore(publishing("AB", in_turn=True))
 
 
 def test_it_catches_collecting_too_eagerly(monkeypatch):

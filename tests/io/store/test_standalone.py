@@ -40,12 +40,14 @@ GRID = (np.arange(301 * 703) % 251).reshape(301, 703).astype(float)
 class Servers:
     """`skerry store serve` for each of three folders. A test acts as one person at a time."""
 
-    def __init__(self, root, monkeypatch):
+    def __init__(self, root, monkeypatch, name="machine"):
+        self._name = name
         self.root, self._monkeypatch, self.processes = root, monkeypatch, {}
         (secret := root / "secret").touch(0o600)
         secret.write_text(SECRET)
         monkeypatch.setenv("SKERRY_SECRET_FILE", str(secret))
         self.ports, self.held = [], contextlib.ExitStack()
+        self.has_store = False
         self.add(3)
         self.url = self.url_of(0, 1)
 
@@ -57,19 +59,23 @@ class Servers:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             sock.bind(("127.0.0.1", 0))
             self.ports.append(sock.getsockname()[1])
-        self._entries = [f"machine-{k}=127.0.0.1:{port}" for k, port in enumerate(self.ports)]
+        self._entries = [f"{self._name}-{k}=127.0.0.1:{port}" for k, port in enumerate(self.ports)]
 
     def url_of(self, *which):
         return "disks://" + ",".join(self._entries[k] for k in which)
 
     def start(self, *which, more=lambda k: ()):
         for k in which:
-            words = [f"--disks={','.join(self._entries)}", f"--name=machine-{k}"]
+            words = [f"--disks={','.join(self._entries)}", f"--name={self._name}-{k}"]
             words += [f"--data={x}" for x in (self.root / f"disks/machine-{k}", *more(k))]
             command = [sys.executable, *CLI, "store", "serve", "--repair-after=0", *words]
             self.processes[k] = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
         for k in which:
             assert "is serving" in self.processes[k].stderr.readline()
+        if not self.has_store and len(self.processes) == len(self._entries):
+            self.has_store = True
+            with standalone.Standalone(self.url, by_secret=True).catalog(patient=True) as catalog:
+                catalog.begin()
 
     def stop(self, *which):
         for k in which:
@@ -216,9 +222,6 @@ def test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal(servers, m
         save_while_sharing_with([])
         assert not is_shown_to_ann()
         sk.share("x", "ann", device=bob)
-        with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="upgrade"):
-            patch.setattr(Catalog, "_set_readers", lambda *_: None)  # as in an older release
-            sk.share("x", [], device=bob)
         bob._store.remove("x")
         sk.save(sk.ones(3, device=bob), "x")
         assert not is_shown_to_ann()
@@ -317,7 +320,12 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("prepare", roster, high),
             ("propose", roster, high, roster),
             ("install", [roster.store, 99, roster.members], {}),
-            ("seal", roster),
+            ("put_manifest", version.folder, roster.store, 0, b"{}"),
+            ("put_manifest", f"{own}-{stamp}", roster.store, 99, b"{}"),
+            ("get_manifest", version.folder, 0, ""),
+            ("get_manifest", version.folder, 0, version.ticket),
+            ("get_manifest", f"{own}-{stamp}/../{version.folder}", 0, ""),
+            ("hash_manifest", version.folder, 1),
             ("resign", roster),
             ("contents",),
             ("note_scrub",),
@@ -451,6 +459,7 @@ def serve_and_admit(lab):
         lab.start(NODE, [*CLI, "store", "serve", disks, f"--data=d{k}"], k) for k in (1, 2, 3)
     ]
     assert all("is serving" in server.stdout.readline() for server in servers)
+    assert "began" in lab.run(NODE, [*CLI, "store", "init", "disks://10.88.0.1"])
     for user, name in ((ALICE, "alice"), (BOB, "bob")):
         credentials = lab.run(NODE, [*CLI, "store", "admit", name])
         assert name in lab.start(user, [*CLI, "store", "join"]).communicate(credentials)[0]

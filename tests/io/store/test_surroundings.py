@@ -54,6 +54,7 @@ def test_a_save_does_not_begin_a_store_that_is_renamed_under_it(
         (tmp_path / moved).rename(tmp_path / f"{moved}.away")
         Draft.begin(*arguments)
 
+    (tmp_path / "lab").mkdir()
     with contextlib.closing(open_store(tmp_path / "lab/saves", machines)) as store:
         save(store, 1)
         store.deadline = 0.2
@@ -89,28 +90,19 @@ def test_chunks_that_went_under_the_mount_point_are_not_committed(tmp_path, monk
 
 
 @pytest.mark.parametrize("machines", [1, 2])
-def test_a_store_that_is_deleted_under_an_open_mesh_may_be_begun_again(tmp_path, machines):
-    with contextlib.closing(open_store(root := tmp_path / "lab/saves", machines)) as store:
+def test_a_store_that_is_deleted_is_begun_again_only_by_a_new_mesh(tmp_path, machines):
+    with contextlib.closing(open_store(root := tmp_path / "saves", machines)) as store:
         save(store, 1)
-        shutil.rmtree(tmp_path / "lab")
-        assert load(store) is None
-        save(store, 2)
         shutil.rmtree(root)
+        store.deadline = 0.2
+        for attempt in load, lambda store: save(store, 2):
+            with pytest.raises(sk.StoreError, match="open the mesh again"):
+                attempt(store)
         with contextlib.closing(open_store(root, machines)) as other:
             save(other, 3)
-        assert load(store) == 3
-
-
-def test_a_folder_that_has_a_deleted_stores_inode_does_not_pass_for_it(tmp_path):
-    """File systems reuse the numbers. Here that is made sure of, by reusing the folder itself."""
-    save(store := open_store(root := tmp_path / "saves"), 1)
-    (root / ".skerry/records").rename(reused := tmp_path / "reused")
-    for path in reused.iterdir():
-        path.unlink()
-    shutil.rmtree(root / ".skerry/versions")
-    reused.rename(root / ".skerry/versions")
-    store.deadline = 0.2
-    assert load(store) is None
+            assert load(other) == 3
+        with pytest.raises(sk.StoreError, match="no longer at"):
+            load(store)
 
 
 def test_servers_that_restart_without_their_drives_are_not_taken_for_a_new_store(servers):  # noqa: F811
@@ -121,7 +113,7 @@ def test_servers_that_restart_without_their_drives_are_not_taken_for_a_new_store
     (servers.root / "disks").rename(servers.root / "away")
     servers.start(0, 1, 2)
     store.deadline = 0.5
-    with pytest.raises(sk.StoreError, match="no longer hold the store"):
+    with pytest.raises(sk.StoreError, match="no longer at"):
         load(store)
 
 

@@ -16,9 +16,10 @@ def test_one_that_has_been_made_a_path_is_refused(url, tmp_path, monkeypatch):
     assert not list(tmp_path.iterdir())
 
 
-def test_so_is_a_files_that_names_this_machine(tmp_path, monkeypatch):
+@pytest.mark.parametrize("host", ["localhost", "node1"])
+def test_so_is_a_files_that_names_a_machine(tmp_path, monkeypatch, host):
     monkeypatch.chdir(tmp_path)
-    url = f"file://localhost{tmp_path}/lab"
+    url = f"file://{host}{tmp_path}/lab"
     with pytest.raises(ValueError, match="leave the host out"), sk.Mesh(1, store=url):
         sk.save(sk.ones(3), "x")
     assert not list(tmp_path.iterdir())

@@ -20,13 +20,13 @@ from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import StoreError
 from skerry.io.store import chunks
-from skerry.io.store.catalog import Label, Version
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import Slab, grid_for, reading_layout, slabs, trade
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
 from skerry.io.store.saving import Order, batches, check_names
+from skerry.io.store.versions import Label, Version
 from skerry.layout import Layout, Spec
 from skerry.layout.chunks import decoded_in
 from skerry.layout.tiles import extent
@@ -207,7 +207,7 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
 
     def find() -> tuple[Pin | None, dict[Label, chunks.Source]]:
         if program.checkpoints is None:
-            version = store.find(name)
+            version = store.find(name, dry_run=True)
             return None, {x: store.source(version, x, machines, check) for x in version.arrays}
         program.owner._cleanup.arm()
         pin = store.pin(name, check)

@@ -6,6 +6,7 @@
     places     `Store`, which is the way in, and its kinds
     kinds      whether a folder is plain or holds stand-in disks
     catalog    names and versions; `saving` is a whole save, and `pins` holds what is being read
+    versions   what one save wrote, and the copies of its manifest
     owners     whose a name is; `standalone` and `cluster` find the machines' own disks
     chunks     the workers' part
     repair     lost copies and abandoned saves

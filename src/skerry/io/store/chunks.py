@@ -1,8 +1,10 @@
 """A worker's part in a save or a load: its own chunks, a few at a time."""
 
 import contextlib
+import errno
 import itertools
 import math
+import socket
 import threading
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -40,6 +42,7 @@ class Disks(NamedTuple):
     absent: frozenset[str] = frozenset()  # these did not answer the driver
     crowd: int = 0  # the workers who may all call one disk at once
     patience: float = 0.0  # seconds for which a save waits for a disk, if it has none to spare
+    identity: str = ""  # the store's, if every worker is to find it in the folder or bucket first
 
 
 class Source(NamedTuple):
@@ -93,6 +96,21 @@ def write(
         send(target, index, data)
         worker.board[Slot.FILED] += math.prod(extent(place)) * shard.dtype.itemsize
 
+    def find_store(shared: Sequence[DiskAddress]) -> None:
+        for address in shared:
+            error = OSError(
+                errno.ENODEV,
+                f"a worker on {socket.gethostname()} does not see this store at {address.where}. "
+                f"Give the mesh a store that all its machines share",
+            )
+            try:
+                if courier.links[address.name].call("seat")["roster"][0] == disks.identity:
+                    return
+            except OSError as failure:
+                error = failure
+        written.failures.append((shared[-1].name, error))
+        raise StoreError
+
     def look() -> None:
         if worker.is_cancelled():
             raise Cancelled
@@ -134,6 +152,8 @@ def write(
             tasks += [(target, codec, shard, box, index) for index in target.saved.indices(box)]
     try:
         with worker.timing(Slot.WROTE):
+            if disks.identity and not any(address.server for address in disks.addresses):
+                _for_each(worker, find_store, [disks.addresses])
             _for_each(worker, put, tasks)
     except OSError:
         if not written.failures:

@@ -20,10 +20,8 @@ _GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is asked onl
 class ClusterStore(Served):
     """Every machine's disk, not only the mesh's."""
 
-    joins_others = True  # Blank machines may have founded a store while the others were off.
-
     def __init__(self, address: str) -> None:
-        self.finder = Finder(address)
+        self.finder, self.where = Finder(address), address
         self._key = b""
         super().__init__(lambda: _disks(self._status(0.0), self._disks_key))
 
@@ -32,7 +30,7 @@ class ClusterStore(Served):
 
     def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
         """A head knows only the machines that have joined it, and all of those may be blank. So a
-        store counts as new only once every host in `--head`, and two machines, have been heard."""
+        store can be begun only once every host in `--head`, and two machines, have been heard."""
         status = attended(partial(self._status, patience), fleet.check)
         fleet.relist(_disks(status, partial(attended, self._disks_key, fleet.check)))
         heard = {machine.name for machine in status.machines if machine.silent < _GIVEN_UP}

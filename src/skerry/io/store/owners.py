@@ -34,6 +34,9 @@ class Person(NamedTuple):
     has_namespace: bool = False
     is_guest: bool = False  # the disks' servers do for a guest all that touches other people
     overrules: bool = False  # others' names may be removed
+    is_nameless: bool = (
+        False  # `name` is only an account's number, so no namespace is surely theirs
+    )
 
     def parse(self, name: str) -> Name:
         key_of(name)

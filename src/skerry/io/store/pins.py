@@ -19,9 +19,10 @@ from operator import attrgetter
 from typing import TYPE_CHECKING
 
 from skerry.errors import NotSavedError, StoreError
-from skerry.io.store.catalog import Catalog, Label, Version, nonce
+from skerry.io.store.catalog import RESTARTS, Catalog, nonce
 from skerry.io.store.disks.keys import pin_name
 from skerry.io.store.protocol.terms import NoQuorum
+from skerry.io.store.versions import Label, Version
 from skerry.net.threads import attended, in_background
 
 if TYPE_CHECKING:
@@ -31,7 +32,6 @@ if TYPE_CHECKING:
 _log = logging.getLogger("skerry")
 
 _RENEWAL = 20.0  # seconds
-_RESTARTS = 20  # of a search for a version that keeps being saved over
 _LAST_WORDS = 10.0  # seconds that a closing store gives to the removal of its pins
 
 _wanted = set[str]()  # the pins of all this process's stores, since several may be the same
@@ -70,7 +70,7 @@ class Holder:
 
     def pin(self, catalog: Catalog, name: str) -> Pin:
         version = catalog.find(name)
-        for _ in range(_RESTARTS):
+        for _ in range(RESTARTS):
             pin = Pin(self._store, version, self)
             self._hold(pin)
             # A store that may only be read takes no pins. Its chunks still cannot be mistaken.
@@ -83,7 +83,7 @@ class Holder:
                 pin.release()
                 raise
         raise StoreError(
-            f"cannot load {name!r}: it was saved over {_RESTARTS} times while it was being found; "
+            f"cannot load {name!r}: it was saved over {RESTARTS} times while it was being found; "
             f"save it less often, or under a new name each time"
         )
 

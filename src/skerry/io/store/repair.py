@@ -11,7 +11,7 @@ from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
-from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
+from skerry.io.store.catalog import RENEWAL, Catalog, nonce
 from skerry.io.store.disks.disk import is_sound, may_pass
 from skerry.io.store.disks.keys import namespace_of, split_version, version_folder
 from skerry.io.store.format.manifest import Index, Saved
@@ -19,6 +19,7 @@ from skerry.io.store.format.schema import is_header_of
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import NoQuorum
+from skerry.io.store.versions import Version, mend_manifest
 from skerry.net.threads import in_background, in_parallel
 
 _log = logging.getLogger("skerry")
@@ -150,10 +151,13 @@ def repair(
     with contextlib.suppress(StoreError):  # Chunks can be copied even so; see `advice`.
         catalog.persist("change the roster", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
-    healths, current = {}, catalog.versions()
+    healths, current = {}, catalog.recorded()
     catalog.persist("repair the store", lambda: _mend_pins(catalog, current))
     catalog.store.mend_links(catalog, current)
-    for version in _in_fair_order([*current, *(old for old, _ in catalog.retired())]):
+    for listed in _in_fair_order([*current, *(old for old, _ in catalog.retired())]):
+        mend_manifest(catalog.fleet, catalog.persist("repair the store", catalog.view), listed)
+        if not (version := listed if listed.arrays else catalog.open_listed(listed)):
+            continue
         try:
             healths[version.folder] = health = inspect(catalog, version, deep=deep, fix=True)
             if deep and not health.lost:
@@ -169,11 +173,16 @@ def repair(
 
 
 def _in_fair_order(versions: Sequence[Version]) -> list[Version]:
-    """Those who have least go first, so that nobody waits for one person's costly repair."""
+    """Those who have least go first, so that nobody waits for one person's costly repair.
+
+    A manifest has a mark for each chunk, so its length tells the cost without its being read.
+    """
     chunks = Counter[str]()
     for version in versions:
         counts = (1 + math.prod(saved.grid) for saved in version.arrays.values())
-        chunks[namespace_of(version.folder)] += sum(counts)
+        chunks[namespace_of(version.folder)] += (
+            version.manifest.size if version.manifest else sum(counts)
+        )
     return sorted(versions, key=lambda version: chunks[namespace_of(version.folder)])
 
 
@@ -299,7 +308,6 @@ class Scrubber:
     Args:
         grace: Seconds for which a member may be absent before its vote and chunks are moved.
         on_duty: Asked before each look, so that of many machines only one does the work.
-        founds: Whether to found a store that is new, without waiting for its first save.
     """
 
     def __init__(
@@ -307,9 +315,7 @@ class Scrubber:
         open_catalog: Callable[[], contextlib.AbstractContextManager[Catalog]],
         grace: float,
         on_duty: Callable[[], bool] = lambda: True,
-        founds: bool = False,
     ) -> None:
-        self._founds = founds
         self._open_catalog, self._grace, self._on_duty = open_catalog, grace, on_duty
         self._last_seen: dict[str, float] = {}
         self._scrubbed = self._due = time.monotonic()
@@ -381,8 +387,6 @@ class Scrubber:
         seen |= dict.fromkeys(view.seats, now)
         if any(0 <= now - when < self._grace for d, when in seen.items() if d not in view.seats):
             return  # it may only be restarting
-        if self._founds and not view.roster.epoch:
-            catalog.ready()
         held = catalog.fleet.ask(list(view.seats), "versions")
         disks = view.roster, {x: (view.can_vote(x), bool(held.get(x))) for x in view.seats}
         if disks == self._disks and now < self._due:

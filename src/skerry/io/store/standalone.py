@@ -28,8 +28,6 @@ from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.owners import Person, checked_user
 from skerry.io.store.places import Served
-from skerry.io.store.protocol.membership import View
-from skerry.io.store.protocol.terms import Awaited
 from skerry.net import tls
 from skerry.net.connections import address_of
 from skerry.net.threads import in_background, in_parallel
@@ -107,8 +105,7 @@ class Standalone(Listed):
     def __init__(self, url: str, *, by_secret: bool = False) -> None:
         """`by_secret` is for an operator, who may also have a person's credentials."""
         super().__init__(parse_places(url.removeprefix(SCHEME).rstrip("/")), b"")
-        self._url = url
-        self._seen = ""  # the store that was found there, as its roster calls it
+        self.where = url
         if (path := credentials_file()).exists() and not by_secret:
             name, self._key = _parse_credentials(secret.read(path).decode(), str(path))
             self.person = Person(name, has_namespace=True, is_guest=True)
@@ -125,7 +122,7 @@ class Standalone(Listed):
             if not (fleet.ask_again(patience) or fleet.may_restart(patience)):
                 is_refused = any(isinstance(x, PermissionError) for x in fleet.errors.values())
                 hint = f"\nSpell each host as the servers' list does. {_ASK}" * is_refused
-                raise StoreError(f"no disk of {self._url} answers{fleet.troubles()}{hint}")
+                raise StoreError(f"no disk of {self.where} answers{fleet.troubles()}{hint}")
             time.sleep(_RETURNING)
         found = dict[str, Place]()
         while lists:
@@ -134,6 +131,9 @@ class Standalone(Listed):
             fleet.relist(self._listed())
             unasked = [name for name, x in fleet.addresses.items() if x not in asked]
             lists = self._lists(fleet, unasked, asked)  # They have moved.
+
+    def how_to_begin(self) -> str:
+        return f"{super().how_to_begin()} under the servers' account"
 
     def _lists(self, fleet: Fleet, names: list[str], asked: set[DiskAddress]) -> list[Any]:
         """The lists of these servers, after those of any that they lead to.
@@ -155,15 +155,6 @@ class Standalone(Listed):
         in_parallel(follow, names, waiting=fleet.check)
         return [lists[x] for x in (*sorted(lists.keys() - set(names)), *names) if x in lists]
 
-    def recognise(self, fleet: Fleet, view: View) -> None:
-        if self._seen not in ("", view.roster.store):
-            raise Awaited(
-                f"the disks of {self._url} no longer hold the store that this mesh has used. If "
-                f"their drives are not mounted, mount them and restart the servers. If it is gone "
-                f"for good, open the mesh again"
-            )
-        self._seen = view.roster.store or self._seen
-
 
 _ASK = "If you are new, ask whoever runs the store for the output of `skerry store admit YOU`"
 
@@ -171,6 +162,7 @@ _ASK = "If you are new, ask whoever runs the store for the output of `skerry sto
 def serve(places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: float) -> None:
     """Serve one disk for ever. The first of the list that answers also repairs the store."""
     store, turns = Listed(places, key), threading.Semaphore(4)
+    store.is_a_daemons = True
 
     def do(work: Callable[[Catalog], object]) -> bool:
         """A few at a time, since it calls this very server, whose threads must not all wait."""

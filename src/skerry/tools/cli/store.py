@@ -19,18 +19,21 @@ from skerry.cluster.remote.finding import AUTO, Finder
 from skerry.cluster.remote.protocol import parse_places
 from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store import repair, standalone
-from skerry.io.store.catalog import Catalog, Version
+from skerry.io.store.catalog import Catalog
 from skerry.io.store.cluster import ClusterStore, store_at
 from skerry.io.store.disks.keys import is_owned_by, split_version
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.disks.stalls import unless_hung
+from skerry.io.store.format.schema import TooNew
 from skerry.io.store.places import Store
+from skerry.io.store.versions import MANIFEST_AWAY, Version
 from skerry.node.config import claim_all, lasting_name
 from skerry.tools.cli import _options
 from skerry.tools.cli._options import option
 from skerry.units import format_bytes
 
 _SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
+_STARTING = 25.0  # seconds for which `init` waits for machines that have only just been started
 _MOST_LOOKS = 3  # at a name that keeps being saved over
 _SAFE, _UNHEARD = "ok", "NOT ANSWERING"
 # This lets an operator act on another person's names, which is no gain that was measured. It is off
@@ -41,12 +44,12 @@ _force = option("--force", is_flag=True, help="Though the name is another person
 
 @click.group("store")
 def main() -> None:
-    """List, verify, repair, share and remove saved arrays, or serve a disk.
+    """Begin a store; list, verify, repair, share and remove saved arrays; or serve a disk.
 
     STORE is a folder or a URL, as given to sk.Mesh, or a cluster's ADDRESS, as for `skerry status`.
     Machines repair their own disks without being asked, and nothing here needs a mesh to stop.
 
-    For a two-copy store that needs no cluster, as under Slurm, use `serve`, `admit` and `join`.
+    For a two-copy store with no cluster, as under Slurm, use `serve`, `init`, `admit` and `join`.
     Then, in Python: sk.Mesh((4, 8), cluster="slurm", store="disks://n1,n2")
     """
 
@@ -63,7 +66,14 @@ def _on_a_store(action: Callable[..., Any]) -> Callable[..., Any]:
         if place and cluster:
             raise click.UsageError("give --store or --cluster, and not both")
         names = [place, *words] if place else list(words)
-        store = ClusterStore(cluster) if cluster else _open(names.pop(0) if names else None)
+        store: Store
+        machines = options.pop("machines", 0)  # Only `init` has this, and may name a new folder.
+        if cluster:
+            store = ClusterStore(cluster)
+        else:
+            store = _open(names.pop(0) if names else None, machines)
+        if machines:
+            store.deadline = _STARTING
         if "force" in options and not names:
             raise ValueError("say which name")
         # Listing another's names is no accident that needs preventing, if the disks allow it.
@@ -74,10 +84,12 @@ def _on_a_store(action: Callable[..., Any]) -> Callable[..., Any]:
     return run
 
 
-def _open(where: str | None) -> Store:
+def _open(where: str | None, machines: int) -> Store:
     source = click.get_current_context().get_parameter_source("secret_file")
     if where and where.startswith(standalone.SCHEME):
         return standalone.Standalone(where, by_secret=source is ParameterSource.COMMANDLINE)
+    if where and machines and _is_no_address(where):
+        return store_at(where, machines)
     if where and where.startswith("file://"):
         path = os.path.expanduser(where.removeprefix("file://"))
         if not unless_hung(lambda: os.path.isdir(path) or os.path.isdir(unquote(path))):
@@ -98,12 +110,30 @@ def _open(where: str | None) -> Store:
     return ClusterStore(AUTO)
 
 
+def _is_no_address(where: str) -> bool:
+    return "/" in where or not (where == AUTO or set(where) & set(":,") or _names_a_host(where))
+
+
 def _names_a_host(address: str) -> bool:
     with contextlib.suppress(ValueError):
         for host, _ in parse_places(address):
             with contextlib.suppress(OSError):
                 return bool(socket.gethostbyname(host))
     return False
+
+
+@main.command()
+@_on_a_store
+@_options.count("--machines", default=1, help="Make a new folder so many stand-in disks.")
+def init(store: Store, catalog: Catalog, names: list[str]) -> None:
+    """Begin a store, unless there is one. Machines' own disks need this once, and must all be up.
+
+    In a folder or a bucket the first save does it too. Until then a load is refused, since only a
+    store can say that nothing is saved.
+    """
+    if names:
+        raise click.UsageError("give one store, and no names")
+    print(f"{'began a' if catalog.begin() else 'there is already a'} store at {store.where}")
 
 
 @main.command()
@@ -136,7 +166,7 @@ def mend(
         raise ValueError("the servers repair this store by themselves; only their account may ask")
     if unpin_after is not None:
         catalog.pin_lapses = 60 * unpin_after
-    catalog.dead, catalog.salvages = forget, True
+    catalog.salvages = True
     catalog.answering()
     catalog.await_silent()  # A disk that only pauses keeps its vote and its chunks.
     view = catalog.persist("repair the store", catalog.view)
@@ -322,8 +352,12 @@ def _state(health: repair.Health) -> str:
 
 
 def _state_without_record(catalog: Catalog, key: str, why: str) -> str:
+    if why == TooNew.REMEDY:
+        return f"NOT CHECKED: {why}"
     if absent := catalog.persist("list the store", catalog.view).absent:
         return f"{_UNHEARD}: {', '.join(absent)}; on the other disks, {why}"
+    if why == MANIFEST_AWAY:
+        return f"{_UNHEARD}: {why}"
     return f"LOST: {why}; `rm --force {key}` removes what is left"
 
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 
 import click
 
@@ -11,7 +12,8 @@ from skerry.booting import python_command
 from skerry.cluster.local import machine_memory
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
-from skerry.errors import MeshError
+from skerry.errors import MeshError, StoreError
+from skerry.io.store.cluster import ClusterStore
 from skerry.linux import end_with_parent
 from skerry.net.watchdog import attempts
 from skerry.tools.cli import _options
@@ -32,7 +34,7 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
     """Start a cluster of stand-in machines on this computer.
 
     Each is a real `skerry node`, with its own disk folder and ports, listening on 127.0.0.1 only.
-    The address is printed once all have joined. Ctrl-C ends them.
+    The address is printed once all have joined, and their disks are a store. Ctrl-C ends them.
     """
     _options.require_ray()
     secret.read_or_create(secret.location())
@@ -48,6 +50,8 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
             command += [f"--memory={int(0.85 * machine_memory() / machines)}"]
             nodes.append(subprocess.Popen(command, process_group=0, preexec_fn=_end_with_us))
         _wait_for_all(address, nodes)
+        if machines > 1:  # One machine cannot keep two copies.
+            _begin_store(address)
         print(
             f'Ready: sk.Mesh(shape, cluster="{address}") has {machines * cores} cores', flush=True
         )
@@ -59,6 +63,15 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
             node.send_signal(signal.SIGCONT)
         for node in nodes:
             node.wait()
+
+
+def _begin_store(address: str) -> None:
+    """A store that needs a repair must not stop the cluster, through which it is repaired."""
+    try:
+        with ClusterStore(address).catalog(patient=True) as catalog:
+            catalog.begin()
+    except StoreError as error:
+        print(f"skerry: {error}", file=sys.stderr)
 
 
 def _end_with_us() -> None:

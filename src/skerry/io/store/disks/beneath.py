@@ -12,10 +12,12 @@ import re
 import stat
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 from skerry.io.store.disks import rights
 from skerry.io.store.disks.stalls import advance
 
+_T = TypeVar("_T")
 _FOLDER = os.O_PATH | os.O_DIRECTORY
 _MOST_LINKS = 40  # as in the kernel
 
@@ -29,7 +31,11 @@ class Cursor:
 
     def __init__(self, path: Path) -> None:
         """The way there is the user's own choice, so it may have links; see `follow`."""
-        self.fd, self.path, self._links = os.open(path, _FOLDER), path, 0
+        self.path, self._links = path, 0
+        try:
+            self.fd = os.open(path, _FOLDER)
+        except FileNotFoundError:  # The absence may be cached, so it is sought a step at a time.
+            self.fd = os.open("/", _FOLDER)
         try:
             if os.readlink(f"/proc/self/fd/{self.fd}") != str(path):
                 self._move(os.open("/", _FOLDER), Path("/"))
@@ -44,7 +50,7 @@ class Cursor:
     def enter(self, name: str, fits: Callable[[int, int], bool] | None = None) -> None:
         """Go one level down, and never through a link. `fits` is asked of that folder and this."""
         try:
-            inner = os.open(check_name(name), _FOLDER | os.O_NOFOLLOW, dir_fd=self.fd)
+            inner = _open(self.fd, check_name(name), _FOLDER)
         except NotADirectoryError:
             if stat.S_ISLNK(os.lstat(name, dir_fd=self.fd).st_mode):
                 raise PermissionError(
@@ -71,7 +77,7 @@ class Cursor:
         authors = set[int]()
         for name in path.parts:
             try:
-                inner = os.open(name, _FOLDER | os.O_NOFOLLOW, dir_fd=self.fd)
+                inner = _open(self.fd, name, _FOLDER)
             except NotADirectoryError:
                 authors = self._follow_link(name)
             else:
@@ -111,11 +117,30 @@ def opened(
     folder: int, name: str = ".", flags: int = os.O_DIRECTORY, mode: int = 0o666
 ) -> Iterator[int]:
     """By default the folder itself, in a form that can be listed and synced."""
-    fd = os.open(name, flags | os.O_NOFOLLOW, mode, dir_fd=folder)
+    fd = _open(folder, name, flags, mode)
     try:
         yield fd
     finally:
         os.close(fd)
+
+
+def _open(folder: int, name: str, flags: int, mode: int = 0o666) -> int:
+    return looked_up(folder, lambda: os.open(name, flags | os.O_NOFOLLOW, mode, dir_fd=folder))
+
+
+def looked_up(folder: int, look_up: Callable[[], _T]) -> _T:
+    """A name counts as missing only if it still is once its folder has been refreshed."""
+    with contextlib.suppress(FileNotFoundError):
+        return look_up()
+    refresh(folder)
+    return look_up()
+
+
+def refresh(folder: int) -> None:
+    """NFS remembers for up to a minute which file a name has, or that it has none. Opening the
+    folder makes it ask the server whether that has changed."""
+    with contextlib.suppress(PermissionError):
+        os.close(os.open(".", os.O_DIRECTORY, dir_fd=folder))
 
 
 def sync(folder: int) -> None:

@@ -2,6 +2,7 @@
 
 records/roster, records/<key>     the voter's documents
 versions/<key>-<stamp>/           a Zarr group, with this disk's share of its chunks
+manifests/<key>-<stamp>/          the list of that version's arrays, in numbered parts
 leases/<key>-<stamp>              rewritten every second while that save is running
 pins/<key>-<stamp>.<holder>       that version is being read; empty, or a copy's age when made
 retired/<key>-<stamp>             its record, if it was replaced while pinned; repair needs that
@@ -13,6 +14,7 @@ writers/, ballast*                a folder's lock, and room put by for records; 
 
 import contextlib
 import errno
+import hashlib
 import itertools
 import math
 import os
@@ -33,9 +35,9 @@ from skerry.io.store.disks.keys import (
     split_version,
 )
 from skerry.io.store.disks.stalls import advance, unless_hung
-from skerry.io.store.disks.volume import Bytes, Conflict, Folders, Volume
+from skerry.io.store.disks.volume import MANIFESTS, Bytes, Conflict, Folders, Volume
 from skerry.io.store.format.manifest import checksum_of
-from skerry.io.store.protocol.terms import MOVED, Document
+from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 
 _MOST_CONFLICTS = 32
@@ -49,7 +51,7 @@ class Disk:
     _METHODS = frozenset(
         {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
         | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired"}
-        | {"note_scrub", "since_scrub"}
+        | {"note_scrub", "since_scrub", "put_manifest", "get_manifest", "hash_manifest"}
     )
 
     def __init__(self, where: str, is_private: bool = False) -> None:
@@ -149,6 +151,7 @@ class Disk:
     def drop(self, version: str, keep_chunks: bool = False) -> None:
         if not keep_chunks:
             self._volume.remove(_path(checked(VERSION, version)))
+            self._volume.remove(_manifest(version))
             self._volume.remove(f"{RETIRED}/{version}")
         self._volume.remove(f"leases/{checked(VERSION, version)}")
 
@@ -156,12 +159,38 @@ class Disk:
         """Each version here, and the seconds since its saver was last heard from."""
         if isinstance(self._volume, Folders):  # Every commit and every look by repair comes here.
             self._volume.renew_own_files(older_than=_FRESH_SEAT)
-        names = *self._volume.sizes("versions"), *self._volume.sizes(RETIRED)
+        names = [x for top in ("versions", MANIFESTS, RETIRED) for x in self._volume.sizes(top)]
         ages = dict.fromkeys(filter(VERSION.fullmatch, names), math.inf)
         for version in filter(VERSION.fullmatch, self._volume.sizes("leases")):
             with contextlib.suppress(FileNotFoundError):
                 ages[version] = self._volume.age(f"leases/{version}")
         return self._by_one_clock(ages, _RUNNING)
+
+    def put_manifest(self, version: str, store: str, number: int, part: Bytes) -> None:
+        """It must end up in that store, and not under its mount point."""
+        self._volume.make_folder(folder := _manifest(version))
+        self._volume.replace(f"{folder}/{number:d}", part)
+        if Roster.of(self._voter.seat()["roster"]).store != store:
+            raise Refused("this disk does not have the store's roster")
+        self._volume.sync_folder(folder)
+
+    def get_manifest(self, version: str, number: int, _ticket: str = "") -> Bytes:
+        return self._volume.read(f"{_manifest(version)}/{number:d}")
+
+    def hash_manifest(self, version: str, parts: int) -> str:
+        """Its SHA-256, or nothing if a part is missing."""
+        digest = hashlib.sha256()
+        with contextlib.suppress(FileNotFoundError):
+            for number in range(parts):
+                try:
+                    digest.update(self.get_manifest(version, number))
+                except OSError as error:
+                    if error.errno != errno.EIO:  # A bad sector counts as damage, to be mended.
+                        raise
+                    break
+                advance()
+            return digest.hexdigest()
+        return ""
 
     def retire(self, version: str, record: Document) -> None:
         self._documents.put(checked(VERSION, version), record)
@@ -265,6 +294,10 @@ def may_pass(outcome: object) -> bool:
 
 def _path(key: str) -> str:
     return f"versions/{checked(IN_VERSION, key)}"
+
+
+def _manifest(version: str) -> str:
+    return f"{MANIFESTS}/{checked(VERSION, version)}"
 
 
 def _volume_at(where: str, is_private: bool) -> Volume:

@@ -22,14 +22,16 @@ from skerry.io.store.disks.keys import (
     split_version,
     version_folder,
 )
-from skerry.io.store.format.schema import Record
+from skerry.io.store.format import format2
+from skerry.io.store.format.schema import Digest, Record
 from skerry.io.store.owners import EVERYONE, readers_in_force
 from skerry.io.store.protocol.records import NOTHING
-from skerry.io.store.protocol.terms import MOVED, Document
-from skerry.units import KiB
+from skerry.io.store.protocol.terms import MOVED, Document, Roster
+from skerry.units import KiB, MiB
 
-# Every listing reads every entry, so one must not be long but for its arrays, which `ls` shows.
+# Every listing reads every entry, so none may be long.
 _LONGEST_HEAD = 64 * KiB
+LONGEST_MANIFEST = 32 * MiB  # A server decodes it whole, to repair that version.
 _STAMP = re.compile(rf"[0-9a-f]{{16}}(-[0-9a-f]{{8}}){{1,{_LONGEST_HEAD // 9}}}")
 _OF_ONE_PATH = {"put", "repair", "fetch", "is_sound", "sizes", "finish", "renew", "drop"}
 
@@ -64,7 +66,14 @@ class Guard:
             case ["accept", roster, str(key), str(stamp), dict(record)]:
                 self._need(self._owns(key) and _STAMP.fullmatch(stamp))
                 self._need(record == NOTHING or self._is_proper(key, record))
-                self._check_sharing(roster, key, stamp, record)
+                return self._call(method, roster, key, stamp, self._made_small(roster, key, record))
+            case ["get_manifest", str(version), int(), str(ticket)]:
+                self._need(self._may_read(version, ticket))
+            case ["put_manifest", str(version), str(), int(number), part]:
+                self._need(self._owns(version) and len(part) <= format2.PART)
+                self._need(0 <= number < LONGEST_MANIFEST // format2.PART)
+            case ["hash_manifest", str(version), int()]:
+                self._need(self._owns(version))
             case ["begin", dict(files)]:
                 self._need(all(map(self._owns, files)))
             case [_, str(path), *_] if method in _OF_ONE_PATH:
@@ -113,15 +122,18 @@ class Guard:
         ticket = self._ticket(version_folder(key, record["version"]))
         return entry | {"record": record | {"ticket": ticket}}
 
-    def _check_sharing(self, roster: Any, key: str, stamp: str, amended: Document) -> None:
-        """An older release changes only the copy of the readers, and must not seem to succeed."""
-        if amended["arrays"] is None or stamp == amended["version"]:
-            return
-        readers = amended.get("readers", [])
-        replies = [self._call("read", roster, x) for x in (readers_key(key), key)]
-        held = [None if reply == MOVED else reply["entry"]["record"] for reply in replies]
-        if held[0] and all(readers != (record or {}).get("readers") for record in held):
-            raise OSError(errno.EPROTO, "upgrade Skerry to change who may read this name")
+    def _made_small(self, roster: Any, key: str, record: Document) -> Document:
+        """A record of format 1 is offered again when it is shared, or when a disk has missed it.
+        If its list of arrays is long, that goes into a manifest, which no listing reads."""
+        if len(msgspec.msgpack.encode(record)) <= _LONGEST_HEAD:
+            return record
+        parsed, store = Record.of(record), Roster.of(roster).store
+        assert isinstance(parsed.arrays, list)
+        arrays = {label: saved.with_recorded_cuts() for label, saved in parsed.arrays}
+        text = format2.encode(store, folder := version_folder(key, parsed.version), 2, arrays)
+        for number, part in enumerate(format2.parts_of(text)):
+            self._call("put_manifest", folder, store, number, part)
+        return record | format2.digest_of(text).as_fields()
 
     def _ticket(self, version: str) -> str:
         return hmac.digest(
@@ -132,12 +144,16 @@ class Guard:
         """Repair acts on records with every right, so one must speak only of its own version."""
         proposed = Record.of(record)
         folder = version_folder(key, proposed.version)
-        if len(msgspec.msgpack.encode(record | {"arrays": None})) > _LONGEST_HEAD:
+        if isinstance(proposed.arrays, Digest):
+            self._need(proposed.arrays.size <= LONGEST_MANIFEST)
+        listed = proposed.arrays if isinstance(proposed.arrays, list) else []
+        head = record | {"arrays": None} if listed else record
+        if len(msgspec.msgpack.encode(head)) > _LONGEST_HEAD:
             raise OSError(errno.E2BIG, "the name, or the list of its readers, is too long")
         return (
             proposed.owner == self._person
             and key == key_of(proposed.name, self._person)
-            and all(saved.folder.rpartition("/")[0] == folder for _, saved in proposed.arrays or ())
+            and all(saved.folder.rpartition("/")[0] == folder for _, saved in listed)
         )
 
 

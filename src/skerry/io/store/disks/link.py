@@ -1,18 +1,53 @@
 """Reaching another machine's disk, through its server."""
 
+import errno
 import hmac
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from skerry.io.store.disks.disk import Disk
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
 from skerry.units import MiB
 
+PROTOCOL = 2  # Each request begins with it, as in "2/seat". Those of protocol 1 had no number.
 TRUSTED, _PERSON = "client", "person "  # in callers' certificates
-# A chunk has at most 4 MiB. The longest message is a commit, with about 2 MB for an array of 3 TB.
+# A chunk has at most 4 MiB. The longest message is a record of format 1, which lists its arrays.
 EACH_PERSON = Limits(
     links=1024, calls=32, memory=256 * MiB, message=16 * MiB, attachment=8 * MiB, silence=20
 )
+
+
+class _Link(rpc.Client):
+    def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
+        try:
+            return super().call(numbered(method), *arguments, into=into)
+        except OSError as error:
+            # Every operation begins with one of these, which no server of this protocol forbids.
+            if method in ("seat", "disks") and str(error).endswith(
+                (f"has no method {numbered(method)!r}", "is not allowed to do that")
+            ):
+                raise _mismatch(server=1, caller=PROTOCOL) from None
+            raise
+
+
+def numbered(method: str) -> str:
+    return f"{PROTOCOL}/{method}"
+
+
+def method_in(request: str) -> str:
+    """It undoes `numbered`, and refuses a request of any other protocol."""
+    number, _, method = request.rpartition("/")
+    if number != str(PROTOCOL):
+        raise _mismatch(server=PROTOCOL, caller=number[:9] or 1)
+    return method
+
+
+def _mismatch(server: int, caller: int | str) -> OSError:
+    return OSError(
+        errno.EPROTO,
+        f"this disk's server speaks protocol {server} of the store, and its caller protocol "
+        f"{caller}. Upgrade Skerry to one release everywhere, and restart the servers",
+    )
 
 
 class DiskAddress(NamedTuple):
@@ -30,7 +65,7 @@ class DiskAddress(NamedTuple):
         if (own and self.where) or self.server is None:
             return Disk(self.where, self.is_private)
         proof = tls.issue(self.secret, TRUSTED) if isinstance(self.secret, bytes) else self.secret
-        return rpc.Client(self.server, proof, link_name(self.name), crowd, patience)
+        return _Link(self.server, proof, link_name(self.name), crowd, patience)
 
     def __repr__(self) -> str:
         return self.name

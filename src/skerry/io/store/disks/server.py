@@ -11,9 +11,16 @@ from typing import Any, NamedTuple
 from skerry.cluster import helpers
 from skerry.io.store.disks.disk import Disk, is_sound
 from skerry.io.store.disks.guard import Guard
-from skerry.io.store.disks.link import EACH_PERSON, TRUSTED, DiskAddress, link_name, person_in
+from skerry.io.store.disks.link import (
+    EACH_PERSON,
+    TRUSTED,
+    DiskAddress,
+    link_name,
+    method_in,
+    numbered,
+    person_in,
+)
 from skerry.io.store.disks.stalls import Stalls
-from skerry.io.store.protocol.terms import Document
 from skerry.linux import allow_many_files
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
@@ -38,7 +45,6 @@ class DiskServer:
     """It serves from threads, until the process ends.
 
     `services` are further methods, which take no arguments and which anybody may call.
-    `remind` sees each answer to "seat", and may add to it.
     """
 
     def __init__(
@@ -49,16 +55,16 @@ class DiskServer:
         listener: socket.socket,
         services: Mapping[str, Callable[[], Any]] | None = None,
         is_private: bool = True,
-        remind: Callable[[Document], Document] = dict,
     ) -> None:
-        self._services, self._remind = services or {}, remind
+        self._services = services or {}
         self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
-        rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits, {"fetch"})
+        relayed = {numbered("fetch")}
+        rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits, relayed)
 
-    def _handle(self, caller: str, method: str, *arguments: Any) -> Any:
-        if method in self._services:
+    def _handle(self, caller: str, request: str, *arguments: Any) -> Any:
+        if (method := method_in(request)) in self._services:
             return self._services[method]()
         if method in _WRITES:
             # TLS vouches for the network, and this for the memory at both ends of it.
@@ -73,8 +79,7 @@ class DiskServer:
         if method == "fetch":
             return self._fetch(*arguments)
         with self._stalls.watching(writes=method in _WRITES):
-            answer = self._disk.call(method, *arguments)
-            return self._remind(answer) if method == "seat" else answer
+            return self._disk.call(method, *arguments)
 
     def _fetch(self, key: str, size: int, mark: str, name: str, server: Sequence[Any]) -> None:
         """Copy a chunk here from another disk, so that no data passes through whoever asked."""

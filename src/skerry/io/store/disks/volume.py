@@ -26,6 +26,7 @@ Bytes = Any  # anything with the buffer protocol
 
 FULL = errno.ENOSPC, errno.EDQUOT
 _WRITERS, _BALLAST, _OTHERS = "writers", "ballast", "folders"
+MANIFESTS = "manifests"
 _OWNER = "of "  # begins the line of `_OTHERS` that says which folder the list was written in
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
 _SPARE = "ballast.spare"  # A commit makes two entries, and a quota may count files, not bytes.
@@ -40,6 +41,7 @@ _OWN_ROOT = re.compile(r"\.skerry|machine-\d+")
 # The names of all that is ever removed from within a folder.
 _TURN_NAME, _TURN_FILE = re.compile(r"[0-9a-f]{16}"), re.compile("draft")
 _VERSION_FILE = re.compile(rf"(?:{VERSION_FILE.pattern})(\.[0-9a-f]{{8}}\.draft)?")
+_MANIFEST_FILE = re.compile(r"-?\d+(\.[0-9a-f]{8}\.draft)?")
 _ANY_FILE = re.compile(".*")
 
 
@@ -132,10 +134,8 @@ class Folder:
 
         if turn := getattr(self._here, "turn", None):
             self._here.largest = max(self._here.largest, len(data))
-            try:
+            with _in_turn():
                 self._using_ballast(partial(write, f"{turn}/draft"))
-            except FileNotFoundError:  # another writer has begun to remove this one's folder
-                raise Conflict(_LOST_TURN) from None
         else:
             write(f"{key}.{secrets.token_hex(4)}.draft")
         with self._entry(key) as (folder, _):
@@ -169,6 +169,9 @@ class Folder:
     def age(self, key: str) -> float:
         advance()
         with self._entry(key) as (folder, name):
+            # NFS gives a time that it has cached, unless the file has just been opened.
+            with contextlib.suppress(OSError), beneath.opened(folder, name, os.O_NONBLOCK):
+                pass
             return time.time() - os.lstat(name, dir_fd=folder).st_mtime
 
     def room(self) -> float:
@@ -234,11 +237,8 @@ class Folder:
             yield
         finally:
             self._here.turn = None
-            try:
-                with self._entry(turn) as (writers, name):
-                    os.rmdir(name, dir_fd=writers)
-            except FileNotFoundError:
-                raise Conflict(_LOST_TURN) from None
+            with _in_turn(), self._entry(turn) as (writers, name):
+                os.rmdir(name, dir_fd=writers)
         self._here.losses = 0
         # Even removing an array means writing its record, so a full disk needs room put by.
         with contextlib.suppress(OSError):
@@ -312,6 +312,8 @@ class Folder:
         top, *below = key.split("/")
         if top == "versions":  # A server's guests choose the names of their own files.
             return [_ANY_FILE if self._is_private else _VERSION_FILE] * (3 - len(below))
+        if top == MANIFESTS and len(below) == 1:
+            return [_MANIFEST_FILE]
         return [_TURN_FILE] if top == _WRITERS and len(below) == 1 else []
 
     @contextlib.contextmanager
@@ -366,7 +368,7 @@ class Folder:
         if makes and _is_to_be_made(cursor.fd, name):
             self._make_root(cursor.fd, name)
             beneath.sync(cursor.fd)
-        entry = os.lstat(name, dir_fd=cursor.fd)
+        entry = beneath.looked_up(cursor.fd, partial(os.lstat, name, dir_fd=cursor.fd))
         outer, is_named_by_user = os.fstat(cursor.fd), not _OWN_ROOT.fullmatch(name)
         # A link's owner does not say who put it here, as any who can write here can rename it.
         if name == ".." or (
@@ -442,8 +444,11 @@ class Folder:
 
     @contextlib.contextmanager
     def _opened(self, key: str, flags: int = os.O_DIRECTORY) -> Iterator[int]:
-        with self._entry(key) as (folder, name), beneath.opened(folder, name, flags) as fd:
-            yield fd
+        with self._entry(key) as (folder, name):
+            if not key.startswith("versions/"):  # A chunk's name always has the same contents.
+                beneath.refresh(folder)
+            with beneath.opened(folder, name, flags) as fd:
+                yield fd
 
     @contextlib.contextmanager
     def _for_writing(self, key: str, is_empty: bool = False) -> Iterator[int]:
@@ -489,7 +494,19 @@ def _is_to_be_made(folder: int | None, name: str) -> bool:
         return True
 
 
+@contextlib.contextmanager
+def _in_turn() -> Iterator[None]:
+    """Another writer may remove this one's folder, which on NFS is then stale, and not missing."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.ESTALE):
+            raise Conflict(_LOST_TURN) from None
+        raise
+
+
 def _turns_in(writers: int) -> list[str]:
+    beneath.refresh(writers)
     return list(filter(_TURN_NAME.fullmatch, os.listdir(writers)))
 
 

@@ -38,16 +38,8 @@ class Saved(NamedTuple):
     # The mesh's shape and each dimension's factors, if the array was not cut evenly.
     cuts: _Cuts | None = None
 
-    def recorded(self) -> tuple[Any, ...]:
-        """Earlier releases neither load nor repair a record with a field that they do not know,
-        but pass over a home that is none of their disks. So the cuts go after the first block's."""
-        homes = self.homes
-        if self.cuts and homes:
-            homes = (*homes[0], _CUTS + msgspec.json.encode(self.cuts).decode()), *homes[1:]
-        return self._replace(homes=homes)[:-1]
-
     def with_recorded_cuts(self) -> "Saved":
-        """It undoes `recorded`. Cuts that make no sense are left out."""
+        """Format 1 has the cuts after the first block's homes. Senseless ones are left out."""
         if not (self.homes and self.homes[0] and self.homes[0][-1].startswith(_CUTS)):
             return self
         (*first, text), cuts = self.homes[0], None

@@ -9,9 +9,10 @@ import msgspec
 from skerry.io.store.format.manifest import Saved
 from skerry.units import MiB
 
+FORMAT = 2  # It is written, and every earlier one is read too.
 _LARGEST_CHUNK = 64 * MiB  # far above any that we write
 _LARGEST_ARRAY = 2**63 - 1  # bytes, as in NumPy
-_ITEM_SIZES = {"bool": 1} | {
+ITEM_SIZES = {"bool": 1} | {
     f"{kind}{8 * size}": size
     for kinds, sizes in (("int uint", (1, 2, 4, 8)), ("float", (2, 4, 8)), ("complex", (8, 16)))
     for kind in kinds.split()
@@ -19,10 +20,28 @@ _ITEM_SIZES = {"bool": 1} | {
 }
 
 
+class TooNew(ValueError):
+    """It names what a later release has used, and this one cannot read."""
+
+    REMEDY = "it needs a later release of Skerry"
+
+
+class Digest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a record knows of its manifest."""
+
+    size: Annotated[int, msgspec.Meta(ge=1)]
+    sha256: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+
+    def as_fields(self) -> dict[str, Any]:
+        return {"format": FORMAT, "arrays": msgspec.to_builtins(self)}
+
+
 class Record(msgspec.Struct, forbid_unknown_fields=True):
     name: str
     version: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}-[0-9a-f]{8}\Z")]
-    arrays: list[tuple[str | None, Saved]] | None  # None if the name has been removed
+    # Format 1 lists the arrays here. It is None if the name has been removed.
+    arrays: Digest | list[tuple[str | None, Saved]] | None
+    format: int = 1
     owner: str = ""
     readers: list[str] = []
     ticket: str = ""  # a disk adds it for somebody with whom the name is shared
@@ -30,21 +49,30 @@ class Record(msgspec.Struct, forbid_unknown_fields=True):
     @classmethod
     def of(cls, document: Any) -> "Record":
         """Raises `ValueError` for one that no save could have written."""
+        match document:
+            case {"format": int(number)} if number > FORMAT:
+                raise TooNew(f"format {number}")
         try:
             return msgspec.convert(document, cls)
-        except msgspec.ValidationError as error:  # which older releases do not count as one
+        except (
+            msgspec.ValidationError
+        ) as error:  # which older releases of msgspec do not count as one
             raise ValueError(str(error)) from None
 
     def __post_init__(self) -> None:
-        for _, saved in self.arrays or ():
-            if _ITEM_SIZES.get(saved.dtype) != saved.itemsize:
-                raise ValueError(f"no array is saved with the dtype {saved.dtype[:40]!r}")
-            if math.prod(filter(None, saved.shape)) * saved.itemsize > _LARGEST_ARRAY:
-                raise ValueError("an array is larger than any can be")
-            sides = zip(saved.shape, saved.chunk, saved.block, strict=True)
-            blocks = math.prod(-(-size // (chunk * block)) for size, chunk, block in sides)
-            if blocks != len(saved.homes) or saved.file_size > _LARGEST_CHUNK:
-                raise ValueError("an array's chunks and blocks do not fit its shape")
+        for _, saved in self.arrays if isinstance(self.arrays, list) else ():
+            check_array(saved)
+
+
+def check_array(saved: Saved) -> None:
+    if ITEM_SIZES.get(saved.dtype) != saved.itemsize:
+        raise ValueError(f"no array is saved with the dtype {saved.dtype[:40]!r}")
+    if math.prod(filter(None, saved.shape)) * saved.itemsize > _LARGEST_ARRAY:
+        raise ValueError("an array is larger than any can be")
+    sides = zip(saved.shape, saved.chunk, saved.block, strict=True)
+    blocks = math.prod(-(-size // (chunk * block)) for size, chunk, block in sides)
+    if blocks != len(saved.homes) or saved.file_size > _LARGEST_CHUNK:
+        raise ValueError("an array's chunks and blocks do not fit its shape")
 
 
 def name_in_header(header: Any) -> str:

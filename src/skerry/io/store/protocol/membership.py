@@ -11,7 +11,6 @@ from skerry.io.store.protocol import succession
 from skerry.io.store.protocol.terms import (
     Awaited,
     Busy,
-    Divided,
     Document,
     NoQuorum,
     Procedure,
@@ -21,15 +20,19 @@ from skerry.io.store.protocol.terms import (
     counter_of,
     stamp,
 )
-from skerry.io.store.protocol.voter import is_behind, is_sealed, merged, merged_by_key
+from skerry.io.store.protocol.voter import is_behind, is_sealed, merged_by_key
 
 MOST_MEMBERS = 7  # any number of disks hold chunks, but only so many vote
-LOST = "lost.0"  # the ancestor of a store that has been salvaged
 
 
 class View(NamedTuple):
     roster: Roster
     seats: dict[str, Document]  # of the disks that answered
+
+    @property
+    def identity(self) -> str:
+        """The store's, by its roster or else by its records. It is empty if neither says."""
+        return self.roster.store or min(_unseated(self.seats), default="")
 
     @property
     def absent(self) -> list[str]:
@@ -69,31 +72,28 @@ def survey(disks: Sequence[str], unlisted: Sequence[str] = ()) -> Procedure[View
     """`unlisted` hosts belong to the store too, but their disks cannot be asked."""
     seats = yield from ask(disks, "seat")
     newest, *others = stores_of(seats) or [Roster()]
-    if others or any(is_sealed(seat, newest) for seat in seats.values()):
-        raise Divided(
-            f"{named_by_store(seats)}. Take the strangers away, but do not empty them", seats
+    if others or len({newest.store, *_unseated(seats)} - {""}) > 1:
+        raise NoQuorum(f"{_named_by_store(seats)}. Take the strangers away, but do not empty them")
+    if any(is_sealed(seat, newest) for seat in seats.values()):
+        raise NoQuorum(
+            "an earlier release was joining it to another store, whose disks do not answer. Start "
+            "them, or else delete records/roster on each disk and run `skerry store repair STORE`"
         )
-    if not newest.epoch:
-        _need_all_blank(seats, disks, list(unlisted))
+    if not newest.epoch and (unheard := [*(x for x in disks if x not in seats), *unlisted]):
+        raise (Awaited if unlisted else Unfounded)(
+            f"no disk that answers has the store's records, and it cannot be called new until "
+            f"these have answered too: {', '.join(unheard)}"
+        )
     return View(newest, seats)
 
 
-def _need_all_blank(seats: dict[str, Document], disks: Sequence[str], unlisted: list[str]) -> None:
-    """A machine whose disk is blank may remember who voted before it was; see node/reminder.py."""
-    advice = ""
+def _unseated(seats: Mapping[str, Document]) -> dict[str, list[str]]:
+    """The disks that have records but no roster, by the identity in those records."""
+    disks: dict[str, list[str]] = {}
     for disk, seat in sorted(seats.items()):
-        former = seat.get("former", {"voters": ()})
-        if away := [x for x in former["voters"] if x not in (*disks, *unlisted)]:
-            unlisted += away
-            advice = (
-                f". {disk} remembers an earlier store. If that is gone for good, delete "
-                f"{former['file']} there"
-            )
-    if unheard := [*(x for x in disks if x not in seats), *unlisted]:
-        raise (Awaited if unlisted else Unfounded)(
-            f"no disk that answers has the store's records, and it cannot be called new until "
-            f"these have answered too: {', '.join(unheard)}{advice}"
-        )
+        if "records_of" in seat:
+            disks.setdefault(seat["records_of"], []).append(disk)
+    return disks
 
 
 def stores_of(seats: Mapping[str, Document]) -> list[Roster]:
@@ -104,22 +104,23 @@ def stores_of(seats: Mapping[str, Document]) -> list[Roster]:
     )
 
 
-def named_by_store(seats: Mapping[str, Document]) -> str:
+def _named_by_store(seats: Mapping[str, Document]) -> str:
     seated = {disk: Roster.of(seat["roster"]) for disk, seat in sorted(seats.items())}
     groups = [
         ", ".join(disk for disk, own in seated.items() if own.epoch and roster.follows(own))
         for roster in stores_of(seats)
     ]
-    listed = "; ".join(sorted(groups))
+    listed = "; ".join(sorted([*groups, *map(", ".join, _unseated(seats).values())]))
     return f"these disks belong to different stores ({listed}), and each may have saves"
 
 
 def change(
-    view: View, members: Sequence[str], nonce: str, dead: Sequence[str] = ()
+    view: View, members: Sequence[str], nonce: str, dead: Sequence[str] = (), salvage_at: int = 0
 ) -> Procedure[None]:
     """Move to the next epoch: with `members`, unless another proposal got there first.
 
-    Someone has sworn that the `dead` members will never return, so no quorum counts them.
+    Someone has sworn that the `dead` members will never return, so no quorum counts them. A salvage
+    has no roster to start from, and gives the epoch that it will go on with.
     """
     old, present = view.roster, sorted(view.seats)
     succession.check_seats(old, view.seats, dead)  # An emptied disk must not get old records.
@@ -137,14 +138,14 @@ def change(
     _need(len(promises), max(1, to_write), voters)
     _need(sum(seat["caught_up"] for seat in promises), to_read, voters)
     earlier = max(promises, key=lambda seat: seat["ballot"])["next"]
-    new = Roster.of(earlier or (old.store or nonce, old.epoch + 1, members))
+    new = Roster.of(earlier or (old.store or nonce, salvage_at or old.epoch + 1, members))
 
     replies = yield from ask(voters, "propose", old, ballot, new)
     tables = [reply["entries"] for reply in replies.values() if reply["caught_up"]]
     _need(len(replies), to_write, voters)
     _need(len(tables), to_read, voters)
-    if old.ancestors and not old.epoch:  # Only a salvage begins from such a roster.
-        tables = [{k: _heir(x) for k, x in table.items()} for table in salvaged(replies, members)]
+    if salvage_at and len(members) > 1:
+        tables = salvaged(replies, members)
     installed = yield from ask(new.members, "install", new, merged_by_key(tables))
     if installed and (others := [disk for disk in present if disk not in new.members]):
         yield from ask(others, "install", new, {})  # so that no old roster outlives this one
@@ -160,13 +161,6 @@ def salvaged(replies: Mapping[str, Document], members: Sequence[str]) -> list[Do
             f"begin again, move their folders away"
         )
     return tables
-
-
-def _heir(entry: Document) -> Document:
-    """The save is remembered once it has been replaced, to know a disk from before the salvage."""
-    if not entry["record"] or entry["record"]["arrays"] is None:
-        return entry
-    return merged([entry, entry | {"inherited": [entry["record"]["version"]]}])
 
 
 def _catch_up(view: View) -> Procedure[None]:

@@ -21,7 +21,7 @@ from skerry.io.store.protocol.terms import (
     next_after,
     stamp,
 )
-from skerry.io.store.protocol.voter import inherited, merged, merged_by_key
+from skerry.io.store.protocol.voter import merged, merged_by_key
 
 NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that was never saved
 
@@ -30,11 +30,10 @@ class Found(NamedTuple):
     stamp: str
     record: Document
     settled: bool
-    is_inherited: bool = False  # from a store that was joined to this one; only `settle` tells
 
     def replaces(self, version: str) -> bool:
-        """Whether its save began after that one. Only clocks say so of another store's stamps."""
-        return self.record["version"] > version and not self.is_inherited
+        """Whether its save began after that one."""
+        return self.record["version"] > version
 
     def outdates(self, version: str) -> bool:
         """Whether that version's chunks can go."""
@@ -69,8 +68,7 @@ def reserve_again(roster: Roster, key: str, earlier: str, clock: int, nonce: str
         _need(len(replies), max(roster.to_read, roster.to_write), roster)
         known = merged(replies.values())
         version = (known["record"] or NOTHING)["version"]
-        is_replaced = version > taken and version not in inherited(known)
-        if is_replaced or max(known["promised"], known["stamp"]) < taken:
+        if version > taken or max(known["promised"], known["stamp"]) < taken:
             return taken
     return (yield from reserve(roster, key, clock, nonce))
 
@@ -117,7 +115,7 @@ def mend(roster: Roster, key: str) -> Procedure[None]:
 
 class Census(NamedTuple):
     entries: dict[str, Document]  # of every name
-    uneven: set[str]  # some disk that answered lacks the record, or has a damaged one
+    uneven: set[str]  # some disk that answered has no sound record with the identity in it
     ruined: set[str]  # there are only damaged copies of the entry
     doubtful: set[str]  # there are too few sound ones for a read
 
@@ -126,12 +124,14 @@ def look_up_all(roster: Roster) -> Procedure[Census]:
     replies = yield from ask(roster.members, "entries", roster)
     yield from _check_read(roster, replies)
     tables = [reply["entries"] for reply in replies.values()]
-    damaged = Counter(key for reply in replies.values() for key in reply.get("damaged", ()))
+    damaged = Counter(key for reply in replies.values() for key in reply["damaged"])
     entries = merged_by_key(tables)
     uneven = {
         key
         for key, entry in entries.items()
-        if key in damaged or any(x.get(key, {}).get("stamp", "") < entry["stamp"] for x in tables)
+        if key in damaged
+        or any(x.get(key, {}).get("stamp", "") < entry["stamp"] for x in tables)
+        or (entry["record"] and any("store" not in x.get(key, ()) for x in tables))
     }
     doubtful = {key for key in entries if len(tables) - damaged[key] < roster.to_read}
     return Census(entries, uneven, damaged.keys() - entries.keys(), doubtful)
@@ -149,8 +149,7 @@ def settle(roster: Roster, key: str, at: str, record: Document) -> Procedure[Fou
         replies = yield from ask(roster.members, "accept", roster, key, at, record)
         stamps = [entry["stamp"] for entry in replies.values()]
         if (settled := stamps.count(at) >= roster.to_write) or max(stamps, default="") <= at:
-            is_inherited = any(record["version"] in inherited(x) for x in replies.values())
-            return Found(at, record, settled, is_inherited)
+            return Found(at, record, settled)
         newest = merged(replies.values())
         at, record = newest["stamp"], newest["record"]
 

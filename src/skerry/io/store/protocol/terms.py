@@ -34,14 +34,8 @@ class Awaited(Unfounded):
     """The same, and that disk's machine has yet to join, so it is worth waiting."""
 
 
-class Divided(NoQuorum):
-    """The disks belong to several stores, or to one that was being joined to another."""
-
-    def __init__(self, message: str, seats: dict[str, Document]) -> None:
-        super().__init__(message)
-        self.seats = seats
-
-
+# A salvage goes on to the next multiple of this many epochs, and so passes every lost roster.
+GENERATION = 2**32
 MOVED = "moved"  # a disk's answer, if it knows of a later roster than the one that it was shown
 
 
@@ -56,8 +50,8 @@ def ask(disks: Sequence[str], method: str, *arguments: Any) -> Procedure[dict[st
 class Roster(NamedTuple):
     """The disks that vote. Any change to them, even an empty one's refilling, is a new epoch."""
 
-    # It tells this store's disks from another's. The stores that were joined to make this one
-    # follow it, each with its last epoch, as in "c+a.3+b.1".
+    # The store's identity. If an earlier release made it by joining others, those follow, each
+    # with its last epoch, as in "c+a.3+b.1".
     store: str = ""
     epoch: int = 0
     members: Sequence[str] = ()
@@ -72,8 +66,9 @@ class Roster(NamedTuple):
         return self.store.split("+")[1:]
 
     @property
-    def as_ancestor(self) -> str:
-        return f"{self.store.partition('+')[0]}.{self.epoch}"
+    def label(self) -> list[Any]:
+        """What every entry says of its store, so that it outlasts the loss of all rosters."""
+        return [self.store, self.epoch // GENERATION]
 
     def follows(self, other: "Roster") -> bool:
         """Whether this is the other roster, or one that has taken over from it."""

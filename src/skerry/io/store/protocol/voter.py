@@ -41,9 +41,7 @@ class Documents(Protocol):
 
 class Voter:
     READS = frozenset({"seat", "read", "entries", "contents"})
-    WRITES = frozenset(
-        {"reserve", "promise", "accept", "prepare", "propose", "install", "seal", "resign"}
-    )
+    WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install", "resign"})
 
     def __init__(self, documents: Documents) -> None:
         self._documents = documents
@@ -55,7 +53,13 @@ class Voter:
             return MOVED
 
     def seat(self) -> Document:
-        return self._intact(SEAT) or BLANK_SEAT
+        """With no roster, "records_of" has the identity of the store that its entries are of."""
+        seat = self._intact(SEAT) or BLANK_SEAT
+        if not Roster.of(seat["roster"]).epoch:
+            for key in self._documents.names():
+                if label := (self._intact(key) or {}).get("store"):
+                    return seat | {"records_of": label[0]}
+        return seat
 
     def read(self, roster: Sequence[Any], key: str) -> Document:
         return self._standing(roster) | {"entry": self._entry(key)}
@@ -97,22 +101,13 @@ class Voter:
     def install(self, roster: Sequence[Any], entries: Mapping[str, Document]) -> bool:
         new = Roster.of(roster)
         if _epoch(self.seat(), new) < new.epoch:
-            for key, entry in entries.items():
+            for key in sorted({*entries, *self._documents.names()}):
                 old = self._intact(key)
-                if (both := merged([old or BLANK_ENTRY, entry])) != old:
+                known = [x for x in (old, entries.get(key)) if x]
+                if known and (both := merged(known) | {"store": new.label}) != old:
                     self._put(key, both)
             self._put(SEAT, BLANK_SEAT | {"roster": new, "caught_up": True})
         return True
-
-    def seal(self, roster: Sequence[Any]) -> Document:
-        """Take no further part in a store, which is being joined to another; see joining.py."""
-        seat, asked = self.seat(), Roster.of(roster)
-        seated = Roster.of(seat["roster"])
-        if seated != asked and seated.follows(asked):
-            raise _Moved
-        if seated.epoch and asked.follows(seated):
-            self._put(SEAT, seat | {"sealed": sorted({*seat.get("sealed", ()), asked.store})})
-        return {"seat": seat, "entries": self._entries() if has_records_of(seat, asked) else {}}
 
     def contents(self) -> Document:
         """Whatever is here, of whichever store; see salvaging.py."""
@@ -142,7 +137,8 @@ class Voter:
         if self.seat()["next"]:
             raise _Moved
         # Written even if unchanged: whoever wrote it may have died before it was synced.
-        return self._put(key, merged([self._intact(key) or BLANK_ENTRY, BLANK_ENTRY | changes]))
+        entry = merged([self._intact(key) or BLANK_ENTRY, BLANK_ENTRY | changes])
+        return self._put(key, entry | {"store": Roster.of(roster).label})
 
     def _entry(self, key: str) -> Document:
         return self._documents.get(key) or BLANK_ENTRY
@@ -164,12 +160,14 @@ class Voter:
 def _epoch(seat: Document, asked: Roster) -> int:
     """This disk's epoch, which must be the one asked about or lead up to it."""
     seated = Roster.of(seat["roster"])
-    if not asked.follows(seated) or is_sealed(seat, asked):
+    is_anothers = seat.get("records_of", asked.store) != asked.store
+    if is_anothers or not asked.follows(seated) or is_sealed(seat, asked):
         raise _Moved
     return seated.epoch
 
 
 def is_sealed(seat: Document, roster: Roster) -> bool:
+    """Whether an earlier release has stopped this store, to join it to another."""
     return roster.store in seat.get("sealed", ())
 
 
@@ -192,14 +190,7 @@ def merged(entries: Iterable[Document]) -> Document:
     entries = list(entries)
     newest = max(entries, key=lambda entry: entry["stamp"])
     marks = {mark: max(e[mark] for e in entries) for mark in ("reserved", "promised")}
-    versions = sorted({version for entry in entries for version in inherited(entry)})
-    return newest | marks | ({"inherited": versions} if versions else {})
-
-
-def inherited(entry: Document) -> list[str]:
-    """The name's saves that this store took over from those which were joined to make it."""
-    versions: list[str] = entry.get("inherited", [])
-    return versions
+    return newest | marks
 
 
 def merged_by_key(tables: Iterable[Mapping[str, Document]]) -> dict[str, Document]:

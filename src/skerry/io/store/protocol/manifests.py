@@ -1,0 +1,26 @@
+"""Putting a version's manifest on the voters, which must come before its record is offered.
+
+A manifest never changes, and its record has its digest. So it needs no vote, and any one sound copy
+is the right one.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+from skerry.io.store.protocol.terms import NoQuorum, Procedure, Roster, ask
+
+
+def write(roster: Roster, version: str, parts: Sequence[Any]) -> Procedure[None]:
+    """It must be on as many disks as a commit, to outlive whatever its record does."""
+    takers = yield from copy_to(roster.members, roster, version, parts)
+    if len(takers) < roster.to_write:
+        raise NoQuorum(f"{roster.to_write} disks must take its manifest, and {len(takers)} did")
+
+
+def copy_to(
+    disks: Sequence[str], roster: Roster, version: str, parts: Sequence[Any]
+) -> Procedure[Sequence[str]]:
+    """It returns the disks that took every part."""
+    for number, part in enumerate(parts):
+        disks = sorted((yield from ask(disks, "put_manifest", version, roster.store, number, part)))
+    return disks

@@ -1,0 +1,143 @@
+"""What one save wrote, and the copies of the manifest that lists its arrays."""
+
+import contextlib
+from typing import NamedTuple
+
+from skerry.errors import StoreError
+from skerry.io.store.disks.disk import may_pass
+from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.keys import kept_name, split_version, version_folder
+from skerry.io.store.format import format2
+from skerry.io.store.format.manifest import Saved
+from skerry.io.store.format.schema import Digest, Record, TooNew
+from skerry.io.store.protocol import manifests
+from skerry.io.store.protocol.membership import View
+from skerry.io.store.protocol.terms import Document, NoQuorum, Roster
+
+Label = str | None  # an array's key in a saved dict, or None if it was saved alone
+
+MANIFEST_AWAY = "its manifest cannot be read for now"
+_MANIFEST_LOST = "its manifest is missing or damaged"
+
+
+class NoManifest(NoQuorum):
+    """No disk gave a sound copy. The version may have been replaced just now."""
+
+
+class Unreadable(StoreError):
+    """A record or a manifest is undamaged, but makes no sense to this release."""
+
+    why = ""
+
+    @classmethod
+    def of(cls, name: str, cause: ValueError) -> "Unreadable":
+        is_too_new = isinstance(cause, TooNew)
+        why = TooNew.REMEDY if is_too_new else "its record makes no sense"
+        error = cls(f"cannot load {name!r}: {why}{', for' if is_too_new else ':'} {cause}")
+        error.why = why
+        return error
+
+
+class Version(NamedTuple):
+    """It never changes, but it goes when a newer one has been committed."""
+
+    name: str
+    folder: str
+    arrays: dict[Label, Saved]
+    ticket: str = ""  # shows the disks that its owner has shared it with whoever found it
+    manifest: Digest | None = None  # None in format 1, whose record lists the arrays itself
+
+    @classmethod
+    def of(cls, name: str, key: str, record: Document) -> "Version":
+        """If it has a manifest, its arrays are left for `read_manifest`."""
+        try:
+            parsed = Record.of(record)
+        except ValueError as error:
+            raise Unreadable.of(name, error) from None
+        folder = version_folder(key, parsed.version)
+        if isinstance(parsed.arrays, Digest):
+            return cls(name, folder, {}, parsed.ticket, parsed.arrays)
+        if parsed.arrays and parsed.name == kept_name(parsed.version):
+            folder = parsed.arrays[0][1].folder.partition("/")[0]
+        arrays = {label: saved.with_recorded_cuts() for label, saved in parsed.arrays or ()}
+        return cls(name, folder, arrays, parsed.ticket)
+
+    @property
+    def is_set_aside(self) -> bool:
+        """Whether it lost its name when an earlier release joined two stores."""
+        return self.name.endswith(kept_name(split_version(self.folder)[1]))
+
+    @property
+    def nbytes(self) -> int:
+        return sum(saved.nbytes for saved in self.arrays.values())
+
+    def by_folded_case(self) -> dict[str, list[Saved]]:
+        """Arrays that some file systems would give one folder. A disk is always told of them
+        together, so that it can refuse; see `Disk.begin`."""
+        groups: dict[str, list[Saved]] = {}
+        for saved in self.arrays.values():
+            groups.setdefault(saved.folder.lower(), []).append(saved)
+        return groups
+
+
+def write_manifest(fleet: Fleet, roster: Roster, version: Version, copies: int) -> Digest:
+    text = format2.encode(roster.store, version.folder, copies, version.arrays)
+    fleet.run(manifests.write(roster, version.folder, format2.parts_of(text)))
+    return format2.digest_of(text)
+
+
+def read_manifest(fleet: Fleet, view: View, version: Version) -> Version:
+    """The version with its arrays."""
+    if not version.manifest:
+        return version
+    text = _sound_copy(fleet, view, version, version.manifest)
+    try:
+        return version._replace(arrays=format2.decode(text, version.folder))
+    except ValueError as error:
+        raise Unreadable.of(version.name, error) from None
+
+
+def mend_manifest(fleet: Fleet, view: View, version: Version) -> None:
+    """Bring it to each voter that has no sound copy."""
+    if not (digest := version.manifest):
+        return
+    held = _digests(fleet, view, version.folder, digest)
+    if lacking := [disk for disk in held if held[disk] != digest.sha256]:
+        with contextlib.suppress(NoManifest):
+            parts = format2.parts_of(_sound_copy(fleet, view, version, digest))
+            fleet.run(manifests.copy_to(lacking, view.roster, version.folder, parts))
+
+
+def manifest_risk(fleet: Fleet, view: View, version: Version, copies: int) -> str:
+    """Why it is not safe from the loss of a machine, if it is not."""
+    if not (digest := version.manifest):
+        return ""
+    held = _digests(fleet, view, version.folder, digest)
+    if damaged := [disk for disk in held if held[disk] not in ("", digest.sha256)]:
+        return f"its manifest on {', '.join(damaged)} is damaged"
+    if fleet.count_machines(disk for disk in held if held[disk]) < copies:
+        return "too few machines have its manifest"
+    return ""
+
+
+def _digests(fleet: Fleet, view: View, folder: str, digest: Digest) -> dict[str, str]:
+    return fleet.ask(view.roster.members, "hash_manifest", folder, format2.count_parts(digest))
+
+
+def _sound_copy(fleet: Fleet, view: View, version: Version, digest: Digest) -> bytes:
+    """The voters are asked first. The other disks may have voted when it was written."""
+    why = MANIFEST_AWAY if view.absent else _MANIFEST_LOST
+    for disk in sorted(view.seats, key=lambda disk: disk not in view.roster.members):
+        try:
+            text = b"".join(
+                fleet.call(disk, "get_manifest", version.folder, number, version.ticket)
+                for number in range(format2.count_parts(digest))
+            )
+        except OSError as error:
+            why = MANIFEST_AWAY if may_pass(error) else why
+            if isinstance(error, TimeoutError):  # The waits for other silent ones must not add up.
+                fleet.ask(list(view.seats), "seat")
+        else:
+            if format2.digest_of(text) == digest:
+                return text
+    raise NoManifest(why)

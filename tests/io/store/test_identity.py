@@ -1,0 +1,337 @@
+"""A store is begun on purpose, is known by its identity, and is never merged with another."""
+
+import contextlib
+import os
+import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.io.store import chunks, repair
+from skerry.io.store.cluster import store_at
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.disks.documents import StoredDocuments
+from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.disks.volume import Folder
+from skerry.layout import Layout, Spec
+from skerry.tools.cli import main
+from skerry.worker.context import Worker
+from tests.io.store import test_crashes
+from tests.io.store.support import version_folders
+from tests.io.store.test_crashes import load, save
+from tests.io.store.test_standalone import servers  # noqa: F401
+
+
+def cluster(root, disks):
+    store = test_crashes.store_at(root, disks)
+    store.person = store.person._replace(has_namespace=True)
+    return store
+
+
+def saves_in(store):
+    with store.catalog() as catalog:
+        versions = catalog.versions()
+    return {x.name: load(store, x.name) for x in versions}
+
+
+def mend(store, **options):
+    with store.catalog() as catalog:
+        repair.repair(catalog, deep=True, abandoned_after=0.0, **options)
+
+
+def lose_rosters(root, but=""):
+    for roster in root.glob("?/records/roster"):
+        if roster.parent.parent.name != but:
+            roster.unlink()
+
+
+def salvage(store):
+    with store.catalog() as catalog:
+        catalog.salvages = True
+        repair.repair(catalog, deep=True, abandoned_after=0.0)
+
+
+def save_as(name, store, number):
+    save(SimpleNamespace(save=lambda _, *more: store.save(name, *more)), number)
+
+
+def files_in(root):
+    return {x: x.read_bytes() for x in root.rglob("*") if x.is_file()}
+
+
+def test_a_salvage_brings_the_newest_record_to_a_disk_that_missed_it(tmp_path):
+    save_as("y", cluster(tmp_path, "ABC"), 0)
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "BC"), 2)
+    lose_rosters(tmp_path)
+    with cluster(tmp_path, "ABC").catalog() as catalog:
+        catalog.salvages = True
+        catalog.answering()
+    first, second = {x.name for x in tmp_path.glob("*/records/*")} - {"roster"}
+    for name in first, second:
+        assert len({(tmp_path / disk / "records" / name).read_bytes() for disk in "ABC"}) == 1
+    assert load(cluster(tmp_path, "AB")) == 2
+
+
+@pytest.mark.parametrize("stores", [("ABC", "DEF"), ("DEF", "ABC")])
+@pytest.mark.parametrize("met", ["ABD", "AD", "ABCDEF"])
+def test_a_salvage_changes_nothing_if_a_disk_is_a_stranger(tmp_path, stores, met):
+    for number, disks in enumerate(stores):
+        save(cluster(tmp_path, disks), number)
+    lose_rosters(tmp_path)
+    before = files_in(tmp_path)
+    with pytest.raises(sk.StoreError, match=r"different stores \(A[, BC]*; D[, EF]*\)"):
+        salvage(cluster(tmp_path, met))
+    assert files_in(tmp_path) == before
+    for number, disks in enumerate(stores):
+        salvage(store := cluster(tmp_path, disks))
+        assert load(store) == number
+
+
+def test_a_salvage_knows_a_disk_that_has_missed_every_save(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "BC"), 2)
+    lose_rosters(tmp_path)
+    salvage(store := cluster(tmp_path, "ABC"))
+    assert saves_in(store) == {"x": 2}
+
+
+def strip_identities(root):
+    """Format 1 had none in its entries."""
+    for disk in root.iterdir():
+        for key in list((documents := StoredDocuments(Folder(disk))).names()):
+            documents.put(key, {k: x for k, x in documents.get(key).items() if k != "store"})
+
+
+def test_a_disk_with_no_identity_is_taken_only_once_it_is_given_the_others_records(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "BC"), 2)
+    strip_identities(tmp_path)
+    lose_rosters(tmp_path)
+    with pytest.raises(sk.StoreError, match=r"\(A; B, C\).* replace its records folder"):
+        salvage(cluster(tmp_path, "ABC"))
+    shutil.rmtree(tmp_path / "A/records")
+    shutil.copytree(tmp_path / "B/records", tmp_path / "A/records")
+    salvage(store := cluster(tmp_path, "ABC"))
+    assert saves_in(store) == {"x": 2}
+
+
+def test_a_repair_gives_older_entries_their_identity(tmp_path):
+    save(store := cluster(tmp_path, "ABC"), 1)
+    strip_identities(tmp_path)
+    mend(store)
+    identity = (disk := Disk(f"{tmp_path}/A")).call("seat")["roster"][0]
+    lose_rosters(tmp_path)
+    assert disk.call("seat")["records_of"] == identity
+
+
+def put_back(root, disk):
+    shutil.rmtree(root / disk)
+    (root / "backup").rename(root / disk)
+
+
+@pytest.mark.parametrize("since", ["a removal", "a salvage", "a save after the salvage"])
+@pytest.mark.parametrize("disks", ["AB", "ABC"])
+def test_a_disk_from_before_a_salvage_is_brought_up_to_date(tmp_path, disks, since):
+    save(store := cluster(tmp_path, disks), 1)
+    shutil.copytree(tmp_path / "A", tmp_path / "backup")
+    if since == "a removal":
+        save_as("y", store, 0)
+        store.remove("x")
+    for _ in range(1 + (since == "a salvage")):
+        lose_rosters(tmp_path)
+        salvage(store)
+    if since.startswith("a save"):
+        save(store, 2)
+    expected = saves_in(store)
+    put_back(tmp_path, "A")
+    assert saves_in(store) == expected
+    mend(store)
+    assert saves_in(cluster(tmp_path, disks[:-1])) == expected
+
+
+@pytest.mark.parametrize("left", ["A", "C"])
+def test_a_repair_does_without_the_last_roster_and_finds_the_newest_save(tmp_path, left):
+    save_as("y", cluster(tmp_path, "ABC"), 0)
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "AB"), 2)
+    lose_rosters(tmp_path, but=left)
+    with pytest.raises(sk.StoreError):
+        save(cluster(tmp_path, "ABC"), 3)
+    salvage(store := cluster(tmp_path, "ABC"))
+    assert saves_in(store) == {"x": 2, "y": 0}
+
+
+@pytest.mark.parametrize("trouble", ["empty", "away", "a stranger"])
+def test_the_last_roster_stays_unless_a_salvage_would_succeed(tmp_path, trouble):
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "DE"), 2)
+    lose_rosters(tmp_path, but="C")
+    shutil.rmtree(tmp_path / "A")
+    if trouble == "a stranger":
+        (tmp_path / "D").rename(tmp_path / "A")
+    held = version_folders(tmp_path)
+    with pytest.raises(sk.StoreError):
+        salvage(cluster(tmp_path, "BC" if trouble == "away" else "ABC"))
+    assert Disk(f"{tmp_path}/C").call("seat")["caught_up"] and version_folders(tmp_path) == held
+
+
+@pytest.mark.parametrize("trouble", [Path.unlink, lambda record: record.write_bytes(b"")])
+def test_the_last_roster_stays_if_a_record_has_gone_with_the_others(tmp_path, trouble):
+    save(cluster(tmp_path, "ABC"), 1)
+    (name,) = {x.name for x in tmp_path.glob("*/records/*")} - {"roster"}
+    save_as("y", cluster(tmp_path, "ABC"), 0)
+    save(cluster(tmp_path, "AB"), 2)
+    lose_rosters(tmp_path, but="C")
+    for disk in "AB":
+        trouble(tmp_path / disk / "records" / name)
+    held = version_folders(tmp_path)
+    with pytest.raises(sk.StoreError):
+        salvage(cluster(tmp_path, "ABC"))
+    assert version_folders(tmp_path) == held
+
+
+def test_a_salvage_is_refused_if_disks_have_lost_their_records_too(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    save(cluster(tmp_path, "AB"), 2)
+    lose_rosters(tmp_path)
+    for disk in "AB":
+        shutil.rmtree(tmp_path / disk / "records")
+    held = version_folders(tmp_path)
+    for action in salvage, salvage, load:
+        with pytest.raises(sk.StoreError, match="a sound roster"):
+            action(cluster(tmp_path, "ABC"))
+    assert version_folders(tmp_path) == held
+
+
+def test_a_refused_salvage_does_not_hold_up_the_next(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    lose_rosters(tmp_path)
+    with pytest.raises(sk.StoreError, match="only 3 of 4"):
+        salvage(cluster(tmp_path, "ABCD"))
+    salvage(store := cluster(tmp_path, "ABC"))
+    assert load(store) == 1
+    save(store, 2)
+    assert load(store) == 2
+
+
+MEETINGS = {  # each store's disks, those that meet, and those that have lost their roster
+    "whole stores": (["AB", "CD"], "ABCD", ""),
+    "one disk of each": (["AB", "CD"], "AC", ""),
+    "one stranger": (["ABC", "DE"], "ABCD", ""),
+    "a stranger with no roster": (["ABC", "DE"], "ABCD", "D"),
+    "a stranger with no vote": (["AB", "CDEFGHIJ"], "ABJ", ""),
+    "three stores": (["AB", "CD", "EF"], "ABCDEF", ""),
+}
+
+
+@pytest.mark.parametrize("is_salvaged", [False, True])
+@pytest.mark.parametrize(("stores", "met", "unseated"), MEETINGS.values(), ids=MEETINGS)
+def test_stores_that_meet_stay_apart_and_whole(tmp_path, stores, met, unseated, is_salvaged):
+    for number, disks in enumerate(stores):
+        save(cluster(tmp_path, disks), number)
+        if is_salvaged and not number:
+            lose_rosters(tmp_path)
+            salvage(cluster(tmp_path, disks))
+    for disk in unseated:
+        (tmp_path / disk / "records/roster").unlink()
+    before = files_in(tmp_path)
+    for action in load, partial(save, number=9), salvage, begin:
+        with pytest.raises(sk.StoreError, match=r"different stores.*Take the strangers away"):
+            action(cluster(tmp_path, met))
+    assert files_in(tmp_path) == before
+    assert [load(cluster(tmp_path, disks)) for disks in stores] == list(range(len(stores)))
+
+
+def begin(store):
+    with store.catalog(patient=True) as catalog:
+        return catalog.begin()
+
+
+def test_many_who_begin_a_store_at_once_begin_one(tmp_path):
+    with ThreadPoolExecutor(6) as pool:
+        assert any(list(pool.map(lambda _: begin(cluster(tmp_path, "ABC")), range(6))))
+    assert len({Disk(f"{tmp_path}/{x}").call("seat")["roster"][0] for x in "ABC"}) == 1
+    assert load(cluster(tmp_path, "ABC")) is None
+
+
+def follow_the_advice_of(action, *more):
+    with pytest.raises(sk.StoreError, match="there is no store at") as refusal:
+        action()
+    assert not isinstance(refusal.value, FileNotFoundError)
+    words = re.search(r"`skerry (store init .+)`", str(refusal.value))[1].split()
+    assert main([*words, *more]) == 0
+    return words
+
+
+@pytest.mark.parametrize("kind", ["folder", "url", "stand-ins", "bucket", "servers"])
+def test_only_a_store_that_was_begun_says_that_nothing_is_saved(
+    request, tmp_path, monkeypatch, kind
+):
+    where, more = f"{'file://' * (kind == 'url')}{tmp_path}/lab", []
+    if kind == "bucket":
+        for name, value in request.getfixturevalue("s3").items():
+            monkeypatch.setenv(name, value)
+        where = "s3://ocean/begun"
+    elif kind == "servers":
+        served = request.getfixturevalue("servers")
+        served.has_store, where, more = True, served.url, [f"--secret-file={tmp_path}/secret"]
+        served.start(0, 1, 2)
+        served.become("ann")
+        assert main(["store", "init", where]) == 1  # A guest may not.
+        with pytest.raises(sk.StoreError, match="under the servers' account"):
+            save(store_at(where), 1)
+    with contextlib.closing(store_at(where, 1 + (kind == "stand-ins"))) as store:
+        words = follow_the_advice_of(partial(load, store), *more)
+        assert load(store) is None
+        save(store, 1)
+        assert main(words) == 0 and load(store) == 1
+
+
+def test_a_save_begins_no_store_in_a_folder_whose_parent_is_missing(tmp_path):
+    store = store_at(tmp_path / "scratch/lab")
+    follow_the_advice_of(partial(save, store, 1))
+    save(store, 1)
+
+
+def test_a_mistyped_bucket_is_no_empty_store(s3, monkeypatch):
+    for name, value in s3.items():
+        monkeypatch.setenv(name, value)
+    for action in load, partial(save, number=1), begin:
+        with pytest.raises(sk.StoreError):
+            action(store_at("s3://ocaen/saves"))
+
+
+def test_no_save_commits_until_every_worker_has_read_the_identity(tmp_path):
+    """The second worker has nothing to write, and its machine has another folder there."""
+
+    def write(labels, order):
+        elsewhere = order[0]._replace(addresses=(DiskAddress("store", f"{tmp_path}/other"),))
+        for rank, disks in enumerate([order[0], elsewhere]):
+            worker = Worker(rank, (2,), memoryview(bytearray(256)).cast("q"))
+            chunks.write(worker, [np.ones(5)], disks, order[1])
+            yield worker.reply
+
+    store, spec = store_at(tmp_path / "lab"), Spec(Layout.replicated((2,), (5,)), np.dtype(float))
+    for _ in range(2):
+        with pytest.raises(sk.StoreError, match="a store that all its machines share"):
+            store.save("x", {None: spec}, {}, write)
+    assert load(store) is None
+
+
+def test_a_dry_run_loads_from_a_folder_and_makes_no_roster(tmp_path):
+    with sk.Mesh(2, store=tmp_path, dry_run=True), pytest.raises(sk.StoreError, match="no store"):
+        sk.load("x")
+    assert not os.listdir(tmp_path)
+    save(store_at(tmp_path), 1)
+    (tmp_path / ".skerry/records/roster").unlink()
+    before = files_in(tmp_path)
+    with sk.Mesh(2, store=tmp_path, dry_run=True):
+        assert sk.load("x")["a"].shape == (5,)
+    assert files_in(tmp_path) == before
