@@ -13,7 +13,7 @@ SECTIONS = {
     "Seeing what it does": "pictures placements explain watching memory",
     "Running it": "deployment clusters own-disks transports security recovery",
     "The promises": "promises reliability accuracy failures scaling benchmarks suites",
-    "Reference": "api api-numpy commands array-api rules ../CHANGELOG",
+    "Reference": "api api-numpy commands array-api rules store-format ../CHANGELOG",
     "Contributing": (
         "../CONTRIBUTING architecture glossary adding-an-operation writing-docs journal"
     ),
