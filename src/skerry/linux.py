@@ -285,18 +285,6 @@ def account_name() -> str:
     return str(os.getuid())
 
 
-def login_of_nameless_account() -> str | None:
-    """For an account whose name could not be found, as when a site's directory does not answer:
-    the name that it logged in by, unless that is left over from another account."""
-    login = os.environ.get("LOGNAME") or os.environ.get("USER")
-    if not login or login.isdigit():
-        return None
-    with contextlib.suppress(KeyError):
-        if pwd.getpwnam(login).pw_uid != os.getuid():
-            return None
-    return login
-
-
 def allow_many_files() -> None:
     with contextlib.suppress(ValueError, OSError):
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
