@@ -79,7 +79,7 @@ class Cleanup:
         process, self._process, is_clean = self._process, None, False
         _waiting.extend(filter(None, [process]))
         try:
-            if process and self._has_checkpoints:
+            if process and self._has_checkpoints and store.identity:
                 _remove_checkpoints(store, self._prefix)
             is_clean = True
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
@@ -94,7 +94,7 @@ class Cleanup:
 
 def _remove_checkpoints(store: Store, prefix: str) -> None:
     with store.catalog() as catalog:
-        names = [version.name for version in catalog.versions() if version.name.startswith(prefix)]
+        names = [version.name for version in catalog.recorded() if version.name.startswith(prefix)]
     for name in names:
         with contextlib.suppress(NotSavedError):
             store.remove(name)
