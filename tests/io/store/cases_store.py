@@ -114,7 +114,8 @@ class Servers(contextlib.AbstractContextManager):
             log, server = Path(f"{name}.log"), self.running[name]
             until(lambda: "is serving" in log.read_text() or server.poll() is not None, 60)
         are_serving = all(self.running[name].poll() is None for name in names)
-        if are_serving and not self._has_store and len(self.running) == len(among or self.entries):
+        alive = {name for name, server in self.running.items() if server.poll() is None}
+        if not self._has_store and alive >= set(among or self.entries):
             self._has_store = True
             init_store(self.url(names))
         return are_serving
@@ -216,6 +217,7 @@ def empty_machines_that_start_first_do_not_found_a_second_store():
     first = free_ports(300)
     ports = {"a": first, "b": first + 100, "c": first + 200}
     with nodes("ab", ports) as heads, sk.Mesh(2, cluster=heads):
+        init_store(heads)
         sk.save(sk.arange(5), "x")
     shutil.rmtree("a")
     with nodes("ac", ports), sk.Mesh(2, cluster=heads):

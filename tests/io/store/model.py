@@ -482,7 +482,8 @@ def _deliver(disk: str, method: str, arguments: str) -> tuple[str, str | None]:
         documents[MANIFESTS] = sorted({*documents.get(MANIFESTS, ()), version})
         return _text(documents), "null" if Voter(documents).seat()["roster"][0] == store else None
     try:
-        answer = _text(Voter(documents).answer(method, *json.loads(arguments)))
+        reply = Voter(documents).answer(method, *json.loads(arguments))
+        answer = _text(reply | {"versions": []} if method == "contents" else reply)
     except Refused:
         answer = None
     return _text(documents), answer

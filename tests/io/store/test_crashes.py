@@ -112,7 +112,11 @@ def test_a_power_cut_before_any_sync(tmp_path, monkeypatch, disks, thorough):
     cuts, copies = PowerCuts(root, monkeypatch), iter(range(10**6))
 
     def loaded(tree, present=disks):
-        return load(store_at(plant(tree, tmp_path / str(next(copies))), present))
+        store = store_at(plant(tree, tmp_path / str(next(copies))), present)
+        try:
+            return load(store)
+        except sk.StoreError as error:  # The cut may have come before the store was begun.
+            assert "there is no store" in str(error)
 
     with contextlib.closing(cuts):
         for old, new in ((None, 1), (1, 2)):

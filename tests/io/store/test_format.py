@@ -5,6 +5,7 @@ import json
 import shutil
 import socket
 
+import numpy as np
 import pytest
 
 import skerry as sk
@@ -38,7 +39,7 @@ def test_24_tb_from_4096_workers_has_a_manifest_that_servers_take():
     layout = Layout.of((64, 64), (100, 50, 20_000, 30_000), (sk.Shard(2), sk.Shard(3)))
     own = {rank: f"node-{rank // 128}" for rank in range(4096)}
     homes = Homes(dict.fromkeys(own.values(), 1e13), own, 2, 0)
-    saved = homes.place("v/data", Spec(layout, sk.float64)).with_blank_marks()
+    saved = homes.place("v/data", Spec(layout, np.dtype(float))).with_blank_marks()
     text = format2.encode("s", "v", 2, {None: saved})
     assert saved.nbytes == 24 * 10**12 and len(text) < LONGEST_MANIFEST
     assert format2.decode(text, "v") == {None: saved}

@@ -40,7 +40,8 @@ def test_a_mesh_that_chose_the_other_kind_does_not_say_that_nothing_is_saved(tmp
         first, second = (
             stack.enter_context(contextlib.closing(open_store(tmp_path, n))) for n in machines
         )
-        assert load(second) is None
+        with pytest.raises(sk.StoreError, match="there is no store"):
+            load(second)
         save(first, 1)
         with pytest.raises(sk.StoreError, match="Open the mesh again"):
             load(second)
@@ -241,7 +242,9 @@ def test_a_removal_leaves_waiting_saves_in_their_order(tmp_path, disks, arrivals
         else:
             places[int(event)] = store.take_place("x")
     for number in arrivals:
-        save(store, number, place=partial(places.get, number))
+        is_outranked = "save" in events and number == arrivals[0] == 1
+        with pytest.raises(sk.StoreError) if is_outranked else contextlib.nullcontext():
+            save(store, number, place=partial(places.get, number))
     assert load(store) == 2
 
 

@@ -99,6 +99,7 @@ def contents(folder):
         "records",
         "versions",
         "leases",
+        "manifests",
         "pins",
         "retired",
         "../run",

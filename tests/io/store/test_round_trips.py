@@ -101,6 +101,7 @@ def test_names_cannot_escape(pair, name):
 
 
 def test_what_is_missing_is_said(pair, mesh):
+    sk.save(sk.ones(3, device=pair[0]), "another")
     with pytest.raises(sk.StoreError, match="nothing is saved as 'never'"):
         sk.load("never", device=pair[0])
     with pytest.raises(sk.StoreError, match="this mesh has no store"):

@@ -519,15 +519,15 @@ def test_a_save_whose_record_the_servers_would_refuse_is_refused_before_it_write
     servers.start(0, 1, 2)
     servers.become("ann")
     spec = Spec(Layout.replicated((1,), (2**34,)), np.dtype(float))
-    store, specs = standalone.Standalone(servers.url), {f"x{k}": spec for k in range(70)}
+    store, specs = standalone.Standalone(servers.url), {f"x{k}": spec for k in range(140)}
     with store.catalog() as catalog, catalog.saving("x") as version:
         draft = Draft(catalog, version, dict.fromkeys(catalog.answering(), math.inf))
-        with pytest.raises(sk.StoreError, match=r"70 arrays is too long .* several names"):
+        with pytest.raises(sk.StoreError, match=r"140 arrays is too long .* several names"):
             draft.begin(specs, {})
         version.arrays.clear()
-        draft.begin(dict(list(specs.items())[:60]), {})
+        draft.begin(dict(list(specs.items())[:120]), {})
         version.arrays.update({k: x.with_blank_marks() for k, x in version.arrays.items()})
-    assert len(store.find("x").arrays) == 60
+    assert len(store.find("x").arrays) == 120
 
 
 def test_nobody_waits_for_the_repair_of_one_who_has_far_more(servers, monkeypatch):

@@ -155,9 +155,10 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
     try:
         version = _commit(value.program, name, {None: value})
         pin = store.pin(name, _check(value.program))  # or `skerry store rm` could take it
-    except BaseException:  # it may have been committed all the same
+    except BaseException:  # it may have been committed all the same, if there is a store
         assert value.program.checkpoints
-        value.program.checkpoints.lineage.unused.append(discard)
+        if store.identity:
+            value.program.checkpoints.lineage.unused.append(discard)
         raise
 
     def unpin_and_discard() -> None:
