@@ -437,6 +437,7 @@ def a_driver_that_is_requeued_unwarned_carries_on():
     slurm, log = Slurm(), Path(f"{ALICE}/log")
     own = Notebook(slurm)
     own(f"_ = open('job.py', 'w').write({UNWARNED!r})")
+    own(f"_ = os.system('{sys.executable} -m skerry store init ./saves')")
     sbatch = "sbatch --parsable --requeue -n4 --open-mode=append -o log"
     sbatch += f" --wrap '{sys.executable} -u job.py'"
     job = own(f"os.system({sbatch!r})")
