@@ -17,3 +17,8 @@ Opening a folder makes the client ask the server about it. That is now done befo
 A file is opened before its age is taken. `ESTALE` within a turn means that the turn was lost.
 
 It relies on close-to-open consistency, so a mount with `nocto` is not supported.
+
+## On the real client
+
+One export was mounted twice, with a cache for each, by `tests/nfs/guest.py`. At 1df7273, a client that had once missed a name said that nothing was saved after the other's save had returned, and a renewed lease kept its old age.
+With the fix, six saves in turn were each loaded by the other client, the lease was 0.01 s old, and a mesh of three saved and loaded four times. The second and fourth causes were not seen in that run.

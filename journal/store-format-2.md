@@ -67,3 +67,16 @@ A group is nine disks from as many racks as there are, and a block's copies stay
 Repair draws on eight links, and not one. With `copies=3`, no two losses cost anything. Parity saves no traffic, and a restore reads k shards, so it is left for old saves, as another feature.
 
 Ranged reads and streamed writes will raise the protocol's number. That costs a restart, and touches no data.
+
+## What the built part costs
+
+Processor time for a tiny save and load in one process, with [the changes for NFS](bug-folder-store-stale-on-nfs.md) included. Each is the median of 25, from two runs on a very busy machine, so only the size of the cost can be told.
+
+| ms | 1df7273 | Format 2 |
+|---|---|---|
+| Save, one disk | 44, 40 | 43, 58 |
+| Save, three disks | 118, 118 | 126, 196 |
+| Load, one disk | 7.8, 6.5 | 7.3, 8.8 |
+| Load, three disks | 13.5, 12.9 | 13.5, 15.8 |
+
+A save has one more round to the voters, and a load one more read.
