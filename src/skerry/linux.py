@@ -26,7 +26,6 @@ MAP_NORESERVE = 0x4000  # which Python names only from 3.13
 _MAP_FIXED, _SIOCGIFADDR = 0x10, 0x8915
 _Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
-_PR_SET_TIMERSLACK, _PR_GET_TIMERSLACK = 29, 30
 _UFFDIO_API, _UFFDIO_REGISTER, _UFFDIO_UNREGISTER = 0xC018AA3F, 0xC020AA00, 0x8010AA01
 _UFFD_API, _UFFD_USER_MODE_ONLY, _UFFD_WATCH, _UFFD_FEATURE_WP_ASYNC = 0xAA, 1, 2, 1 << 15
 
@@ -38,15 +37,6 @@ def end_with_parent(how: signal.Signals = signal.SIGKILL) -> None:
 def adopt_orphans() -> None:
     """Whatever this process starts stays its descendant, even if those between them die."""
     _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-
-
-def timer_slack() -> int:
-    """The nanoseconds by which this thread's timers may be late."""
-    return int(_prctl(_PR_GET_TIMERSLACK, 0, 0, 0, 0))
-
-
-def set_timer_slack(nanoseconds: int) -> None:
-    _prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(max(0, nanoseconds)), 0, 0, 0)
 
 
 def allow_descendants_of(pid: int) -> None:
@@ -113,6 +103,16 @@ def is_in_memory(folder: str) -> bool:
     """Whether it is on tmpfs or ramfs."""
     status = (ctypes.c_long * 32)()  # the kind of file system comes first
     return not _libc.statfs(os.fsencode(folder), status) and status[0] in (0x01021994, 0x858458F6)
+
+
+def is_local(file: int) -> bool:
+    """Whether an open file is on a file system that is known to have no users but this kernel's.
+    An overlay is not, as its layers can be changed from beneath it."""
+    ext4, xfs, btrfs, zfs = 0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1
+    f2fs, bcachefs, tmpfs, ramfs = 0xF2F52010, 0xCA451A4E, 0x01021994, 0x858458F6
+    fat, exfat = 0x4D44, 0x2011BAB0
+    kinds = ext4, xfs, btrfs, zfs, f2fs, bcachefs, tmpfs, ramfs, fat, exfat
+    return not _libc.fstatfs(file, status := (ctypes.c_long * 32)()) and status[0] in kinds
 
 
 def has_writers(file: int) -> bool | None:

@@ -19,10 +19,11 @@ from xarray.backends.common import BackendArray, _normalize_path
 from xarray.backends.zarr import _choose_default_mode
 from xarray.namedarray.pycompat import is_chunked_array
 
-from skerry.api.adapters.dry_writing import unless_looking
+from skerry.api.adapters.dry_writing import unless_dry_run
 from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.adapters.writing import as_errand, writing_from
+from skerry.api.adapters.xarray_encoding import checked, checked_for_encoding
 from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.files import (
     refuse_a_template_over_a_source,
@@ -111,7 +112,7 @@ def _shared_in(data: Any) -> set[str]:
 
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
 @even_without_dask
-@unless_looking
+@unless_dry_run
 @interrupts.held_back_at_locks()
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := _arrays_of(data)):
@@ -229,7 +230,13 @@ def _replace_zarr(
 
 
 def _may_write(group: Any) -> bool:
-    return os.access(zarrs.location(group), os.W_OK)
+    from skerry.io.formats import trees
+
+    if zarrs.local_root(group.store):
+        return os.access(zarrs.location(group), os.W_OK)
+    with contextlib.suppress(PermissionError), trees.tree_of(group.store).claimed(group.path):
+        return True
+    return False
 
 
 class _StagingWriter:
@@ -260,10 +267,18 @@ def staging_writer(group: Any, region: dict[str, slice] | None, writer: Any) -> 
 
 
 @wraps("xarray.backends.common:ArrayWriter.add", always=True)
-def _add(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **kwargs: Any) -> Any:
     """It writes a NumPy variable at once. No signal lands on an errand's thread, to stop that."""
     errands.check_is_wanted()
-    return original(*args, **kwargs)
+    if errands.is_under_way() and hasattr(target, "variable_name"):  # An old one keeps its type.
+        source = checked(source, target.dtype, repr(target.variable_name))
+    return original(self, source, target, *args, **kwargs)
+
+
+@wraps("xarray.coding.variables:CFMaskCoder.encode")
+def _encode(original: Function, self: Any, variable: Any, name: Any = None) -> Any:
+    """It comes before every cast of a variable to the dtype of its encoding."""
+    return original(self, checked_for_encoding(variable, name), name)
 
 
 @wraps("xarray.backends.file_manager:CachingFileManager.__init__", always=True)
@@ -271,12 +286,15 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
     """It opens its file by name, and again whenever it has been closed or sent to Dask."""
     if len(args) == 2:  # an opener and a path
         args = openers.guarded(args[0], args[1], kwargs.get("mode")), args[1]
+        is_original = kwargs.get("manager_id") is None  # Copies share the original's open file.
+        if is_original and isinstance(args[0], openers.Opener) and args[0].draft:
+            args[0].draft.closers.append(manager.close)
     return original(manager, *args, **kwargs)
 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
 @even_without_dask
-@unless_looking
+@unless_dry_run
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := _arrays_of(data)):
         return original(data, *args, **kwargs)
@@ -292,8 +310,9 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
         if not call["compute"]:
             _check_templates(arrays, [data], [path], call["mode"])
             is_copy = _adds_to_a_file(call["mode"])
-            with openers.guarding([path]), file_drafts.template_at(path, is_copy):
-                return original(**call)
+            with openers.guarding([path]), file_drafts.template_at(path, is_copy) as draft:
+                made = original(**call | {name: draft})
+                return (_Delayed(*made),) * 2 if call.get("multifile") else made
         with _draft_of(path, call["mode"], [data]) as draft:
             return original(**call | {name: draft})
 
@@ -323,6 +342,17 @@ def _draft_of(path: Any, mode: str, datasets: Any) -> Iterator[Any]:
         file_drafts.draft_of_file(path, _adds_to_a_file(mode), has_dasks) as draft,
     ):
         yield draft
+
+
+class _Delayed:
+    """It stands for the writer and the store of one template of a `save_mfdataset`, which would
+    use those after their draft had gone."""
+
+    def __init__(self, writer: Any, store: Any) -> None:
+        self._write, self.close = writer.sync(compute=False), store.close
+
+    def sync(self, compute: bool = False) -> Any:
+        return self._write
 
 
 class _Postponed:
@@ -386,7 +416,7 @@ def _shared_draft(drafts: list[Any]) -> int | None:
 
 @wraps(f"{_WRITERS}:save_mfdataset")
 @even_without_dask
-@unless_looking
+@unless_dry_run
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = _by_name(original, datasets, paths, *args, **kwargs)
     arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)]
@@ -396,7 +426,7 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
             if count > 1 and not _adds_to_a_file(call["mode"]):
                 raise _named_twice(name)
         _check_templates(arrays, datasets, local, call["mode"])
-        with openers.guarding(local), file_drafts.templates_at(local):
+        with openers.guarding(local), file_drafts.templates_together():
             return original(**call)
 
     def write() -> Any:
