@@ -1,16 +1,20 @@
 """Small records, the manifests beside them, and the numbers of the format and the protocol."""
 
 import contextlib
+import errno
 import json
 import shutil
 import socket
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks import link
+from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.guard import LONGEST_MANIFEST
 from skerry.io.store.disks.keys import key_of
@@ -22,7 +26,7 @@ from skerry.layout import Layout, Spec
 from skerry.net import rpc, tls
 from skerry.tools.cli import main
 from tests.io.store.test_crashes import load, save, store_at
-from tests.io.store.test_identity import mend
+from tests.io.store.test_identity import mend, save_as
 from tests.io.store.test_standalone import SECRET, servers  # noqa: F401
 
 HARMS = {"missing": lambda path: path.unlink(), "damaged": lambda path: path.write_bytes(b"{}")}
@@ -87,6 +91,35 @@ def test_a_manifest_follows_its_record_to_new_voters(tmp_path):
         shutil.rmtree(tmp_path / gone)
         mend(store_at(tmp_path, disks), without=[gone])
     assert load(store_at(tmp_path, "EF")) == 1
+
+
+def test_no_manifest_waits_for_the_repair_of_chunks(tmp_path, monkeypatch):
+    """That may take hours, and the records do not wait for it either."""
+    for name in "xyz":
+        save_as(name, store := store_at(tmp_path, "AB"), 1)
+    shutil.rmtree(tmp_path / "A")
+    monkeypatch.setattr(repair, "copy", Mock(side_effect=KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        mend(store)
+    assert len(list(tmp_path.glob("A/manifests/*/0"))) == 3
+
+
+@pytest.mark.parametrize("full", ["CD", "BCD"])
+def test_a_save_needs_room_for_its_manifest_on_two_machines(tmp_path, monkeypatch, full):
+    """A full disk still votes, as it has put room by for records."""
+
+    def call(disk, method, *arguments, real=Disk.call, **more):
+        if method == "put_manifest" and disk._volume._root.name in full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return real(disk, method, *arguments, **more)
+
+    save(store := store_at(tmp_path, "ABCD"), 1)
+    monkeypatch.setattr(Disk, "call", call)
+    fits = full == "CD"
+    with contextlib.nullcontext() if fits else pytest.raises(sk.StoreError, match="No space"):
+        save(store, 2)
+    for lost in "ABCD":
+        assert load(store_at(tmp_path, "ABCD".replace(lost, ""))) == 1 + fits
 
 
 def test_a_version_that_goes_as_it_is_being_found_gives_way_to_the_next(tmp_path, monkeypatch):

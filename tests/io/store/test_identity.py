@@ -47,7 +47,7 @@ def mend(store, **options):
 
 def lose_rosters(root, but=""):
     for roster in root.glob("?/records/roster"):
-        if roster.parent.parent.name != but:
+        if roster.parent.parent.name not in but:
             roster.unlink()
 
 
@@ -154,6 +154,61 @@ def test_a_disk_from_before_a_salvage_is_brought_up_to_date(tmp_path, disks, sin
     assert saves_in(store) == expected
     mend(store)
     assert saves_in(cluster(tmp_path, disks[:-1])) == expected
+
+
+def diverge(root, salvaged, later):
+    """A store is copied, and each then takes a save: 1 in "own", and 2 in "copy"."""
+    save(cluster(root / "own", "AB"), 0)
+    shutil.copytree(root / "own", root / "copy")
+    for side in salvaged:
+        lose_rosters(root / side)
+        salvage(cluster(root / side, "AB"))
+    for side in sorted(["own", "copy"], key=later.__eq__):
+        save(cluster(root / side, "AB"), 1 + (side == "copy"))
+
+
+def swap(root, disk):
+    for old, new in ("own", "."), ("copy", "own"), (".", "copy"):
+        (root / old / disk).rename(root / new / disk)
+
+
+@pytest.mark.parametrize(("salvaged", "later"), [(["own"], "copy"), (["copy"], "own")])
+def test_a_copy_that_went_on_beside_a_salvaged_store_stays_apart(tmp_path, salvaged, later):
+    diverge(tmp_path, salvaged, later)
+    swap(tmp_path, "A")
+    before = files_in(tmp_path)
+    for action in load, partial(save, number=9), mend, salvage, begin:
+        with pytest.raises(sk.StoreError, match=r"different stores.*Take the strangers away"):
+            action(cluster(tmp_path / "own", "AB"))
+    assert files_in(tmp_path) == before
+    assert load(cluster(tmp_path / "own", "B")) == 1
+    swap(tmp_path, "A")
+    assert [load(cluster(tmp_path / side, "AB")) for side in ("own", "copy")] == [1, 2]
+
+
+def test_such_a_copys_disk_supplies_no_record_if_it_answers_late(tmp_path):
+    diverge(tmp_path, ["own"], "copy")
+    with cluster(tmp_path / "own", "AB").catalog() as catalog:
+        own = catalog.find("x")
+        swap(tmp_path, "A")
+        assert catalog.find("x") == own
+    assert load(cluster(tmp_path / "own", "B")) == 1
+
+
+@pytest.mark.parametrize("salvaged", [["AB"], ["AB", "CDE"]])
+@pytest.mark.parametrize("halves", [("AB", "CDEF"), ("CDEF", "AB")])
+def test_a_salvage_of_some_disks_does_not_swallow_the_rest(tmp_path, halves, salvaged):
+    save(cluster(tmp_path, "ABCDE"), 9)
+    for disks in salvaged:
+        lose_rosters(tmp_path, but=set("ABCDE") - set(disks))
+        salvage(cluster(tmp_path, disks))
+    for number, disks in enumerate(halves):
+        if len(salvaged) == 1:  # The rest go on with the old roster, and give the others up.
+            mend(cluster(tmp_path, disks), dead=set("ABCDE") - set(disks))
+        save(cluster(tmp_path, disks), number)
+    with pytest.raises(sk.StoreError, match="different stores"):
+        mend(cluster(tmp_path, "ABCDEF"))
+    assert [load(cluster(tmp_path, disks)) for disks in halves] == [0, 1]
 
 
 @pytest.mark.parametrize("left", ["A", "C"])
@@ -298,6 +353,20 @@ def test_a_save_begins_no_store_in_a_folder_whose_parent_is_missing(tmp_path):
     store = store_at(tmp_path / "scratch/lab")
     follow_the_advice_of(partial(save, store, 1))
     save(store, 1)
+
+
+def test_what_a_save_left_under_a_mount_point_is_no_store(tmp_path):
+    """Its driver was killed while the file system was away, and the job is run again."""
+    save(store_at(tmp_path / "mounted"), 1)
+    shutil.copytree(tmp_path / "mounted/.skerry/versions", tmp_path / "lab/.skerry/versions")
+    before = files_in(tmp_path)
+    for action in partial(load, name="progress"), partial(save, number=2):
+        with pytest.raises(sk.StoreError, match="mounted") as refusal:
+            action(store_at(tmp_path / "lab"))
+        assert not isinstance(refusal.value, FileNotFoundError)
+    assert files_in(tmp_path) == before
+    main(["store", "repair", f"{tmp_path}/lab"])
+    assert load(store_at(tmp_path / "lab"), "progress") is None
 
 
 def test_a_mistyped_bucket_is_no_empty_store(s3, monkeypatch):

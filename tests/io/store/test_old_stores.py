@@ -84,8 +84,7 @@ def test_it_loads_verifies_is_repaired_and_takes_saves(request, tmp_path, commit
             sk.save(sk.load("new"), "run/grid")
             assert same_bits(sk.load("run/grid"), GRID + 1)
             assert main(["store", "repair", store, *operator]) == 0
-            with mesh._store.catalog() as catalog:
-                kept = [x.name for x in catalog.versions() if x.is_set_aside]
+            kept = [x.name for x in set_aside_in(mesh)]
             assert [same_bits(sk.load(x), np.arange(7)) for x in kept] == [True] * (
                 kind == "joined"
             )
@@ -101,6 +100,42 @@ def test_it_outlives_every_roster_though_its_records_have_no_identity(request, c
         assert main(["store", "repair", store]) == 0
         with sk.Mesh(2, store=store):
             assert_has_old_arrays()
+
+
+def set_aside_in(mesh):
+    with mesh._store.catalog() as catalog:
+        return [x for x in catalog.versions() if x.is_set_aside]
+
+
+@pytest.mark.parametrize("has_identity", [False, True])
+def test_a_joined_store_that_has_lost_every_roster_keeps_both_saves(request, has_identity):
+    with unpacked(request, "1df7273", "joined") as (store, folder, _):
+        repair = ["store", "repair", store, f"--secret-file={folder.parent}/secret"]
+        assert not has_identity or main(repair) == 0
+        for roster in folder.glob("*/records/roster"):
+            roster.unlink()
+        assert main(repair) == main(repair) == 0
+        with sk.Mesh(2, store=store) as mesh:
+            assert_has_old_arrays()
+            (kept,) = set_aside_in(mesh)
+            assert same_bits(sk.load(kept.name), np.arange(7))
+
+
+def test_a_save_that_was_set_aside_is_mended_and_kept_for_its_reader(request):
+    with unpacked(request, "1df7273", "joined") as (store, folder, servers):
+        repair = ["store", "repair", store, f"--secret-file={folder.parent}/secret"]
+        with sk.Mesh(2, store=store) as mesh:
+            (kept,) = set_aside_in(mesh)
+            unread = sk.load(kept.name)
+            mesh._store.remove(kept.name)
+            for k in range(3):
+                servers.stop(k)
+                shutil.rmtree(folder / f"machine-{k}")
+                servers.start(k)
+                assert main(repair) == 0
+            assert len({x.parents[2] for x in folder.glob(f"*/versions/{kept.folder}/*/c*")}) > 1
+            assert same_bits(unread, np.arange(7))
+        assert main(repair) == 0 and not list(folder.glob(f"*/versions/{kept.folder}"))
 
 
 def test_a_save_of_format_1_can_be_shared(request):

@@ -154,8 +154,10 @@ def repair(
     healths, current = {}, catalog.recorded()
     catalog.persist("repair the store", lambda: _mend_pins(catalog, current))
     catalog.store.mend_links(catalog, current)
-    for listed in _in_fair_order([*current, *(old for old, _ in catalog.retired())]):
+    queue = _in_fair_order([*current, *(old for old, _ in catalog.retired())])
+    for listed in queue:  # These go first, since the chunks may take hours.
         mend_manifest(catalog.fleet, catalog.persist("repair the store", catalog.view), listed)
+    for listed in queue:
         if not (version := listed if listed.arrays else catalog.open_listed(listed)):
             continue
         try:

@@ -11,10 +11,10 @@ from skerry.io.store.protocol.terms import NoQuorum, Procedure, Roster, ask
 
 
 def write(roster: Roster, version: str, parts: Sequence[Any]) -> Procedure[None]:
-    """It must be on as many disks as a commit, to outlive whatever its record does."""
+    """Every voter is given it. Like a chunk, it needs only two, as a full disk can still vote."""
     takers = yield from copy_to(roster.members, roster, version, parts)
-    if len(takers) < roster.to_write:
-        raise NoQuorum(f"{roster.to_write} disks must take its manifest, and {len(takers)} did")
+    if len(takers) < (needed := min(2, roster.to_write)):
+        raise NoQuorum(f"{needed} disks must take its manifest, and {len(takers)} did")
 
 
 def copy_to(

@@ -20,7 +20,12 @@ from skerry.io.store.protocol.terms import (
     counter_of,
     stamp,
 )
-from skerry.io.store.protocol.voter import is_behind, is_sealed, merged_by_key
+from skerry.io.store.protocol.voter import (
+    is_behind,
+    is_from_before_salvage,
+    is_sealed,
+    merged_by_key,
+)
 
 MOST_MEMBERS = 7  # any number of disks hold chunks, but only so many vote
 
@@ -84,7 +89,34 @@ def survey(disks: Sequence[str], unlisted: Sequence[str] = ()) -> Procedure[View
             f"no disk that answers has the store's records, and it cannot be called new until "
             f"these have answered too: {', '.join(unheard)}"
         )
-    return View(newest, seats)
+    yield from _need_one_history(view := View(newest, seats))
+    return view
+
+
+def _need_one_history(view: View) -> Procedure[None]:
+    """A salvage cannot stop the disks that it does not see, and those may have gone on saving.
+
+    So they are only out of date if they are too few to commit, and have no record that is later.
+    """
+    earlier: dict[Roster, list[str]] = {}
+    for disk, seat in sorted(view.seats.items()):
+        if is_from_before_salvage(seat, view.roster):
+            earlier.setdefault(Roster.of(seat["roster"]), []).append(disk)
+    if not earlier:
+        return
+    own = yield from ask(view.roster.members, "entries", view.roster)
+    known = {k: x["stamp"] for k, x in merged_by_key(x["entries"] for x in own.values()).items()}
+    for roster, disks in earlier.items():
+        replies = yield from ask(disks, "entries", roster)
+        _need(len(replies), len(disks), disks)
+        theirs = merged_by_key(reply["entries"] for reply in replies.values())
+        can_commit = len(set(disks) & set(roster.members)) >= roster.to_write
+        if can_commit or any(x["stamp"] > known.get(key, "") for key, x in theirs.items()):
+            raise NoQuorum(
+                f"the roster was made again without {', '.join(disks)}, so these disks and the "
+                f"rest may be different stores, each with saves of its own. Take the strangers "
+                f"away. Empty one only if you are sure that it is just an old backup"
+            )
 
 
 def _unseated(seats: Mapping[str, Document]) -> dict[str, list[str]]:

@@ -1,5 +1,6 @@
 """Making a store's roster again from its records, each of which says whose it is."""
 
+import zlib
 from collections.abc import Mapping, Sequence
 
 from skerry.io.store.protocol import membership
@@ -21,8 +22,7 @@ def salvage(
 ) -> Procedure[None]:
     """Give a store whose disks have all lost their roster a new one, with the same identity.
 
-    A disk that is put back from before then is only out of date. A store's only disk, which
-    `is_alone`, has all the records that there are.
+    A store's only disk, which `is_alone`, has all the records that there are.
     """
     contents = yield from _contents(view.seats)
     if not is_alone:
@@ -33,7 +33,8 @@ def salvage(
     # joined one, with saves that were set aside.
     unknown = f"{nonce}+lost.0", 0
     store, generation = max((x["store"] for x in entries if "store" in x), default=unknown)
-    epoch = (generation + 1) * GENERATION
+    # The step is random, so that two parts of a store that are salvaged apart can be told apart.
+    epoch = (generation + 1 + zlib.crc32(nonce.encode()) % 2**16) * GENERATION
     yield from membership.change(View(Roster(store), view.seats), members, nonce, salvage_at=epoch)
 
 

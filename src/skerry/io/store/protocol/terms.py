@@ -34,7 +34,7 @@ class Awaited(Unfounded):
     """The same, and that disk's machine has yet to join, so it is worth waiting."""
 
 
-# A salvage goes on to the next multiple of this many epochs, and so passes every lost roster.
+# A salvage goes on to a later multiple of this many epochs, and so passes every lost roster.
 GENERATION = 2**32
 MOVED = "moved"  # a disk's answer, if it knows of a later roster than the one that it was shown
 
@@ -66,9 +66,14 @@ class Roster(NamedTuple):
         return self.store.split("+")[1:]
 
     @property
+    def generation(self) -> int:
+        """It is 0 at first, and only a salvage raises it."""
+        return self.epoch // GENERATION
+
+    @property
     def label(self) -> list[Any]:
         """What every entry says of its store, so that it outlasts the loss of all rosters."""
-        return [self.store, self.epoch // GENERATION]
+        return [self.store, self.generation]
 
     def follows(self, other: "Roster") -> bool:
         """Whether this is the other roster, or one that has taken over from it."""

@@ -129,6 +129,8 @@ class Voter:
         current = _epoch(seat, asked) == asked.epoch and seat["caught_up"]
         if not (current or is_behind(seat, asked)):
             raise Refused("this disk is empty, and has not caught up")
+        if is_from_before_salvage(seat, asked):
+            raise Refused("this disk is from before a salvage, and has not caught up")
         return {"current": current, "next": seat["next"]}
 
     def _merge(self, roster: Sequence[Any], key: str, **changes: Any) -> Document:
@@ -183,6 +185,11 @@ def is_blank(seat: Document) -> bool:
 def is_behind(seat: Document, roster: Roster) -> bool:
     seated = Roster.of(seat["roster"])
     return not is_blank(seat) and seated.epoch < roster.epoch
+
+
+def is_from_before_salvage(seat: Document, roster: Roster) -> bool:
+    """No vote leads from its roster to this one, so its records may be of another history."""
+    return bool(seat["caught_up"]) and Roster.of(seat["roster"]).generation < roster.generation
 
 
 def merged(entries: Iterable[Document]) -> Document:
