@@ -18,7 +18,7 @@ import pytest
 import skerry as sk
 from skerry.cluster import session
 from skerry.cluster.remote import secret
-from skerry.driver.recovery.cleanup import CHECKPOINTS
+from skerry.io.store.disks.keys import CHECKPOINTS
 from skerry.io.store.places import open_store
 from tests.support.clusters import command, family, free_ports, has, wait_for
 from tests.support.faults import signal_all

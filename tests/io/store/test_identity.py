@@ -355,6 +355,26 @@ def test_a_save_begins_no_store_in_a_folder_whose_parent_is_missing(tmp_path):
     save(store, 1)
 
 
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("is_advice_followed", [False, True])
+def test_a_checkpoint_does_not_make_a_mistyped_folder_say_that_nothing_is_saved(
+    tmp_path, machines, is_advice_followed
+):
+    with sk.Mesh(2, machines=machines, store=tmp_path / "lbb") as mesh:
+        sk.to_zarr(sk.ones((2000, 2000)), tmp_path / "forcing")
+        forcing = sk.open_zarr(tmp_path / "forcing").persist()
+        assert list(tmp_path.glob("lbb/*/versions/*"))
+        with pytest.raises(sk.StoreError, match="there is no store"):
+            sk.load("progress")
+        if is_advice_followed:
+            follow_the_advice_of(partial(load, store_at(tmp_path / "lbb", idle=True)))
+        else:
+            save(mesh._store, 1)
+        with pytest.raises(FileNotFoundError):
+            sk.load("progress")
+        assert float(forcing.mean()) == 1
+
+
 def test_what_a_save_left_under_a_mount_point_is_no_store(tmp_path):
     """Its driver was killed while the file system was away, and the job is run again."""
     save(store_at(tmp_path / "mounted"), 1)

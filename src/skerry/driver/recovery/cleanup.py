@@ -22,10 +22,10 @@ from skerry.cluster.remote.finding import Finder
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store import standalone
 from skerry.io.store.cluster import choose_store
+from skerry.io.store.disks.keys import CHECKPOINTS
 from skerry.io.store.places import Store
 from skerry.net.watchdog import comes_true
 
-CHECKPOINTS = "skerry-checkpoints"
 _PAUSES = (0, 2, 10, 60, 600)  # seconds before each attempt
 _LONGEST_LIFE = 900  # seconds from the driver's end, whatever the store does
 _log = logging.getLogger("skerry")
