@@ -26,7 +26,6 @@ A look could also refuse and name `skerry store repair`. That would stop explana
 ## Since the sandbox
 
 An explanation [cannot change the folder](sandbox.md), so that case passes. A dry run's block still reads the catalog as a load does.
-`explaining_a_load_does_not_make_a_lost_roster_again` in `tests/io/store/cases_store.py`, which is expected to fail.
 
 ## How it was closed
 
