@@ -5,9 +5,7 @@ function is taken apart, and a worker uses an earlier copy only if it froze the 
 """
 
 import contextlib
-import functools
 import hashlib
-import sys
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
@@ -16,8 +14,8 @@ from typing import Any
 
 import numpy as np
 
+from skerry.ops.shipping import machine_code
 from skerry.ops.shipping.fingerprints import SCALARS, Digester, closure_of, python_function_of
-from skerry.ops.shipping.holders import Change
 from skerry.ops.shipping.owners import SHARED, is_users, mentions_of, package_of, users_modules
 
 Attribute = tuple[Any, str, Any]  # an owner, a name and a value
@@ -41,12 +39,10 @@ class Frozen:
         self._digester, self._seen = Digester({*users_modules(), function.__module__}), set[int]()
         self.attributes: list[Attribute] = []  # of the user's modules
         self.constants: list[Attribute] = []  # of installed ones
-        # It has been compiled with a module's data, whose value then Numba has not noted.
-        self.has_unseen_constants = False
-        # It has been compiled with an array, of which Numba's notes have no copy.
-        self.has_unseen_array = self._has_array = False
-        self._calls_a_package = False  # whose function may have brought such data with it
-        self.needs_import = False  # It calls Python code that a module has registered with Numba.
+        # Numba notes the values neither of arrays nor of what the functions that it calls use.
+        self._has_unnoted = False
+        self._has_data = False
+        self.needs_import: list[str] = []  # modules that have registered its helpers with Numba
         self._options = [_options_of(compiled)]  # and those of the functions that it calls
         self.digests = dict(self._of_function(function, ""))
 
@@ -54,9 +50,11 @@ class Frozen:
         return hashlib.sha256(repr((self.digests, self._options)).encode()).hexdigest()
 
     def require_current(self) -> None:
-        dispatcher = getattr(self._compiled, "_dispatcher", self._compiled)
+        builder = getattr(self._compiled, "gufunc_builder", None)
+        inner = getattr(self._compiled, "_dispatcher", self._compiled)
+        dispatcher = getattr(builder, "nb_func", inner)
         code = list(getattr(dispatcher, "overloads", {}).values())
-        digests, earlier = _sent.get(self._function, (self.digests, code))
+        digests, earlier = _sent.get(self._function, (self.digests, []))
         if earlier and not any(x is y for x in earlier for y in code):  # It has been recompiled.
             digests = self.digests
         for name, digest in (*digests.items(), *self._in_machine_code(code)):
@@ -65,12 +63,20 @@ class Frozen:
                     f"{name} has changed since Numba froze it in {self._function.__name__}. Define "
                     f"that function again, or pass the value as an argument"
                 )
+        for result in (x for x in code if not any(x is y for y in earlier)):
+            self._compare(dispatcher, result)
         _sent[self._function] = self.digests, code
-        data = (x for _, _, x in (*self.attributes, *self.constants) if _is_data(x))
-        is_own = (home := self._function.__module__) == "__main__" or is_users(home)
-        has_data = (is_own and self._calls_a_package) or any(True for _ in data)
-        self.has_unseen_constants = bool(code) and has_data
-        self.has_unseen_array = bool(code) and self._has_array
+
+    def _compare(self, dispatcher: Any, result: Any) -> None:
+        """Code that came from Numba's cache has no notes at all."""
+        is_cached = not hasattr(result.type_annotation, "blocks")
+        has_data = any(_is_data(x) for _, _, x in (*self.attributes, *self.constants))
+        is_unknown = self._has_unnoted or has_data or (is_cached and self._has_data)
+        if is_unknown and not machine_code.is_current(dispatcher, result):
+            raise OutOfDate(
+                f"a value has changed since Numba froze it in {self._function.__name__}. Define "
+                f"that function again, without `cache=True`, or pass the value as an argument"
+            )
 
     def _in_machine_code(self, results: list[Any]) -> Iterator[tuple[str, bytes]]:
         """The values that Numba's notes on a compilation show it to have frozen."""
@@ -99,13 +105,14 @@ class Frozen:
         if function and is_own:
             self._options.append(_options_of(value))
         elif is_own and (isinstance(value, FunctionType) or hasattr(value, "class_type")):
-            self.needs_import = True
+            self.needs_import.append(str(module))
             function = value if isinstance(value, FunctionType) else None
         if function and is_own:
             yield from self._of_function(function, f"{path}: ")
         else:
-            self._calls_a_package |= _is_a_packages_function(value)
-            self._has_array |= _holds_array(value)
+            self._has_unnoted |= _is_a_packages_function(value) or _holds_array(value)
+            self._has_data |= _is_data(value)
+            self._has_unnoted |= _is_data(value) and ": " in path  # It is a helper's.
             yield path, self._digester.digest(value)
 
     def _of_module(
@@ -119,7 +126,7 @@ class Frozen:
             elif _is_data(value):
                 self.constants.append((module, name, value))
             elif not (type(value) is ModuleType and value.__name__ == f"{home}.{name}"):
-                self._calls_a_package |= _is_a_packages_function(value)
+                self._has_unnoted |= _is_a_packages_function(value)
                 continue
             yield from self._of_value(f"{path}.{name}", value, names)
 
@@ -129,25 +136,6 @@ def _noted_in(results: Iterable[Any]) -> Iterator[tuple[str, Any]]:
     for block in (block for x in notes for block in getattr(x, "blocks", {}).values()):
         nodes: list[Any] = [x.value for x in block.body if type(x).__name__ == "Assign"]
         yield from ((x.name, x.value) for x in nodes if type(x).__name__ in ("Global", "FreeVar"))
-
-
-def may_be_stale(reached: Iterable[tuple[Any, FunctionType]]) -> bool:
-    """For packages' functions: whether one has frozen a global that has since been replaced, or
-    another module's data, of which Numba keeps no note. The latter does not count if any of them
-    has a table, since made-up data may index past its end."""
-    unseen, seen = list[Any](), list[Any]()
-    for compiled, function in reached:
-        builder = getattr(compiled, "gufunc_builder", None)
-        dispatcher = getattr(builder, "nb_func", getattr(compiled, "_dispatcher", compiled))
-        now, names = function.__globals__, mentions_of(function.__code__).names
-        noted = [*_noted_in(list(getattr(dispatcher, "overloads", {}).values()))]
-        if any(_is_data(x) and now.get(name, x) is not x for name, x in noted):
-            return True
-        modules = (x for _, x in noted if type(x) is ModuleType)
-        others = (vars(x) for x in modules if package_of(x.__name__) not in SHARED)
-        unseen += [x[name] for x in others for name in x.keys() & names if _is_data(x[name])]
-        seen += [x for _, x in noted]
-    return bool(unseen) and not any(map(_holds_array, (*unseen, *seen)))
 
 
 def _is_a_packages_function(x: Any) -> bool:
@@ -200,21 +188,12 @@ def _rebuilt(
     for module, name, value in attributes:
         setattr(module, name, value)
     with contextlib.ExitStack() as undo:
-        for constant in constants:  # One with signatures is compiled before the `settings` come.
-            Change(*constant).make(undo)
+        for module, name, value in constants:  # One with signatures is compiled before any patch.
+            undo.callback(setattr, module, name, getattr(module, name, value))
+            setattr(module, name, value)
         if key.startswith("UFuncDispatcher"):  # The ufunc that has it must find it uncompiled.
             return build(**states)
         _copies[key] = _copies.pop(key) if key in _copies else build(**states)
     if len(_copies) > _MOST_KEPT:
         _copies.popitem(last=False)
     return _copies[key]
-
-
-@functools.cache
-def check_bounds() -> None:
-    """For a rehearsal, as it cannot be undone: the user's functions raise for an index that is out
-    of bounds. Each is compiled again when called, unless it has signatures. No ufunc can be."""
-    if numba := sys.modules.get("numba"):
-        numba.config.BOUNDSCHECK = 1
-        for copy in (x for x in list(_copies.values()) if hasattr(x, "recompile")):
-            copy._reset_overloads() if copy._can_compile else copy.recompile()

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from skerry.ops.shipping.fingerprints import state_of
-from skerry.ops.shipping.harmless import is_importing
+from skerry.ops.shipping.importing import is_importing
 
 
 class Draws:

@@ -5,7 +5,6 @@ A pickle will not do, as its bytes depend on which equal objects happen to be on
 
 import contextlib
 import ctypes
-import enum
 import functools
 import hashlib
 import io
@@ -14,7 +13,7 @@ import pickle
 import random
 import re
 import sys
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from types import (
     CodeType,
     FunctionType,
@@ -23,20 +22,12 @@ from types import (
     MethodType,
     ModuleType,
 )
-from typing import Any, NamedTuple
+from typing import Any
 
 import cloudpickle
 import numpy as np
 
-from skerry.ops.shipping.owners import (
-    ANY_ATTRIBUTE,
-    ANY_GLOBAL,
-    SHARED,
-    is_ordinary,
-    mentions_of,
-    package_of,
-)
-from skerry.units import MiB
+from skerry.ops.shipping.owners import attributes_of, is_users, package_of
 
 SCALARS = (type(None), bool, int, float, complex, str, bytes)
 RANDOM_STATES = (np.random.BitGenerator, np.random.SeedSequence, random.Random)
@@ -56,24 +47,31 @@ _HOLDERS = (
     functools.partial,
 )
 _HELD = "__func__", "__self__", "__wrapped__", "fget", "fset", "func", "args", "keywords"
-_LARGEST_CACHE = 64 * MiB
+_MOST_ITEMS, _DEEPEST = 2000, 4  # of plain data
 
 
-class Fingerprint(NamedTuple):
-    """One attribute of a module, as the driver has it."""
-
-    digest: bytes
-    # Data that is private, or that a function assigns, may be a cache. If it is empty in a fresh
-    # import it is filled from this pickle, or is left to fill itself if the pickle is empty.
-    cache: bytes | None = None
-    # An object of an installed class fills caches of its own, so the driver's takes its place.
-    replaces: bool = False
-    # A class of the user's, or an instance of one, may have caches too, by name and as above.
-    fields: tuple[tuple[str, bytes], ...] = ()
-    unfilled: bytes = b""  # its digest without those that are left to fill themselves
+def is_plain(x: Any, mutable: bool = True, depth: int = _DEEPEST) -> bool:
+    """Whether it is a scalar, or a small collection of such."""
+    if (kind := type(x)) in SCALARS or kind is np.float64:
+        return True
+    if kind not in ((tuple, list, dict) if mutable else (tuple,)) or len(x) > _MOST_ITEMS:
+        return False
+    items = [*x, *x.values()] if kind is dict else x
+    return depth > 0 and all(is_plain(item, mutable, depth - 1) for item in items)
 
 
-Fingerprints = dict[str, dict[str, Fingerprint]]  # by module and attribute
+def version_of(module: str) -> str | None:
+    """In words. A module of the user's is known by the code of its functions and methods."""
+    attributes = attributes_of(module)
+    if not is_users(module):
+        version = attributes.get("__version__")
+        return f"version {version}" if version is not None and is_plain(version) else None
+    held = list(attributes.values())
+    held += [y for x in held if issubclass(type(x), type) for y in vars(x).values()]
+    functions = (python_function_of(x) or x for x in held)
+    codes = {x.__code__ for x in functions if type(x) is FunctionType}
+    own = (x for x in codes if x.co_filename == attributes.get("__file__"))
+    return f"the code {_hashed(sorted(map(Digester(()).digest, own))).hex()[:12]}"
 
 
 def is_drawn_from(x: Any) -> bool:
@@ -119,65 +117,15 @@ class Digester:
     def __init__(self, users: Collection[str]) -> None:
         self._users = users
         self._seen: dict[int, tuple[Any, bytes]] = {}
-        self._assigned: set[str] = set()
-        # What it has met on the way.
-        self.names: set[str] = set()
-        self.modules: dict[str, set[str]] = {}  # and the names in the functions that use each
-        self.sources: list[Any] = []  # see `is_drawn_from`
+        self.sources: list[Any] = []  # that it has met; see `is_drawn_from`
 
-    def digest(self, x: Any, without: Iterable[Any] = ()) -> bytes:
-        """What it is to be `without` counts as None."""
-        self._seen = {id(part): (part, b"") for part in without}
+    def digest(self, x: Any) -> bytes:
+        self._seen = {}
         return _hashed(self._outline(x))
 
     def digest_of_parts(self, x: Any) -> bytes:
         self._seen = {}
         return _hashed(self._object(x))
-
-    def fingerprints(self, modules: Iterable[str], names: Collection[str]) -> Fingerprints:
-        """Of the modules' code, and of whatever data that code or `names` could refer to."""
-        self.names.update(names)
-        taken: Fingerprints = {module: {} for module in modules}
-        left = [
-            (module, name, value)
-            for module in taken
-            for name, value in list(vars(sys.modules[module]).items())
-            if is_ordinary(name)
-        ]
-        while True:
-            wants_all = not self.names.isdisjoint(ANY_ATTRIBUTE | ANY_GLOBAL)
-            due = [x for x in left if wants_all or x[1] in self.names or callable(x[2])]
-            if not due:
-                return taken
-            for module, name, value in sorted(due, key=lambda x: not callable(x[2])):
-                taken[module][name] = self._fingerprint(name, value)
-            left = [x for x in left if x[1] not in taken[x[0]]]
-
-    def _fingerprint(self, name: str, value: Any) -> Fingerprint:
-        maker = type(value).__module__
-        is_installed = package_of(maker) not in {*SHARED, "numba"} and maker not in self._users
-        is_code = isinstance(value, (type, FunctionType, ModuleType))
-        may_be_cache = is_installed or name[0] == "_" or name in self._assigned
-        cache = _pickled(value) if may_be_cache and not is_code else None
-        caches = self._caches_in(value)
-        fields = tuple((key, y) for key, x in caches.items() if (y := _pickled(x)) is not None)
-        unsent = [caches[key] for key, pickled in fields if not pickled]
-        unfilled = self.digest(value, without=unsent) if unsent else b""
-        return Fingerprint(
-            self.digest(value), cache, is_installed and bool(cache), fields, unfilled
-        )
-
-    def _caches_in(self, owner: Any) -> dict[str, Any]:
-        """The data that a class of the user's, or an instance, keeps privately or has memoised."""
-        cls = owner if issubclass(type(owner), type) else type(owner)
-        if cls.__module__ not in self._users or issubclass(cls, enum.Enum):
-            return {}
-        return {
-            name: x
-            for name, x in getattr(owner, "__dict__", {}).items()
-            if is_ordinary(name) and name not in _BOOKKEEPING and not hasattr(type(x), "__get__")
-            if name[0] == "_" or type(getattr(cls, name, None)) is functools.cached_property
-        }
 
     def _outline(self, x: Any) -> Any:
         if type(x) in SCALARS:
@@ -210,8 +158,6 @@ class Digester:
         """None if it is not code."""
         kind = type(x)
         if kind is CodeType:
-            self.names |= mentions_of(x).names
-            self._assigned |= mentions_of(x).assigned
             return x.co_code, x.co_names, self._each(*x.co_consts)
         if issubclass(kind, type):
             if x.__module__ not in self._users:
@@ -222,7 +168,6 @@ class Digester:
             return self._each(x.__bases__, own)
         if kind is FunctionType:
             if x.__globals__.get("__name__") in self._users:
-                self._note_modules(x)
                 parts = x.__code__, x.__defaults__, x.__kwdefaults__, closure_of(x)
                 return self._each(*parts, vars(x))
             # A decorator's wrapper has the user's function, or a registry of them, as attributes.
@@ -234,12 +179,6 @@ class Digester:
         if kind in _HOLDERS or hasattr(kind, "cache_info"):
             return self._each(*(getattr(x, name, None) for name in _HELD))
         return None
-
-    def _note_modules(self, function: FunctionType) -> None:
-        mentions = mentions_of(function.__code__)
-        held = (function.__globals__.get(name) for name in mentions.globals)
-        for module in (*(x.__name__ for x in held if type(x) is ModuleType), *mentions.imports):
-            self.modules.setdefault(module, set()).update(mentions.names)
 
     def _object(self, x: Any) -> Any:
         if type(x) is GeneratorType:
@@ -271,11 +210,3 @@ class _DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 def _hashed(outline: Any) -> bytes:
     return hashlib.sha256(repr(outline).encode()).digest()[:16]
-
-
-def _pickled(value: Any) -> bytes | None:
-    try:
-        pickled = cloudpickle.dumps(value)
-    except Exception:
-        return b""
-    return pickled if len(pickled) <= _LARGEST_CACHE else None

@@ -1,149 +1,185 @@
-"""A worker's imports of the user's own modules, which all come through one finder.
+"""A worker's imports while a user's function is in place. Undeclared ones are refused.
 
-Such an import is the last resort, for what could not be sent by value. It runs the module's set-up
-once more, so that is kept `harmless`, and the outcome must be what the driver has.
+Python has two hooks, and both are needed. `__import__` is told which module asks, and is called
+even for what is already loaded. A finder sees whatever is loaded in any other way.
+
+What a listed or declared package imports for itself is allowed. Were it kept from an optional
+import, it would carry on in another way than in the script.
 """
 
+import builtins
 import contextlib
-import functools
-import pickle
+import importlib
 import sys
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Mapping
+from contextvars import ContextVar
+from importlib.abc import Loader
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple, NoReturn
 
-from skerry.ops.shipping import harmless
-from skerry.ops.shipping.fingerprints import Digester, Fingerprints, state_of
-from skerry.ops.shipping.owners import is_users_file
+from skerry.ops.shipping.fingerprints import version_of
+from skerry.ops.shipping.owners import is_users_file, package_of
+from skerry.ops.shipping.packages import Declared
 from skerry.ops.shipping.refusals import refuse
 
-_latest: dict[str, ModuleType] = {}  # what was last imported, which the next function may use too
+_is_importing = ContextVar("is_importing", default=False)
+
+
+def is_importing() -> bool:
+    return _is_importing.get()
+
+
+class Imports(NamedTuple):
+    """What the script had at the call."""
+
+    declared: Declared
+    by_value: list[str]  # the user's modules that it has imported, and has not declared
+    first: list[str]  # the modules that change others as they are imported, in the script's order
+    versions: dict[str, str | None]  # of each package that it has imported
+    accelerators: dict[str, bool]  # whether each is installed
 
 
 class Importer:
-    """One snapshot's finder for `sys.meta_path`. It passes over all that is installed."""
+    """One snapshot's hooks."""
 
     def __init__(
-        self,
-        users: Collection[str],
-        fingerprints: Fingerprints,
-        with_options: Collection[str],
-        set_options: Callable[[str], None],
+        self, imports: Imports, with_options: Collection[str], set_options: Callable[[str], None]
     ) -> None:
+        self._imports, self._declared = imports, imports.declared
         self._with_options, self._set_options = with_options, set_options
-        self.users, self.fingerprints = {*users, "__main__"}, fingerprints
-        self.names = set(users)  # with those that only the function has imported
-        self.sources: list[tuple[Any, bytes]] = []  # what must not be drawn from, and its state
-        self._imported: dict[str, ModuleType] = {}
-        self._unchecked: list[ModuleType] = []
+        self._own = {"__main__", *map(package_of, imports.by_value)}
+        self._import: Callable[..., ModuleType] = importlib.__import__
+        self._is_installed = False
+
+    def install(self, undo: contextlib.ExitStack) -> None:
+        self._import, self._is_installed = builtins.__import__, True
+        undo.callback(setattr, self, "_is_installed", False)  # A package may have kept the hook.
+        undo.callback(setattr, builtins, "__import__", self._import)
+        builtins.__import__ = self._on_import
+        sys.meta_path.insert(0, self)
+        undo.callback(sys.meta_path.remove, self)
+
+    def load(self, module: str) -> None:
+        """Import it if it is there. A function that needs a missing one raises by itself."""
+        if package_of(module) in sys.modules or self._spec_of(package_of(module)):
+            self._as_a_package(importlib.import_module, module)
+
+    def require(self, module: str) -> None:
+        """One that neither the script nor the worker has is left to raise `ImportError`."""
+        if (package := package_of(module)) in self._own or self._declared.allows(module):
+            return
+        if package in sys.modules or package in self._imports.versions or self._spec_of(package):
+            self._refuse(module)
+
+    def require_version(self, module: str) -> None:
+        scripts = self._imports.versions.get(module)
+        if scripts and module in sys.modules and (ours := version_of(module)) != scripts:
+            refuse(
+                f"{module} has {scripts} in the script, but {ours or 'no version'} on a worker, "
+                f"which imports it for itself. Have one version everywhere, reload an edited "
+                f"module, and then start a new mesh"
+            )
+
+    def _on_import(
+        self,
+        name: str,
+        globals: Mapping[str, Any] | None = None,
+        locals: Mapping[str, Any] | None = None,
+        fromlist: Any = (),
+        level: int = 0,
+    ) -> ModuleType:
+        asker = package_of((globals or {}).get("__name__", "__main__"))
+        is_a_package = not (asker in self._own or asker in sys.stdlib_module_names)
+        is_allowed = level or is_importing() or (is_a_package and asker in sys.modules)
+        if is_allowed or not self._is_installed:
+            return self._as_a_package(self._import, name, globals, locals, fromlist, level)
+        self.require(name)
+        try:
+            module = self._as_a_package(self._import, name, globals, locals, fromlist, level)
+        except ModuleNotFoundError as error:
+            if error.name in self._imports.versions:  # The function may go on without it.
+                self._refuse_mismatch(error.name)
+            raise
+        self.require_version(package_of(name))
+        return module
+
+    def _as_a_package(self, run: Callable[..., ModuleType], *arguments: Any) -> ModuleType:
+        token = _is_importing.set(True)
+        try:
+            return run(*arguments)
+        finally:
+            _is_importing.reset(token)
+
+    def _spec_of(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        others = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
+        return next(filter(None, (x.find_spec(name, path, target) for x in others)), None)
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
-        others = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
-        spec = next(filter(None, (x.find_spec(name, path, target) for x in others)), None)
-        if not spec and name in self.users:
-            refuse(
-                f"this function imports your module {name} as it runs, and a worker cannot see its "
-                f"file. Name it in an `import` statement, so that it is sent with the function"
-            )
-        if spec and spec.origin and (name in self.users or is_users_file(name, spec.origin)):
-            self.names.add(name)
-            spec.loader = _Loader(name, spec.origin, self.run)
-        elif spec and spec.origin and name in self._with_options and spec.origin.endswith(".py"):
-            spec.loader = _Loader(name, spec.origin, self._run_and_set_options)
+        """It is the loader that refuses, since anyone may ask whether a package is installed."""
+        spec = self._spec_of(name, path, target)
+        if self._imports.accelerators.get(name, bool(spec)) != bool(spec):
+            self._refuse_mismatch(name)
+        if not spec and name in self._imports.by_value:
+            self._refuse(name)
+        if not (spec and spec.origin):  # A namespace package has no code.
+            return spec
+        if not self._may_load(name, spec.origin):
+            spec.loader = _Refusing(self._refuse)
+        elif name in self._with_options and spec.origin.endswith(".py"):
+            spec.loader = _Configuring(name, spec.origin, self._set_options)
         return spec
 
-    def reuse(self) -> None:
-        """Take the modules that the last function imported, if all are still the driver's."""
-        known = _latest.keys() <= self.fingerprints.keys()
-        if known and not any(self._differences(x, fills=False) for x in _latest.values()):
-            self._imported = dict(_latest)
-            sys.modules.update(_latest)
-        else:
-            self.sources.clear()
+    def _may_load(self, name: str, file: str) -> bool:
+        if name in self._imports.by_value or is_users_file(name, file):
+            return self._declared.covers(name)
+        has_parent = getattr(sys.modules.get(name.rpartition(".")[0]), "__file__", None)
+        if has_parent and package_of(name) not in self._own:
+            return True
+        return is_importing() or self._declared.allows(name) or self._is_plug_in(name)
 
-    def run(self, loader: SourceFileLoader, module: ModuleType) -> None:
-        name = module.__name__
-        if name in self.users and name not in self.fingerprints:
+    def _is_plug_in(self, package: str) -> bool:
+        """A package loads its entry points by name, as xarray does every `xarray.backends`."""
+        from importlib import metadata  # It is slow to import, and is seldom needed.
+
+        points = (x for y in metadata.distributions() for x in y.entry_points)
+        groups = (x.group for x in points if package_of(x.module) == package)
+        return any(self._declared.allows(x.removesuffix("_extensions")) for x in groups)
+
+    def _refuse(self, module: str) -> NoReturn:
+        if module in self._imports.by_value:
             refuse(
-                f"this function reaches your module {name} in a way that could not be foreseen, "
-                f"so it was not sent. Import what it needs of it by name, inside the function"
+                f"this function reaches your module {module} without naming it, so it was not "
+                f"sent. Name it in an `import` statement. Or else: "
+                f"{self._declared.advice([package_of(module)])}"
             )
-        try:
-            run = functools.partial(SourceFileLoader.exec_module, loader, module)
-            harmless.run_import(name, run, name in self.users)
-            self._unchecked.append(module)
-        finally:
-            # Until the outermost import ends, one module could still change another's settings.
-            if not harmless.is_importing():
-                self._check()
+        refuse(f"this function cannot be applied: {self._declared.refusal(module)}")
 
-    def _run_and_set_options(self, loader: SourceFileLoader, module: ModuleType) -> None:
-        module.__loader__ = SourceFileLoader(loader.name, loader.path)  # It outlives this snapshot.
-        if module.__spec__:
-            module.__spec__.loader = module.__loader__
-        SourceFileLoader.exec_module(loader, module)
-        self._set_options(module.__name__)
-
-    def remember(self) -> None:
-        """For a snapshot with no stand-ins, to which its modules could otherwise refer."""
-        _latest.clear()
-        _latest.update(self._imported)
-
-    def _check(self) -> None:
-        modules, self._unchecked = self._unchecked, []
-        for module in modules:
-            self._imported[module.__name__] = module
-            for name in self._differences(module, fills=True):
-                refuse(
-                    f"this function uses something that cannot be sent, so each worker imports "
-                    f"your modules for itself, and then {module.__name__}.{name} is not what the "
-                    f"driver has. Reload an edited module, and change a setting in its file or "
-                    f"pass it as an argument"
-                )
-
-    def _differences(self, module: ModuleType, fills: bool) -> list[str]:
-        """It also notes the module's random generators. `fills` is for a fresh import."""
-        digester, attributes, differing = Digester(self.users), vars(module), []
-        if module.__name__ not in self.fingerprints:  # The driver has not imported it.
-            digester.digest([x for name, x in attributes.items() if not name.startswith("__")])
-        fingerprints = self.fingerprints.get(module.__name__, {})
-        for name, drivers in fingerprints.items() if fills else ():
-            _fill_fields(attributes.get(name), drivers.fields)
-        for name, drivers in fingerprints.items():
-            ours = attributes.get(name)
-            if digester.digest(ours) in (drivers.digest, drivers.unfilled):
-                continue
-            if name not in attributes and f"{module.__name__}.{name}" in self.users:
-                continue  # It is a submodule that has not been needed.
-            if not (fills and (_is_empty(ours) or drivers.replaces) and drivers.cache is not None):
-                differing.append(name)
-            elif drivers.cache:
-                attributes[name] = pickle.loads(drivers.cache)
-                digester.digest(attributes[name])
-        self.sources += ((x, state_of(x)) for x in digester.sources)
-        return differing
+    def _refuse_mismatch(self, package: str) -> NoReturn:
+        refuse(
+            f"{package} is not installed both for the script and for this worker, so a function "
+            f"could compute in another way there. Install the same packages everywhere"
+        )
 
 
-def _is_empty(x: Any) -> bool:
-    return x is None or (isinstance(x, (dict, list, set)) and not x)
-
-
-def _fill_fields(owner: Any, fields: Iterable[tuple[str, bytes]]) -> None:
-    """If that fails, the owner is found to differ."""
-    for name, pickled in fields:
-        with contextlib.suppress(Exception):
-            is_wanted = pickled and _is_empty(vars(owner).get(name))
-            if is_wanted and not _is_empty(value := pickle.loads(pickled)):
-                setattr(owner, name, value)
-
-
-class _Loader(SourceFileLoader):
-    def __init__(
-        self, name: str, path: str, run: Callable[[SourceFileLoader, ModuleType], None]
-    ) -> None:
-        super().__init__(name, path)
-        self._run = run
+class _Refusing(Loader):
+    def __init__(self, refuse_import: Callable[[str], NoReturn]) -> None:
+        self._refuse = refuse_import
 
     def exec_module(self, module: ModuleType) -> None:
-        self._run(self, module)
+        self._refuse(module.__name__)
+
+
+class _Configuring(SourceFileLoader):
+    """It gives a module the script's settings as soon as that has been imported."""
+
+    def __init__(self, name: str, path: str, set_options: Callable[[str], None]) -> None:
+        super().__init__(name, path)
+        self._set_options = set_options
+
+    def exec_module(self, module: ModuleType) -> None:
+        module.__loader__ = SourceFileLoader(self.name, self.path)  # It outlives the snapshot.
+        if module.__spec__:
+            module.__spec__.loader = module.__loader__
+        super().exec_module(module)
+        self._set_options(self.name)

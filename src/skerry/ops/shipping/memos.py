@@ -1,5 +1,6 @@
 """What `functools.lru_cache` remembers, which may no longer be what its function would give."""
 
+import dis
 import functools
 import gc
 import io
@@ -7,31 +8,53 @@ from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from skerry.ops.shipping import guards, natives
-from skerry.ops.shipping.owners import mentions_of
+from skerry.ops.shipping.owners import mentions_of, package_of
+from skerry.ops.shipping.packages import Declared
 
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]  # arguments, keywords and the result
 _MAKING_ITS_OWN = {
     *("mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile"),
     *("getpid", "gethostname", "fileno"),
 }
+_CHANGING = {
+    *("append", "appendleft", "extend", "insert", "add", "update", "setdefault"),
+    *("pop", "popitem", "remove", "discard", "clear"),
+}
 
 
-def entries_of(cached: Any) -> Iterator[Entry]:
+def entries_of(cached: Any, declared: Declared) -> Iterator[Entry]:
     """A function is also cached so that each process calls it once, to set a library up or to make
     a folder or a handle of its own. A worker must make such a call for itself, but not one that
     changes the user's own globals, as those are sent with the change made."""
     function = cached.__wrapped__
     names = mentions_of(function.__code__).names if type(function) is FunctionType else frozenset()
-    if not cached.cache_info().currsize or names & _MAKING_ITS_OWN or natives.may_set(function):
+    if not cached.cache_info().currsize or names & _MAKING_ITS_OWN:
         return
-    is_carried = any(map(guards.changes_globals, _called_by(function)))
+    packages = {package for x in _called_by(function) for package in _packages_of(x)}
+    if packages & {"ctypes", "cffi"} or any(map(declared.covers, packages)):
+        return
+    is_carried = any(map(_changes_globals, _called_by(function)))
     for arguments, keywords, result in _all_entries_of(cached):
         is_handle = isinstance(result, ModuleType | io.IOBase)
         is_descriptor = type(result) is int and names >= {"os", "open"}
         is_set_up = (result is None or result is True) and not is_carried
         if not (is_set_up or is_handle or is_descriptor):
             yield arguments, keywords, result
+
+
+def _packages_of(function: FunctionType) -> set[str]:
+    mentions = mentions_of(function.__code__)
+    held = map(function.__globals__.get, mentions.globals)
+    homes = (x.__name__ if type(x) is ModuleType else getattr(x, "__module__", "") for x in held)
+    return set(map(package_of, (*homes, *mentions.imports)))
+
+
+def _changes_globals(function: FunctionType) -> bool:
+    mentions, steps = mentions_of(function.__code__), dis.get_instructions(function)
+    stores = any(x.opname in ("STORE_SUBSCR", "STORE_ATTR") for x in steps)
+    held = (function.__globals__[x] for x in mentions.globals & function.__globals__.keys())
+    has_data = any(not isinstance(x, ModuleType | FunctionType) for x in held)
+    return bool(mentions.assigned or (has_data and (stores or mentions.names & _CHANGING)))
 
 
 def _called_by(function: Any) -> list[FunctionType]:

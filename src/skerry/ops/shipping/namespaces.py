@@ -4,14 +4,12 @@ A stand-in has every name that the driver's module has, so no way of looking a n
 for missing. Those that were not sent raise as soon as they are used.
 """
 
-import importlib
 import sys
 from collections.abc import Iterable, Iterator
 from importlib.util import spec_from_file_location
 from types import ModuleType
 from typing import Any, NoReturn
 
-from skerry.ops.shipping.importing import Importer
 from skerry.ops.shipping.refusals import refuse
 
 _BINARY = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or"
@@ -30,7 +28,8 @@ class Unsent:
 def _refuse_use(unsent: Unsent, *_: Any, **__: Any) -> NoReturn:
     refuse(
         f"{object.__getattribute__(unsent, 'name')} was not sent to the workers, as the function "
-        f"does not name it. Refer to it by its name, or pass it as an argument"
+        f"does not name it or it cannot be pickled. Refer to it by its name, pass it as an "
+        f"argument, or declare its module in sk.Mesh(..., imports=[...])"
     )
 
 
@@ -43,9 +42,7 @@ class StandIn(ModuleType):
         if type(value := super().__getattribute__(name)) is Unsent:
             if _is_picklers_look():
                 raise AttributeError(name)
-            _complete(self)
-            if type(value := super().__getattribute__(name)) is Unsent:
-                _refuse_use(value)
+            _refuse_use(value)
         return value
 
 
@@ -70,24 +67,6 @@ def stand_in(name: str, names: Iterable[str], basics: dict[str, Any]) -> ModuleT
                 name, file, submodule_search_locations=folders
             )
     return module
-
-
-def _complete(module: StandIn) -> None:
-    """Take what was not sent from an import, if the driver has said what that must give."""
-    name, attributes = module.__name__, vars(module)
-    if not any(type(x) is Importer and name in x.fingerprints for x in sys.meta_path):
-        return
-    sys.modules.pop(name, None)
-    try:
-        imported = vars(importlib.import_module(name))
-    finally:
-        sys.modules[name] = module
-    for key, value in imported.items():
-        if type(attributes.get(key)) is Unsent:
-            attributes[key] = value
-        is_doubled = isinstance(value, type) and value is not attributes.get(key, value)
-        if is_doubled and type.__subclasses__(value):  # The one that was sent lacks them.
-            refuse(f"this function needs more of {name} than it names. Name {key}'s subclasses")
 
 
 class _Ordered:

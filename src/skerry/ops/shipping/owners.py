@@ -2,7 +2,6 @@
 
 import dis
 import functools
-import itertools
 import os
 import re
 import sys
@@ -65,21 +64,6 @@ def _installed_in(folder: str) -> frozenset[str]:
     return frozenset(package_of(line.partition("/")[0]) for lines in records for line in lines)
 
 
-@functools.cache
-def serves_others(package: str) -> bool:
-    """Whether installed code may import this package of the user's, which was installed in editable
-    mode, as a plug-in or as something that it depends on."""
-    from importlib import metadata  # Workers never need it.
-
-    try:
-        groups = metadata.distribution(package).entry_points.groups
-    except (metadata.PackageNotFoundError, ValueError):
-        return False
-    named = re.compile(re.escape(package).replace("_", "[-_.]") + r"(?![\w.-])", re.IGNORECASE)
-    needs = (need for other in metadata.distributions() for need in other.requires or ())
-    return bool(groups - {"console_scripts", "gui_scripts"}) or any(map(named.match, needs))
-
-
 def package_of(module: Any) -> str:
     return str(module).partition(".")[0]
 
@@ -114,41 +98,6 @@ def mentions_of(code: CodeType) -> Mentions:
         frozenset(_compared_in(steps)),
     )
     return Mentions(*(frozenset[str]().union(*sets) for sets in zip(own, *inner)))
-
-
-@functools.lru_cache(maxsize=4096)
-def tested_by_identity(code: CodeType) -> frozenset[str]:
-    """The global or attribute that each `is` tests for, or "" if it is something else. In
-    `mode is AUTO` that is the second, as the first may be an option. One that is named in capitals
-    also counts if it comes first, or by way of a local variable. A test for `None`, `True` or
-    `False` does not count."""
-    steps, names = list(dis.get_instructions(code)), set[str]()
-    for k in (k for k, step in enumerate(steps) if step.opname == "IS_OP"):
-        if steps[k - 1].argrepr not in ("None", "True", "False"):
-            named = [x for x in steps[k - 2 : k] if x.opname in _NAMING]
-            names.add(named[-1].argval if named else "")
-            if not (steps[k - 1].opname in _NAMING and steps[k - 1].argval.isupper()):
-                names.update(filter(str.isupper, _operands_of(steps, k)))
-    inner = (tested_by_identity(x) for x in code.co_consts if isinstance(x, CodeType))
-    return frozenset(names.union(*inner))
-
-
-def _operands_of(steps: list[dis.Instruction], k: int) -> Iterator[str]:
-    """The globals and attributes that step `k` may compare. Its left side begins where it does."""
-    starts = [x.positions and (x.positions.lineno, x.positions.col_offset) for x in steps]
-    left = [x for x, start in zip(steps[:k], starts, strict=False) if start == starts[k]][-1:]
-    operands = [*left, steps[k - 1]]
-    yield from (x.argval for x in operands if x.opname in _NAMING)
-    variables = {name for x in operands for name in locals_in(x)}
-    for source, step in itertools.pairwise(steps):
-        is_assigned = step.opname.startswith("STORE_FAST") and locals_in(step)[0] in variables
-        yield from [source.argval] if is_assigned and source.opname in _NAMING else []
-
-
-def locals_in(step: dis.Instruction) -> tuple[str, ...]:
-    """From Python 3.13, one step may name two."""
-    names = step.argval if "_FAST" in step.opname else ()
-    return (names,) if type(names) is str else names
 
 
 def _compared_in(steps: list[dis.Instruction]) -> Iterator[str]:

@@ -1,16 +1,16 @@
-"""What has been put into the modules and classes of packages whose code is not followed."""
+"""What has been put into the modules and classes of listed packages, such as an accessor."""
 
-import contextlib
 import functools
-import inspect
-import re
 import sys
 from collections.abc import Collection, Iterator
-from types import FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
-from skerry.ops.shipping.options import KNOWN_PACKAGES
+import numpy as np
+
+from skerry.ops.shipping.fingerprints import is_plain
 from skerry.ops.shipping.owners import SHARED, attributes_of, is_users, package_of
+from skerry.ops.shipping.packages import TESTED
 
 Place = tuple[Any, str]  # a module or a class, and a name in it
 IMMUTABLE = 1 << 8  # the flag of a type that no Python code has defined
@@ -19,12 +19,13 @@ IMMUTABLE = 1 << 8  # the flag of a type that no Python code has defined
 _SEARCHED_WHOLE = {"xarray", "pandas"}
 _OWN = SHARED | _SEARCHED_WHOLE
 _SETTINGS = bool, int, float, str
+_CODE = FunctionType, BuiltinFunctionType, type, np.ufunc
 _PARTIALS = functools.partial, functools.partialmethod
 
 
 def owners_in(packages: Collection[str]) -> Iterator[Any]:
-    """The modules and classes of those that are well known."""
-    for package in sorted({"numpy", *KNOWN_PACKAGES}.intersection(packages)):
+    """The modules and classes of those that are tested."""
+    for package in sorted(TESTED.intersection(packages) - {"skerry"}):
         yield from _owners_in(package, len(sys.modules))
 
 
@@ -40,19 +41,30 @@ def _owners_in(package: str, count: int) -> list[Any]:
 
 
 def unnamed_in(package: str) -> Iterator[Place]:
-    """The user's functions that have taken the place of the package's own."""
+    """The user's functions that have been put there, which the package's own code may call."""
     for owner in owners_in(_SEARCHED_WHOLE & {package}):
         for name, x in list(vars(owner).items()):
             if type(x) in (FunctionType, property) and _is_users(origin_of(x)):
-                yield from [(owner, name)] if _is_in_its_source(owner, name) else []
+                yield owner, name
 
 
-def _is_in_its_source(owner: Any, name: str) -> bool:
-    for x in getattr(owner, "__mro__", [owner]):
-        with contextlib.suppress(OSError, TypeError):
-            if re.search(rf"\b{re.escape(name)}\b", inspect.getsource(sys.modules[home_of(x)])):
-                return True
-    return False
+def named_values(modules: Collection[str], names: Collection[str]) -> Iterator[tuple[Place, bool]]:
+    """The public data and aliases that code refers to, as in `scipy.constants.g`, and whether each
+    replaces a worker's own. Collections do not, nor the standard library's data, most of which
+    describes a process. A worker takes those only if it has none."""
+    due = sorted({*modules, *map(package_of, modules)})
+    for home in due:
+        attributes, is_standard = attributes_of(home), package_of(home) in sys.stdlib_module_names
+        for name in sorted(x for x in attributes.keys() & names if x[0] != "_"):
+            if type(x := attributes[name]) is ModuleType:
+                is_inner = package_of(x.__name__) == package_of(home)
+                due += [x.__name__] if is_inner and x.__name__ not in due else []
+            elif issubclass(type(x), _CODE) and _is_at_home(x):
+                if (x.__name__, package_of(x.__module__)) != (name, package_of(home)):
+                    yield (sys.modules[home], name), True
+            elif is_plain(x) and package_of(home) not in ("sys", "os", "skerry"):
+                is_number = type(x) is not str and x is not None and is_plain(x, mutable=False)
+                yield (sys.modules[home], name), is_number and (home == "math" or not is_standard)
 
 
 def is_patch(owner: Any, name: str, is_host: bool, names: Collection[str]) -> bool:
@@ -83,8 +95,8 @@ def _is_users(module: Any) -> bool:
 
 def _is_at_home(definition: Any) -> bool:
     """Whether a worker can find it by its name."""
-    found = sys.modules.get(definition.__module__)
-    for name in definition.__qualname__.split("."):
+    found = sys.modules.get(getattr(definition, "__module__", ""))
+    for name in getattr(definition, "__qualname__", definition.__name__).split("."):
         found = getattr(found, "__dict__", {}).get(name)
     return found is definition
 

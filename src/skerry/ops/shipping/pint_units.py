@@ -8,13 +8,24 @@ import sys
 from collections.abc import Collection, Iterable
 from typing import Any
 
+from skerry.ops.shipping.owners import package_of
+from skerry.ops.shipping.refusals import refuse
+
 _SYSTEM = "_default_system_name"
 _SETTINGS = (
     *(_SYSTEM, "autoconvert_offset_to_baseunit", "auto_reduce_dimensions"),
-    *("case_sensitive", "default_as_delta"),
+    *("case_sensitive", "default_as_delta", "force_ndarray", "force_ndarray_like"),
+    "autoconvert_to_preferred",
 )
+# Importing one of these changes the application registry, or puts another in its place.
+_REGISTRARS = "cf_xarray.units", "metpy.units", "pint_xarray", "xclim.core.units"
 # Pint does not empty these when a unit is defined again, so they too decide what it means.
 _CACHES = "root_units", "dimensionality", "parse_unit"
+
+
+def registrars(packages: Collection[str]) -> Collection[str]:
+    """Those that matter to a function that names `packages`."""
+    return () if {"pint", *map(package_of, _REGISTRARS)}.isdisjoint(packages) else _REGISTRARS
 
 
 def state_of(pint: Any) -> dict[str, Any]:
@@ -30,7 +41,10 @@ def state_of(pint: Any) -> dict[str, Any]:
             caches = {x: getattr(attributes["_cache"], x).copy() for x in _CACHES}
     else:  # Its numbers, such as decimals, would not mix with a worker's floats.
         units = {name: x for name, x in units.items() if name not in stocks}
-    return {"units": units, "settings": settings, "caches": caches}
+    state = {"units": units, "settings": settings, "caches": caches}
+    active = getattr(attributes.get("_active_ctx"), "contexts", ())
+    style = getattr(attributes.get("formatter"), "default_format", None)
+    return state | {"contexts": [(x.name, x.defaults) for x in reversed(active)], "format": style}
 
 
 @functools.cache
@@ -57,6 +71,16 @@ def put_in_place(pint: Any, state: dict[str, Any], undo: contextlib.ExitStack) -
         _set(registry, "_base_units_cache", {}, undo)
     for name, entries in (caches | {"conversion_factor": {}}).items() if caches else ():
         _set(registry._cache, name, entries.copy(), undo)
+    if state["format"] is not None:
+        _set(registry.formatter, "default_format", state["format"], undo)
+    for name, parameters in state["contexts"]:
+        if name not in registry._contexts:
+            refuse(
+                f"the script has enabled Pint's context {name}, which cannot be sent. Add it to "
+                f"the application registry in a function, and pass that as sk.Mesh(..., setup=)"
+            )
+        if (name, parameters) not in [(x.name, x.defaults) for x in registry._active_ctx.contexts]:
+            undo.enter_context(registry.context(name, **parameters))
 
 
 def _set(owner: Any, name: str, value: Any, undo: contextlib.ExitStack) -> None:

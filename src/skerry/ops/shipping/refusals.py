@@ -2,13 +2,15 @@
 
 from typing import NoReturn
 
+from skerry.errors import PlanError
+
 _made: list[str] = []
 _lasting: list[str] = []
 
 
 def refuse(reason: str) -> NoReturn:
     _made.append(reason)
-    raise RuntimeError(reason)
+    raise PlanError(reason)
 
 
 def refuse_all(reason: str) -> None:

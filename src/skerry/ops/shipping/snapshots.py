@@ -5,9 +5,9 @@ import functools
 import gc
 import importlib
 import io
+import marshal
 import pickle
 import re
-import struct
 import sys
 import threading
 import warnings
@@ -17,14 +17,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.shipping import refusals, transforms
+from skerry.errors import PlanError
+from skerry.ops.shipping import options, refusals, transforms
 from skerry.ops.shipping.compiled import Attribute
-from skerry.ops.shipping.constants import Loaded
-from skerry.ops.shipping.fingerprints import Fingerprints, state_of
-from skerry.ops.shipping.holders import Change
-from skerry.ops.shipping.importing import Importer
-from skerry.ops.shipping.owners import attributes_of
-from skerry.ops.shipping.settings import Settings, changes_for
+from skerry.ops.shipping.fingerprints import Digester, state_of
+from skerry.ops.shipping.importing import Importer, Imports
+from skerry.ops.shipping.option_table import Options
+from skerry.ops.shipping.owners import attributes_of, is_ordinary, is_users
 from skerry.ops.shipping.surroundings import Surroundings
 
 _MISSING = object()
@@ -36,9 +35,8 @@ class Opening(NamedTuple):
     """What a worker needs before it can unpickle the function."""
 
     surroundings: Surroundings
-    users: list[str]  # the user's modules that the driver has imported
-    fingerprints: Fingerprints  # of those, if a worker may have to import any
-    by_value: bool
+    imports: Imports
+    options: dict[str, Options]  # by module
 
 
 class Closing(NamedTuple):
@@ -47,8 +45,10 @@ class Closing(NamedTuple):
     hooks: list[Attribute]  # of classes. They come last, or making a subclass would run them again
     patches: list[Attribute]  # what has been added to installed modules and classes
     script: Any  # the stand-in for `__main__`, if there is one
-    packages: list[str]  # installed modules that the user's have imported
-    settings: Settings
+    additions: list[Attribute]  # data of installed modules, for a worker that has none there
+    plug_ins: list[str]  # listed modules that the user's have imported
+    packages: list[str]  # that the pickle names
+    options: dict[str, Options]  # those that hold the user's code
     subclasses: list[type]  # of installed classes, for code that asks those for theirs
     sources: list[Any]  # random generators and iterators
     uses_random: bool  # Python's module of that name
@@ -58,30 +58,31 @@ class Closing(NamedTuple):
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, file: io.BytesIO) -> None:
+    def __init__(self, file: io.BytesIO, importer: Importer) -> None:
         super().__init__(file)
-        self._nans: dict[int, float] = {}  # by the `id` of their bits, which the memo keeps alive
-        self.doubted: dict[int, Loaded] = {}
+        self._importer = importer
+        self._numbers: dict[int, Any] = {}  # by the `id` of their bits, which the memo keeps alive
+
+    def find_class(self, module: str, name: str) -> Any:
+        self._importer.require(module)
+        return super().find_class(module, name)
 
     def persistent_load(self, made: Any) -> Any:
-        if type(made) is Loaded:
-            self.doubted |= {id(made): made} if made.doubted else {}
-            return made.value
         if type(made) is bytes:
-            return self._nans.setdefault(id(made), struct.unpack("<d", made)[0])
-        return sys.intern(made) if type(made) is str else made
+            return self._numbers.setdefault(id(made), marshal.loads(made))
+        return sys.intern(made) if type(made) is str else made[0]
 
 
 class Snapshot:
     def __init__(self, blob: bytes) -> None:
         file = io.BytesIO(blob)
         opening: Opening = pickle.load(file)
-        self._surroundings = opening.surroundings
-        set_options = functools.partial(opening.surroundings.set_options, _undo)
-        with_options = opening.surroundings.options
-        importer = Importer(opening.users, opening.fingerprints, with_options, set_options)
-        self._importer = importer
-        self._changes: list[Change] = []  # to the state of installed packages
+        self._surroundings, imports = opening.surroundings, opening.imports
+        self._by_value = imports.by_value
+        self._options: dict[str, Options] = {}
+        # It must not refer to this snapshot, or a function's tables would wait for the collector.
+        set_options = functools.partial(_set_options, self._options)
+        self._importer = importer = Importer(imports, self._options, set_options)
         self._modules: dict[str, ModuleType] = {}
         self._patches: list[Attribute] = []
         self._attributes: list[Attribute] = []  # Nothing else may keep a subclass alive.
@@ -90,16 +91,18 @@ class Snapshot:
         self._backends: Any = None
         with self.entered():
             importlib.invalidate_caches()
-            if not opening.by_value:
-                importer.reuse()
-            pickle.load(file)  # the stand-ins for packages that have compiled modules
-            closing = self._load(unpickler := _Unpickler(file))
-            filters = list(_with_categories(closing.filters, opening.users))
-            changes = changes_for(closing.settings)
-            if not opening.by_value:
-                importer.remember()
-        self._changes, self._backends = changes, closing.backends
+            for name in imports.first:
+                importer.load(name)
+                importer.require_version(name)
+        self._options |= opening.options
+        with self.entered():
+            closing = self._load(_Unpickler(file, importer))
+            filters = list(_with_categories(closing.filters, imports))
+        for name, more in closing.options.items():
+            self._options[name] |= more
+        self._backends = closing.backends
         self._patches += closing.patches
+        self._patches += (x for x in closing.additions if x[1] not in vars(x[0]))
         errors = closing.float_errors.items()
         self._float_errors = {kind: how for kind, how in errors if how not in ("ignore", "print")}
         self._subclasses = closing.subclasses
@@ -108,15 +111,11 @@ class Snapshot:
         self._filters = [*filters, _FLOAT_WARNINGS]
         if closing.script:
             self._patches.append((sys.modules, "__main__", closing.script))
-        importer.sources += ((x, state_of(x)) for x in closing.sources)
-        self.sources, self.uses_random = importer.sources, closing.uses_random
-        for constant in unpickler.doubted.values():
-            with self.entered():
-                constant.require_original()
+        imported = list(filter(is_users, imports.first))
+        self.sources = [(x, state_of(x)) for x in (*closing.sources, *_sources_in(imported))]
+        self.uses_random = closing.uses_random or bool(imported)
 
     def _load(self, unpickler: pickle.Unpickler) -> Closing:
-        unpickler.load()  # the constants, to which the rest refers
-        unpickler.load()  # those that have members
         self.function = unpickler.load()
         while not isinstance(more := unpickler.load(), Closing):
             self._attributes += more
@@ -124,9 +123,11 @@ class Snapshot:
                 setattr(owner, name, value)
         for owner, name, value in more.hooks:
             setattr(owner, name, value)
-        for name in more.packages:
+        for name in more.plug_ins:
             with contextlib.suppress(ImportError):  # If the function needs it, that will raise.
-                importlib.import_module(name)
+                self._importer.load(name)
+        for name in more.packages:
+            self._importer.require_version(name)
         return more
 
     @property
@@ -145,21 +146,20 @@ class Snapshot:
                 refusal = refusals.take()
                 _switch_to(outer)
         if refusal:
-            raise RuntimeError(refusal)
+            raise PlanError(refusal)
 
     def _enter(self, undo: contextlib.ExitStack) -> None:
         self._surroundings.enter(undo)
         _use_filters(self._filters, undo)
         # The worker may have imported some of the user's modules for other ends.
-        hidden = {name: sys.modules[name] for name in self._importer.names if name in sys.modules}
+        hidden = {name: sys.modules[name] for name in self._by_value if name in sys.modules}
         undo.callback(self._put_modules_away, hidden)
         for name in hidden:
             del sys.modules[name]
         sys.modules.update(self._modules)
-        sys.meta_path.insert(0, self._importer)
-        undo.callback(sys.meta_path.remove, self._importer)
-        for change in self._changes:
-            change.make(undo)
+        self._importer.install(undo)
+        for name in [x for x in self._options if x in sys.modules]:
+            _set_options(self._options, name)
         if self._backends:
             transforms.use(self._backends, undo)
         for owner, name, value in self._patches:
@@ -168,17 +168,32 @@ class Snapshot:
             _put(owner, name, value)
 
     def _put_modules_away(self, hidden: dict[str, ModuleType]) -> None:
-        names = [name for name in self._importer.names if name in sys.modules]
+        names = [name for name in self._by_value if name in sys.modules]
         self._modules |= {name: sys.modules.pop(name) for name in names}
         sys.modules.update(hidden)
 
 
-def _with_categories(filters: list[Any], users: list[str]) -> Iterator[Any]:
-    """No package is imported just to have its warnings ignored, and none of the `users` modules."""
+def _sources_in(modules: list[str]) -> list[Any]:
+    """The random generators and iterators among these modules' globals."""
+    digester = Digester(modules)
+    digester.digest([x for y in modules for k, x in attributes_of(y).items() if is_ordinary(k)])
+    return digester.sources
+
+
+def _set_options(all_options: dict[str, Options], module: str) -> None:
+    options.put_in_place(module, all_options[module], _undo)
+
+
+def _with_categories(filters: list[Any], imports: Imports) -> Iterator[Any]:
+    """No package is imported just to have its warnings ignored."""
     for action, message, category, *place in filters:
         if isinstance(category, tuple):
             module, name = category
-            if action == "error" and module not in users:
+            if (
+                action == "error"
+                and module not in imports.by_value
+                and imports.declared.allows(module)
+            ):
                 with contextlib.suppress(ImportError):
                     importlib.import_module(module)
             category = attributes_of(module).get(name)

@@ -11,11 +11,12 @@ import sys
 import tempfile
 import time
 from collections.abc import Collection, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
-from skerry.ops.shipping import current_folder, options
+from skerry.ops.shipping import current_folder
 from skerry.ops.shipping.current_folder import OpenFolder
-from skerry.ops.shipping.options import Options
+from skerry.ops.shipping.option_table import is_secret
 from skerry.ops.shipping.owners import is_installed
 
 _NOWHERE = "/proc"  # it holds nobody's files, and none can be made in it
@@ -43,27 +44,25 @@ class Surroundings(NamedTuple):
     argv: tuple[str, ...]
     variables: dict[str, str | None]  # of the environment. None is for one that has been removed
     unlisted: dict[str, str]  # those that only C and other programs see, as after `os.putenv`
-    options: dict[str, Options]  # of well-known packages
+    zone: str | None  # the machine's time zone
     decimals: decimal.Context
     umask: int
     tempdir: Any  # `tempfile`'s, if the script has chosen it
     open_folders: tuple[OpenFolder, ...]
 
     @classmethod
-    def of_driver(cls, words: Collection[str], names: Collection[str] = ()) -> "Surroundings":
-        """`words` are those in the strings of the function's code, and `names` those that it and
-        the code that it reaches use."""
+    def of_driver(cls, words: Collection[str]) -> "Surroundings":
+        """`words` are those in the strings of the function's code."""
         folder = os.readlink("/proc/self/cwd")  # unlike `getcwd`, it works in a deleted folder
         path, open_folders = import_path(), current_folder.open_folders()
-        variables, known = _variables(words), options.of_driver(names)
         argv, decimals = tuple(sys.argv), decimal.getcontext()
         return cls(
             folder,
             path,
             argv,
-            variables,
+            _variables(words),
             _unlisted(),
-            known,
+            _machines_zone(),
             decimals,
             _umask(),
             _tempdir(),
@@ -76,7 +75,9 @@ class Surroundings(NamedTuple):
         os.chdir(self.folder if os.access(self.folder, os.X_OK) else _NOWHERE)
         undo.callback(setattr, sys, "argv", sys.argv)
         sys.argv = list(self.argv)
-        changes = {name: x for name, x in self.variables.items() if os.environ.get(name) != x}
+        is_elsewhere = self.zone != _machines_zone() and not self.variables.get("TZ")
+        variables = self.variables | {"TZ": self.zone} if is_elsewhere else self.variables
+        changes = {name: x for name, x in variables.items() if os.environ.get(name) != x}
         if not os.path.isdir(changes.get("HOME") or "/"):  # Packages keep their caches there.
             del changes["HOME"]
         undo.callback(_set_variables, {name: os.environ.get(name) for name in changes})
@@ -88,12 +89,15 @@ class Surroundings(NamedTuple):
             undo.callback(setattr, tempfile, "tempdir", tempfile.tempdir)
             tempfile.tempdir = self.tempdir
         undo.enter_context(decimal.localcontext(self.decimals))
-        for package in self.options:  # No worker imports a package just to set its options.
-            if package in sys.modules:
-                self.set_options(undo, package)
 
-    def set_options(self, undo: contextlib.ExitStack, package: str) -> None:
-        options.put_in_place(package, self.options[package], undo)
+
+@functools.cache
+def _machines_zone() -> str | None:
+    """As `TZ` would give it. A copy of a zone's file has no name, but ends with its rule."""
+    if not (file := Path("/etc/localtime")).exists():
+        return "UTC"
+    name = str(file.resolve()).partition("/zoneinfo/")[2]
+    return name or b"".join(file.read_bytes().splitlines()[-1:]).decode(errors="ignore") or None
 
 
 def _umask() -> int:
@@ -127,8 +131,8 @@ def _variables(words: Collection[str]) -> dict[str, str | None]:
     for name in sorted(x for x in _ever_set if not _PINNED.fullmatch(x)):
         value = os.environ.get(name)
         is_as_at_boot = value is not None and value == _BOOT_VARIABLES.get(name)
-        is_secret = options.is_secret(name, value) and name not in words
-        if not (is_as_at_boot and (is_secret or _MACHINES_OWN.fullmatch(name))):
+        is_withheld = is_secret(name, value) and name not in words
+        if not (is_as_at_boot and (is_withheld or _MACHINES_OWN.fullmatch(name))):
             variables[name] = value
     return variables
 

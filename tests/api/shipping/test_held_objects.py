@@ -8,10 +8,6 @@ import zlib
 import numpy as np
 import pytest
 
-from tests.api import test_constants
-
-answer = test_constants.answer
-
 
 class Heights(np.ma.MaskedArray):
     pass

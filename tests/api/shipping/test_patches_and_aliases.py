@@ -221,19 +221,15 @@ def f(a): return conf.put(4) or a * conf.K
 }
 NUMBA = {
     "installed constant": """
-import numba, ocean
+import numba
+from scipy import constants
 def change(rho=2.0):
     global f
-    ocean.RHO = rho
-    lazy = numba.njit(lambda a: a * ocean.RHO)
-    eager = numba.njit("f8()")(lambda: ocean.RHO)
+    constants.g = rho
+    lazy = numba.njit(lambda a: a * constants.g)
+    eager = numba.njit("f8()")(lambda: constants.g)
     f = lambda a: lazy(a) * eager()
 change(3.0)
-""",
-    "installed function": """
-import ocean
-ocean.GAIN = 3.0
-def f(a): return ocean.scaled(a)
 """,
     "signature of a helper": """
 import numba
@@ -258,15 +254,8 @@ f = numba.njit(lambda a: twice(a))
 def change(): twice(np.ones(1, "c8"))
 """,
 }
-INSTALLED = """
-import numba
-RHO = GAIN = 1.0
-@numba.njit
-def scaled(a): return a * GAIN
-"""
 SCRIPT = """
 import importlib, sys, numpy as np, skerry as sk
-sys.path.append("site-packages")
 with sk.Mesh(1):
     for k, name in enumerate(sys.argv[1:]):
         module, line = importlib.import_module(f"module{k}"), np.arange(1.0, 5)
@@ -285,8 +274,6 @@ with sk.Mesh(1):
 def printed_by(script, modules, folder):
     for package in ("matplotlib", "numba", "scipy", "tqdm", "xarray"):
         pytest.importorskip(package)
-    (folder / "site-packages").mkdir()
-    (folder / "site-packages/ocean.py").write_text(INSTALLED)
     for k, text in enumerate(modules.values()):
         (folder / f"module{k}.py").write_text(f"import numpy as np\n{text}")
     command = [sys.executable, "-c", script, *modules]
