@@ -59,6 +59,7 @@ class Start(NamedTuple):
     encrypt: bool = True  # array bytes between machines
     spill: str | None = None  # a folder, or empty for the default
     awaits_links: bool = False  # see `cuts`
+    setup: bytes = b""  # the snapshot of a function that each worker runs first
 
 
 class Work(NamedTuple):

@@ -31,6 +31,7 @@ from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
+from skerry.ops.shipping.snapshots import Snapshot
 from skerry.worker import interrupts
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
@@ -123,6 +124,8 @@ def _serve(
                 executor = Executor(worker)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
+                if message.setup:
+                    _run_setup(message.setup)
                 channel.send(frame(Done(0, {rank: values.encode(free // len(settings.ranks))})))
             elif isinstance(message, Work) and not message.batch:
                 board[Slot.BATCH] = message.number
@@ -142,6 +145,14 @@ def _serve(
                 channel.send(frame(Done(message.number, replies)))
                 worker.payloads, worker.reply, replies = [], None, {}
             message = batch = None  # its payloads may be large
+
+
+def _run_setup(blob: bytes) -> None:
+    try:
+        with (snapshot := Snapshot(blob)).entered():
+            snapshot.function()
+    except (Exception, SystemExit) as error:
+        raise misuse(f"the mesh's setup raised {type(error).__name__}: {error}") from None
 
 
 def _transport(
