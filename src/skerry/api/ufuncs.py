@@ -92,11 +92,7 @@ def _portable(ufunc: np.ufunc) -> Any:
     """NumPy's own ufuncs travel as they are, so that rules and kernels know them."""
     if getattr(np, ufunc.__name__, None) is ufunc:
         return ufunc
-    # One of Numba's is made from Python code, which may refer to something else by now.
-    return _captured(ufunc) if type(ufunc) is np.ufunc else Captured.of(ufunc)
-
-
-_captured = functools.lru_cache(maxsize=256)(Captured.of)
+    return Captured.of(ufunc)  # anew, as its package's settings may have changed
 
 
 def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
