@@ -21,10 +21,11 @@ def _shape(text: str) -> tuple[int, ...]:
 
 
 def options(command: Callable[..., Any]) -> Callable[..., Any]:
-    """The script, its own arguments, and the mesh's `shape`, `store` and `memory_limit`."""
+    """The script, its arguments, and the mesh's `shape`, `store`, `imports` and `memory_limit`."""
     for add in (
         size("--memory-limit", help="For each worker, as 4G."),
         option("--store", metavar="PLACE", help="A folder or URL, for save and load."),
+        option("--import", "imports", multiple=True, metavar="NAME", help="As in `imports=`."),
         option("--mesh", "shape", type=_shape, required=True, metavar="RxC", help="As in 16x32."),
         click.argument("arguments", nargs=-1),
         click.argument("script", type=click.Path(exists=True, dir_okay=False)),

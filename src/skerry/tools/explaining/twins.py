@@ -82,7 +82,7 @@ class Twins:
             mesh = Mesh(real.mesh, dry_run=True)
             mesh._program = self.recorders[real] = Recorder(real)
             mesh._program.owner, mesh._store = mesh, real.owner._store
-            mesh._owns_store = False
+            mesh._owns_store, mesh._declared = False, real.owner._declared
         return self.recorders[real]
 
     def _add_family(self, x: Handle) -> None:
