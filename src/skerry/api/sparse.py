@@ -139,7 +139,9 @@ def _contracted(x: Any, matrix: _Entries, ours: Sequence[int], theirs: Sequence[
     signature = f"({','.join(f'k{d}' for d in ours)})->({','.join(sizes)})"
     x = moveaxis(asarray(x), ours, range(-len(ours), 0))
     product = _Product(rows, len(ours), outer)
-    return apply_gufunc(product, signature, x, output_dtypes=dtype, output_sizes=sizes)
+    return apply_gufunc(
+        product, signature, x, output_dtypes=dtype, output_sizes=sizes, is_ours=True
+    )
 
 
 def _tensordot(a: Any, b: Any, /, axes: Any = 2) -> Array:

@@ -169,7 +169,7 @@ def _each(
         tried = call(*(np.empty(0, x.dtype) for x in arrays.values()))
         dtypes = [x.dtype for x in (tried if isinstance(tried, tuple) else [tried])]
         signature = f"{','.join(['()'] * len(arrays))}->{','.join(['()'] * len(dtypes))}"
-        result = apply_gufunc(call, signature, *arrays.values(), output_dtypes=dtypes)
+        result = apply_gufunc(call, signature, *arrays.values(), output_dtypes=dtypes, is_ours=True)
     else:
         result = creation.asarray(function(*args, **options))
     (out,) = out if isinstance(out, tuple) else (out,)

@@ -96,7 +96,7 @@ def _portable(ufunc: np.ufunc) -> Any:
     return _captured(ufunc) if type(ufunc) is np.ufunc else Captured.of(ufunc)
 
 
-_captured = functools.lru_cache(maxsize=256)(Captured.of)
+_captured = functools.lru_cache(maxsize=256)(functools.partial(Captured.of, kind="ufunc in C"))
 
 
 def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
@@ -107,7 +107,8 @@ def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
         return apply_gufunc(functools.partial(ufunc, **options), ufunc.signature, *inputs, **places)
     function = _portable(ufunc)
     if options:
-        function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__)
+        kind: Any = getattr(function, "kind", "ours")
+        function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__, kind)
     if ufunc.nout == 1:
         return by_element(function, *inputs)
     values = [x if np.isscalar(x) else operations.resolve(x) for x in operands_of(inputs)]
@@ -182,8 +183,10 @@ def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtyp
     """With no monoid to split the work by, each line is brought whole to one worker."""
     function = functools.partial(method, axis=-1, dtype=dtype)
     result = function(np.ones(1, x.dtype)).dtype
-    make = functools.partial(apply_gufunc, function, signature, x, axis=axis, output_dtypes=result)
-    may_raise = getattr(method, "__self__", None) is np.power and result.kind == "i"
+    ufunc = getattr(method, "__self__", None)
+    stated: Any = {"output_dtypes": result, "is_ours": any(ufunc is x for x in vars(np).values())}
+    make = functools.partial(apply_gufunc, function, signature, x, axis=axis, **stated)
+    may_raise = ufunc is np.power and result.kind == "i"
     return catching.checked(ValueError, make) if may_raise else make()
 
 

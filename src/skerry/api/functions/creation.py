@@ -104,7 +104,9 @@ def astype(
         return x if isinstance(x, Array) else Array(value)
     np.empty(0, value.dtype).astype(dtype, casting=casting)  # for NumPy's errors and warnings
     if casting == "same_value":  # a value that would change is an error when the result is read
-        checked = Captured.of(operator.methodcaller("astype", dtype, casting=casting), "astype")
+        checked = Captured.of(
+            operator.methodcaller("astype", dtype, casting=casting), "astype", "ours"
+        )
         return _like(x, operations.elementwise(checked, [value]))
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense

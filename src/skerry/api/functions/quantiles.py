@@ -76,6 +76,7 @@ def _weighted(
         output_dtypes=dtype,
         output_sizes={"q": np.size(q)},
         workspace=_WEIGHTED,
+        is_ours=True,
     )
     kept = [1 if d in axes else n for d, n in enumerate(x.shape)] if keepdims else result.shape[1:]
     return Array(operations.reshape(result._get(), (*np.shape(q), *kept)))

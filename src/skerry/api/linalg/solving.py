@@ -162,7 +162,9 @@ def _each_column(a: Array, b: Array) -> Array:
     def solved(matrix: np.ndarray, rows: np.ndarray) -> np.ndarray:
         return np.linalg.solve(matrix, rows.mT).mT
 
-    return apply_gufunc(solved, "(n,n),(n)->(n)", a, b, axes=[(0, 1), -2, -2], output_dtypes=dtype)
+    return apply_gufunc(
+        solved, "(n,n),(n)->(n)", a, b, axes=[(0, 1), -2, -2], output_dtypes=dtype, is_ours=True
+    )
 
 
 publish(globals(), but=["cut_off", "least_squares", "nan_unless_finite", "shortened"])
