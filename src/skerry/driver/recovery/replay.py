@@ -107,6 +107,7 @@ class Replay:
         main = self._main
         program = Program(main.mesh, main.policy, main.ledger.blank(), main.fuse)
         program.session, program.owner, program.next_name = session, main.owner, next_name
+        program.verdicts.audit = main.verdicts.audit
         return program
 
     def _jobs_batches(self) -> list[list[Node]]:
