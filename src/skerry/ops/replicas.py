@@ -8,7 +8,7 @@ import numpy as np
 
 from skerry.layout.layout import peers
 from skerry.plan.plans import Call, Plan
-from skerry.plan.steps import Step, Task, rechecked
+from skerry.plan.steps import Task, checksummed
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -20,8 +20,8 @@ from skerry.worker.tree import Tree
 def with_equal_replicas(plan: Plan, most_stored: int) -> Plan:
     """Each replicated result is compared, and if need be replaced by its first copy.
 
-    That stores it, so one whose shards are above `most_stored` bytes has blocks computed twice
-    instead, which shows whether the function repeats itself, and `worker.agreement` compares those.
+    That stores it, so one whose shards are above `most_stored` bytes has checksums instead, which
+    the driver compares.
     """
     guarded, results = plan.fork(), []
     vars(guarded).pop("least_memory", None)
@@ -29,17 +29,11 @@ def with_equal_replicas(plan: Plan, most_stored: int) -> Plan:
         spec = plan.specs[slot]
         axes = tuple(axis for axis in spec.layout.replicas if spec.layout.mesh[axis] > 1)
         if axes and spec.shard_bytes > most_stored:
-            guarded.calls = [Call(rechecked(step), slots) for step, slots in guarded.calls]
+            guarded.calls = [Call(checksummed(step), slots) for step, slots in guarded.calls]
         elif axes and spec.nbytes:
             slot = guarded.add(Task(partial(_first_copy, axes), (spec,), overwrites=True), slot)
         results.append(slot)
     return guarded.returning(*results)
-
-
-def has_unchecked_replicas(step: Step) -> bool:
-    """Whether it runs a user's function on several workers, of which only some blocks are seen."""
-    layouts = (x.layout for x in step.results) if step.recheck else ()
-    return any(layout.mesh[axis] > 1 for layout in layouts for axis in layout.replicas)
 
 
 def _first_copy(axes: tuple[int, ...], worker: Worker, shards: list[Any]) -> list[np.ndarray]:

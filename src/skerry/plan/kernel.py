@@ -1,5 +1,6 @@
 """What every kernel looks like."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Hashable, Sequence
 from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple
@@ -13,6 +14,9 @@ if TYPE_CHECKING:
     from skerry.worker.lazy import Local
 
 Shape = tuple[int, ...]
+
+# A checksum and its key take 12 bytes, on the worker until they are reported, then on the driver.
+_MOST_CELLS, _MOST_CELLS_OF_A_SHARD = 2**21, 2**18
 
 # Fills its last argument, a box of the result, from the operands' blocks and the call's scalars.
 # Its first is the start and the stop of that box in each dimension, and then in each reduced one.
@@ -102,6 +106,11 @@ class Kernel(ABC):
         footprint = self.footprint([x.shape for x in operands], result.shape)
         return footprint and footprint.indexing(operands, result, self.reduces)
 
+    def grid(self, result: Spec) -> Shape:
+        """The `checksum_grid` of a user's function that may be given any part of its batch. Any
+        other is always given the same blocks, and each of those is a cell."""
+        return ()
+
     def totals_held(self, stretches: int, terms: int, dtype: np.dtype) -> int:
         """How many copies of its result a reduction holds, if its `terms` come in `stretches`."""
         return 0
@@ -166,6 +175,21 @@ def broadcast_labels(shape: Shape, result: Shape) -> tuple[int | None, ...]:
     """Label an operand's dimensions by the result's, aligned at the right."""
     first = len(result) - len(shape)
     return tuple(d if size == result[d] else None for d, size in enumerate(shape, first))
+
+
+def checksum_grid(result: Spec, labels: Sequence[Hashable]) -> Shape:
+    """The lengths of the cells of a result that get a checksum each. Each place of the batch is a
+    cell, unless they would be too many. Dimensions that are labelled None are not of the batch."""
+    most = min(_MOST_CELLS_OF_A_SHARD, _MOST_CELLS // math.prod(result.layout.mesh))
+    sides = zip(labels, result.layout.dims, strict=True)
+    lengths = [1 if label is None else max(1, dim.longest) for label, dim in sides]
+    grid = [1] * len(lengths)
+    for d in reversed(range(len(lengths))):
+        count = most // math.prod(lengths[:d])
+        grid[d] = -(-lengths[d] // max(1, count))
+        if count:
+            break
+    return tuple(grid)
 
 
 def lies_over(operand: Spec, results: Sequence[Spec]) -> bool:

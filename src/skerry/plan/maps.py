@@ -94,6 +94,8 @@ class IndexingMap:
     whole: tuple[int, ...] = ()  # dimensions of the result that cannot be cut
     reduced: int = 0  # how many of the domain's dimensions are reduced
     segments: Segments | None = None  # tiles take that dimension whole, but a selection need not
+    # Along each dimension, a part is cut only at multiples of this from its start.
+    grid: tuple[int, ...] = ()
 
     @property
     def ndim(self) -> int:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from enum import Enum, IntEnum
+from enum import Enum
 from functools import cached_property, lru_cache
 from typing import Any
 
@@ -24,14 +24,6 @@ class Reading(Enum):
     BOXES = "a box at a time, in any order"
     IN_ORDER = "a box at a time, once through in C order"
     EDGES = "a few boxes, which are a small part of the shard"
-
-
-class Recheck(IntEnum):
-    """Which blocks of a user's function are computed twice, to see that it repeats itself."""
-
-    NONE = 0  # its result is stored
-    SOME = 1  # it is not stored, and this is the first time that it runs
-    ALL = 2  # it has run before, so a difference from that time would give one array two values
 
 
 class Step:
@@ -68,7 +60,7 @@ class Step:
     shareable = False  # two equal calls may be run as one
     may_raise = False  # the data may make it fail
     foreign = False  # it runs the user's own code
-    recheck = Recheck.NONE
+    checksummed = False  # that code may be run again for the same elements, and must repeat itself
     alone = False  # no other rank takes part, so each may abandon it without agreement
 
     # What the driver hears of it.
@@ -121,8 +113,10 @@ class Compute(Step):
 
     kernel: Kernel
     results: tuple[Spec, ...]
-    recheck: Recheck = Recheck.NONE
+    checksummed: bool = False
     adds: bool = False  # its last operand is the total of earlier panels
+    # The cells that get checksums. A step that is resized keeps those of the whole result.
+    grid: tuple[int, ...] = ()
 
     may_fault = alone = True
 
@@ -130,6 +124,8 @@ class Compute(Step):
         kernel = self.kernel
         self.costly, self.scratch = kernel.costly, kernel.scratch
         self.spills_buffers = kernel.spills_buffers
+        if kernel.foreign and not self.grid:
+            self.grid = kernel.grid(self.results[0])
         self.view, self.foreign, self.trims = kernel.view, kernel.foreign, kernel.trims
         if not kernel.view:
             self.reading = Reading.IN_ORDER if kernel.in_order else Reading.BOXES
@@ -157,6 +153,8 @@ class Compute(Step):
         if indexing and self.adds:
             dims = self.results[0].layout.dims
             return replace(indexing, operands=(*indexing.operands, rearranging(dims, dims)))
+        if indexing and max(self.grid, default=1) > 1:
+            return replace(indexing, grid=self.grid)
         return indexing
 
     def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
@@ -172,11 +170,11 @@ class Compute(Step):
 
 
 @lru_cache(maxsize=256)
-def rechecked(step: Step, recheck: Recheck = Recheck.SOME) -> Step:
+def checksummed(step: Step) -> Step:
     """For a step whose result is not kept whole, and so may be computed again by a later read. If a
     user's function draws random numbers, say, the two reads would differ, so that is refused."""
-    if type(step) is Compute and step.foreign and step.recheck < recheck:
-        return replace(step, recheck=recheck)
+    if type(step) is Compute and step.foreign and not step.checksummed:
+        return replace(step, checksummed=True)
     return step
 
 

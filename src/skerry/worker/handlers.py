@@ -10,6 +10,7 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import Box, inside, tiles
 from skerry.net.mailbox import Slot
+from skerry.ops.shipping.checks.observing import checksumming
 from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
@@ -19,7 +20,6 @@ from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
-from skerry.worker.rechecking import check_same, recording
 from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
@@ -40,16 +40,9 @@ def _compute(step: steps.Compute, worker: Worker) -> Handler:
 
     def run(shards: list[Any], arguments: tuple[Any, ...]) -> Sequence[Local]:
         shards += arguments
-        first: Sequence[Local] = ()
-        if step.recheck:
-            with recording():
-                first = kernel(list(shards), wanted)
-        results = kernel(shards, wanted)
-        for pair in zip(first, results):
-            check_same(*pair)
-        return results
+        return kernel(shards, wanted)
 
-    return run
+    return checksumming(step.grid)(run) if step.checksummed else run
 
 
 @prepare.register

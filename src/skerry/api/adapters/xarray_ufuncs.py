@@ -176,7 +176,9 @@ def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dty
 
     stated: Any = {"output_dtypes": dtype, "output_sizes": {"m": len(wanted)}}
     stated["workspace"] = 72 * len(wanted) // max(len(wanted), len(known))
-    return applying.apply_gufunc(interp, "(n)->(m)", x, runner=place_by_place, **stated)
+    return applying.apply_gufunc(
+        interp, "(n)->(m)", x, runner=place_by_place, is_ours=True, **stated
+    )
 
 
 def _as_dask_would(

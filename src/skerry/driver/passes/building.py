@@ -97,4 +97,4 @@ def unchanged(spec: Spec) -> Compute:
 @lru_cache(maxsize=1024)
 def _only_result(step: Step, pick: Pick) -> Compute | None:
     kernel = step.kernel.giving(pick.index) if type(step) is Compute else None
-    return Compute(kernel, pick.results, step.recheck) if kernel else None
+    return Compute(kernel, pick.results, step.checksummed) if kernel else None

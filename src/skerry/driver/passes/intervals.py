@@ -121,6 +121,8 @@ def infer(
         indexing = term.map
         dims, reduced = indexing.domain[: indexing.ndim], indexing.domain[indexing.ndim :]
         whole = indexing.whole if term.kind is Kind.KERNEL else ()
+        if grid := indexing.grid if term.step.checksummed else ():
+            whole += tuple(d for d, length in enumerate(grid) if length >= dims[d].longest)
         rest = tuple(map(arithmetic.whole, reduced))
         if term in is_sink:
             cell = tuple(
@@ -131,7 +133,7 @@ def infer(
                 rest = tuple(_looped(term, dim, Price.CARRIED) for dim in reduced)
             cells[term] = cell + rest
             needs[term] = _joined(needs.get(term, cell), cell, dims)
-        box = needs[term]
+        box = tuple(map(_rounded, needs[term], grid, dims)) if grid else needs[term]
         if whole:
             box = tuple(arithmetic.whole(dims[d]) if d in whole else x for d, x in enumerate(box))
         box = needs[term] = box + rest if rest else box
@@ -144,6 +146,15 @@ def infer(
 def _looped(sink: Term, dim: Dim, price: Price) -> Side:
     length = dim.longest
     return (Interval(Loop(sink, length, price) if length > 1 else None, length),)
+
+
+def _rounded(side: Side, length: int, dim: Dim) -> Side:
+    """With the margins that it may take to reach multiples of `length`."""
+    if length == 1:
+        return side
+    x, margin = _in_whole_rows(side), length - 1
+    low, high = tuple(end - margin for end in x.low), tuple(end + margin for end in x.high)
+    return (Interval(x.loop, min(dim.longest, x.size + 2 * margin), x.scale, low, high),)
 
 
 def extended(side: Side, extra: int) -> Side:

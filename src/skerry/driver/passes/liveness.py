@@ -62,7 +62,7 @@ class Schedule(NamedTuple):
     spent: list[int]  # those that they will hold no longer
     passed: list[int]  # live calls that are computed, and not kept
     foreign: list[tuple[int, int]]  # calls that only their digests can tell were made as before
-    rechecked: list[int]  # calls of users' functions that are computed, and not stored
+    checksummed: list[int]  # calls of users' functions that are computed, and not stored
     deferred: list[int]  # live calls that are left until their files are read
     leftovers: tuple[int, ...]  # slots that nothing reads
     heights: list[int]  # the level of each unit
@@ -147,7 +147,7 @@ class Account:
             spent=[x.call for x in self._held if x not in self._staying],
             passed=[k for k in live if calls[k] in computed],
             foreign=[(k, slot(x)) for x, k in self._foreign(computed, owners).items()],
-            rechecked=sorted({x.call for x in computed if x.step.recheck}),
+            checksummed=sorted({x.call for x in computed if x.step.checksummed}),
             deferred=[k for k in live if calls[k].is_deferred],
             leftovers=tuple(self._unread),
             slots=len(self._slots),

@@ -82,6 +82,8 @@ def computable(indexing: IndexingMap, region: Region) -> Region:
     """The least region around `region` that a step with this map can be narrowed to."""
     dims = indexing.domain
     sides = [None if d in indexing.whole or not dims[d].plain else x for d, x in enumerate(region)]
+    if indexing.grid:
+        sides = list(map(_in_whole_cells, sides, dims, indexing.grid))
     if indexing.segments:
         sides[indexing.segments.dim] = _hull(region[indexing.segments.dim])
     for operand in indexing.operands:
@@ -182,6 +184,17 @@ def _hull(side: IndexSet) -> IndexSet:
 
 def _row(dims: Sequence[Dim]) -> int:
     return math.prod(dim.size for dim in dims[1:])
+
+
+def _in_whole_cells(side: IndexSet, dim: Dim, cell: int) -> IndexSet:
+    """Rounded outwards. The cells of each part begin at its start."""
+    if not side or cell == 1:
+        return side
+    parts = (
+        [(a - (a - start) % cell, min(stop, b + (start - b) % cell)) for a, b in part]
+        for part, (start, stop) in zip(side, itertools.pairwise(dim.cuts), strict=True)
+    )
+    return _normal(dim, parts)
 
 
 def _in_whole_rows(side: IndexSet, new: list[Dim], old: list[Dim]) -> IndexSet:

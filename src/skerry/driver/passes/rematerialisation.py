@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.building import unchanged
 from skerry.driver.passes.terms import NARROW, Kind, Term
-from skerry.plan.steps import Recheck, rechecked
+from skerry.plan.steps import checksummed
 
 LONGEST_RECIPE = 64  # steps
 
@@ -26,7 +26,7 @@ def mark(terms: Sequence[Term], batch: Batch) -> None:
         is_wanted = is_given_up or term.nbytes > _most_stored(term, batch) or term in free
         term.rematerialised = is_wanted and term in cheap and batch.fuse
         if term.rematerialised:
-            term.step = rechecked(term.step)
+            term.step = checksummed(term.step)
 
 
 def _most_stored(term: Term, batch: Batch) -> int:
@@ -44,11 +44,11 @@ def finish_reductions(terms: Sequence[Term], small: int) -> None:
                 view.rematerialised = True
 
 
-def recheck_repeats(members: Iterable[Term]) -> None:
+def checksum_repeats(members: Iterable[Term]) -> None:
     """A user's function that is a member of two stages runs twice within this one batch."""
     for term, count in Counter(x for x in members if x.step.foreign).items():
         if count > 1:
-            term.step = rechecked(term.step, Recheck.ALL)
+            term.step = checksummed(term.step)
 
 
 def recomputable(terms: Sequence[Term], batch: Batch) -> set[Term]:

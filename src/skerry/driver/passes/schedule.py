@@ -116,7 +116,7 @@ def _fused(batch: Batch) -> _Fused:
     rematerialisation.finish_reductions(terms, policy.small)
     terms = after("views", wanted)
     units = ordering.order(fusion.fuse(terms, roots.group(terms, batch), batch))
-    rematerialisation.recheck_repeats(x for unit in units for x in unit.computed)
+    rematerialisation.checksum_repeats(x for unit in units for x in unit.computed)
     _show("fusion", batch, units)
     return _Fused(calls, units, cheap | rematerialisation.recomputable(terms, batch))
 

@@ -12,7 +12,7 @@ from skerry.driver.passes.regions import Region
 from skerry.driver.passes.terms import Term
 from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
-from skerry.plan.steps import rechecked
+from skerry.plan.steps import checksummed
 
 _WORTHWHILE = 2  # a step is narrowed if it then has at most this fraction of its elements
 
@@ -61,7 +61,7 @@ def push_down(terms: Sequence[Term], policy: Policy) -> bool:
         else:
             given = tuple((x.spec, needed or ()) for x, needed in pairs)
             operands = [shown(x, needed or ()) for x, needed in pairs]
-            step = rechecked(regions.restricted(step, region, given) or step)
+            step = checksummed(regions.restricted(step, region, given) or step)
         if term in held:
             narrow[term, region] = Term(step, operands, term.call, policy.small)
         else:

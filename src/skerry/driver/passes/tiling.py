@@ -113,7 +113,10 @@ class _Nest:
         self._boxes = sorted(self._work, key=elements, reverse=True)
         self._largest = elements(self._boxes[0])
         loops = self._outermost_first()
-        self._price(loops, [self._needs[x] for x in sinks if x.step.may_raise])
+        exact = [x for x in sinks if x.step.may_raise]
+        if any(x.step.checksummed and x.map.grid for x in members):  # Tiles may share its cells.
+            exact = [x for x in exact if x.step.foreign and not x.step.checksummed]
+        self._price(loops, [self._needs[x] for x in exact])
         self._is_free = all(loop.price is Price.FREE for loop in loops)
         flows = (box[x.step.flow][0].loop for x, box in self._files.items())
         slabs = [loop.root for loop in flows if loop]

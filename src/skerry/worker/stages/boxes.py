@@ -105,6 +105,8 @@ class Boxes(Shapes):
     def _infer(self, slot: int) -> None:
         step, operands = self._stage.members[slot - len(self._stage.inputs)]
         indexing, box = self.indexing(slot), self.needed[slot]
+        if step.checksummed and indexing.grid:
+            box = tuple(map(self._rounded, box, indexing.grid, self.shapes[slot]))
         if not is_view(step):
             box = self.needed[slot] = tuple(
                 self.whole(indexing.domain[d]) if d in indexing.whole else span
@@ -119,6 +121,11 @@ class Boxes(Shapes):
             if type(step) is Patches and not all(span.longest for span in spans):
                 spans = (self._span(0, 0),) * len(spans)
             self.needed[operand] = tuple(map(self._joined, self.needed.get(operand, spans), spans))
+
+    def _rounded(self, span: Span, cell: int, length: int) -> Span:
+        """Outwards, to whole cells."""
+        stop = np.where(span.length, np.minimum(span.stop + -span.stop % cell, length), 0)
+        return self._span(span.first - span.first % cell, stop)
 
     def whole(self, old: Dim) -> Span:
         return self._span(0, self._length(old))

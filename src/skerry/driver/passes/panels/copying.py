@@ -56,6 +56,8 @@ def is_independent(term: Term, k: int) -> bool:
     indexing = term.map
     if k >= indexing.ndim or k in indexing.whole or not indexing.domain[k].plain:
         return False
+    if indexing.grid and indexing.grid[k] > 1:
+        return False
     return all(
         dim.plain and relation in (Along((k,)), Moved((k,), None))
         for x in indexing.operands
