@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry import booting
 from skerry.errors import PlanError
 from skerry.ops.shipping import options, refusals, transforms
 from skerry.ops.shipping.compiled import Attribute
@@ -35,7 +36,6 @@ class Opening(NamedTuple):
     """What a worker needs before it can unpickle the function."""
 
     surroundings: Surroundings
-    imports: Imports
     options: dict[str, Options]  # by module
 
 
@@ -76,8 +76,9 @@ class _Unpickler(pickle.Unpickler):
 class Snapshot:
     def __init__(self, blob: bytes) -> None:
         file = io.BytesIO(blob)
+        imports: Imports = pickle.load(file)
         opening: Opening = pickle.load(file)
-        self._surroundings, imports = opening.surroundings, opening.imports
+        self._surroundings = opening.surroundings
         self._by_value = imports.by_value
         self._options: dict[str, Options] = {}
         # It must not refer to this snapshot, or a function's tables would wait for the collector.
@@ -157,7 +158,8 @@ class Snapshot:
         for name in hidden:
             del sys.modules[name]
         sys.modules.update(self._modules)
-        self._importer.install(undo)
+        if booting.is_worker:  # The audit may run a copy in the script, beside its other threads.
+            self._importer.install(undo)
         for name in [x for x in self._options if x in sys.modules]:
             _set_options(self._options, name)
         if self._backends:
