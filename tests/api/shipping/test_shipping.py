@@ -330,7 +330,7 @@ def mapped(function):
 def is_outer(a):
     package = __import__("XARRAY".lower())
     return a * (package.get_options()["arithmetic_join"] == "outer")
-with sk.Mesh(1), xarray.set_options(arithmetic_join="outer"):
+with sk.Mesh(1, audit=0), xarray.set_options(arithmetic_join="outer"):
     assert mapped(lambda a: a * ("XARRAY".lower() in sys.modules)) == 0
     assert mapped(is_outer) == 1
 """

@@ -6,6 +6,7 @@ the function is compiled again, and the two programs are compared.
 
 import re
 import warnings
+from types import FunctionType
 from typing import Any
 
 # Symbols, values and labels, whose names hold counters and addresses.
@@ -23,10 +24,21 @@ def is_current(dispatcher: Any, result: Any) -> bool:
     signature = result.signature
     with warnings.catch_warnings(action="ignore"):
         if hasattr(dispatcher, "_compiler"):
-            fresh = dispatcher._compiler.compile(signature.args, signature.return_type)
+            fresh = _compiled_again(dispatcher, signature)
         else:
             fresh = dispatcher._rebuild(**dispatcher._reduce_states()).compile(signature)
     return _program(result) == _program(fresh)
+
+
+def _compiled_again(dispatcher: Any, signature: Any) -> Any:
+    """If the function calls itself, it must not find its old machine code."""
+    old = dispatcher.py_func
+    names = dict(old.__globals__)
+    function = FunctionType(old.__code__, names, None, old.__defaults__, old.__closure__)
+    twin = type(dispatcher)(function, dispatcher.locals, dispatcher.targetoptions)
+    names.update({name: twin for name, x in names.items() if x is dispatcher})
+    twin.compile(signature)
+    return twin.overloads[signature.args]
 
 
 def _program(result: Any) -> tuple[list[str], list[str]]:

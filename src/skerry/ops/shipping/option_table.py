@@ -17,6 +17,7 @@ import sys
 import sysconfig
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
+from types import FunctionType
 from typing import Any, NamedTuple, Self
 
 import cloudpickle
@@ -139,7 +140,8 @@ def _is_users_code(x: Any) -> bool:
     if issubclass(type(x), dict | tuple):
         return any(map(_is_users_code, x.values() if isinstance(x, dict) else x))
     home = getattr(x, "__module__", None)
-    return home == "__main__" or is_users(home)
+    is_from_exec = home is None and type(x) is FunctionType
+    return home == "__main__" or is_users(home) or is_from_exec
 
 
 def _numpys(numpy: Any) -> Options:
@@ -281,6 +283,13 @@ def _set_dialects(csv: Any, options: Options) -> None:
             csv.register_dialect(name, **dict(zip(_DIALECT, values, strict=True)))
 
 
+def _set_adapters(sqlite3: Any, options: Options) -> None:
+    """SQLite looks for an adapter of a built-in type only once one has been registered."""
+    _update(sqlite3.adapters, options)
+    for (kind, _), adapter in _given(options).items():
+        sqlite3.register_adapter(kind, adapter)
+
+
 def _set_locale(_: Any, options: Options) -> None:
     for category, value in options.items():
         try:
@@ -419,7 +428,7 @@ TABLE = {
     "decimal": _attributes(lambda x: x.DefaultContext, "prec", "rounding", "Emin", "Emax", "clamp"),
     "math": _Access(lambda _: {"": _libc.fegetround()}, lambda _, x: _libc.fesetround(x[""])),
     "sqlite3": _together(
-        adapters=_registry(lambda x: x.adapters), converters=_registry(lambda x: x.converters)
+        adapters=_registry(lambda x: x.adapters)._replace(set=_set_adapters), converters=_registry(lambda x: x.converters)
     ),
     "zoneinfo": _Access(
         lambda x: {"": x.TZPATH},

@@ -19,7 +19,7 @@ IMMUTABLE = 1 << 8  # the flag of a type that no Python code has defined
 _SEARCHED_WHOLE = {"xarray", "pandas"}
 _OWN = SHARED | _SEARCHED_WHOLE
 _SETTINGS = bool, int, float, str
-_CODE = FunctionType, BuiltinFunctionType, type, np.ufunc
+_CODE = FunctionType, BuiltinFunctionType, type, np.ufunc, type(np.sum)
 _PARTIALS = functools.partial, functools.partialmethod
 
 
