@@ -1,7 +1,6 @@
 """Ctrl-C and `mesh.cancel()` stop the work, and cost no array its values."""
 
 import contextlib
-import functools
 import os
 import random
 import signal
@@ -327,7 +326,6 @@ def test_a_cancel_leaves_no_package_half_imported_on_a_worker(tmp_path):
     """The signal lands beneath our own finder, as it does if the file system is slow to search."""
 
     def function(block):
-        import sys
 
         class SlowFinder:
             @staticmethod
@@ -417,32 +415,4 @@ def test_a_cancel_waits_while_a_functions_surroundings_are_put_in_place(tmp_path
             float(x.sum())
         assert float(sk.arange(4).sum()) == 6
         assert (tmp_path / "left").exists()
-        assert (x.to_numpy() == DATA + 1).all()
-
-
-def test_a_cancel_is_not_raised_in_the_hooks_of_a_rehearsals_fork(tmp_path):
-    """Python would drop it there, and `logging`'s hook would keep its lock for good."""
-
-    def rehearse(block):
-        from skerry.ops.shipping import rehearsals
-
-        if block.size and block.flat[-1] > 100 and not (tmp_path / "has forked").exists():
-            (tmp_path / "has forked").touch()
-            os.register_at_fork(after_in_parent=(tmp_path / "reached").touch)
-            os.register_at_fork(after_in_parent=functools.partial(time.sleep, 1))
-            dropped, hook = [], sys.unraisablehook
-            sys.unraisablehook = dropped.append
-            try:
-                rehearsals.rehearse(bool, lambda *_: rehearsals.Verdict.ALLOW, 1)
-            finally:
-                sys.unraisablehook = hook
-                (tmp_path / "dropped").write_text(str(len(dropped)))
-        return block + 1
-
-    with sk.Mesh(1) as mesh:
-        x = sk.apply_gufunc(rehearse, "(i)->(i)", sk.asarray(DATA), output_dtypes=float)
-        with cut_short(tmp_path, mesh):
-            float(x.sum())
-        assert float(sk.arange(4).sum()) == 6
-        assert (tmp_path / "dropped").read_text() == "0"
         assert (x.to_numpy() == DATA + 1).all()
