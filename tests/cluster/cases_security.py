@@ -1071,7 +1071,7 @@ def workers_import_a_colleagues_module_that_the_user_asks_for():
             def scaled(a):
                 import late
                 return a * late.N * model.gain()
-            with sk.Mesh(1):
+            with sk.Mesh(1, imports=["model", "late", "inner"]):
                 print(float(sk.map_blocks(scaled, sk.ones(4), dtype=float).max()))
             """
         assert (said := lab.python(ANN, code, cwd=group)) == "6.0", said

@@ -90,17 +90,18 @@ def test_a_function_that_goes_wrong_is_a_fault_on_its_result(mesh, function, err
     assert_matches(x.sum(), DATA.sum())
 
 
-def test_a_function_that_workers_cannot_import_is_a_fault(mesh, tmp_path, monkeypatch):
+def test_a_function_that_workers_cannot_import_is_a_fault(tmp_path, monkeypatch):
     (installed := tmp_path / "site-packages").mkdir()
     (installed / "only_on_the_driver.py").write_text("def twice(x): return 2 * x")
     monkeypatch.syspath_prepend(installed)
     importlib.import_module("only_on_the_driver")
     installed.rename(tmp_path / "out of reach")
-    x = sk.asarray(DATA)
-    result = sk.apply_gufunc(importlib.import_module("only_on_the_driver").twice, "()->()", x)
-    with pytest.raises(ModuleNotFoundError, match="only_on_the_driver"):
-        result.to_numpy()
-    assert_matches(x.sum(), DATA.sum())
+    with sk.Mesh(2, imports=["only_on_the_driver"]):
+        x = sk.asarray(DATA)
+        result = sk.apply_gufunc(importlib.import_module("only_on_the_driver").twice, "()->()", x)
+        with pytest.raises(ModuleNotFoundError, match="only_on_the_driver"):
+            result.to_numpy()
+        assert_matches(x.sum(), DATA.sum())
 
 
 def test_a_function_that_cannot_be_pickled_is_refused_at_once(mesh):

@@ -20,7 +20,6 @@ import skerry as sk
 from skerry.driver import current, foreign
 from skerry.driver.recovery.replay import Replay
 from skerry.net.threads import in_background
-from skerry.ops.shipping import samples
 from tests.chaos.test_cancelling import cut_short
 from tests.driver.recovery.test_caught_failures import Swallowing
 
@@ -315,18 +314,14 @@ def test_a_slow_opening_on_another_thread_gets_the_error_of_its_own_mesh_alone(
     assert "unexpected state" not in caplog.text
 
 
-@pytest.mark.parametrize("looker", ["lookout", "sample"])
-def test_looking_at_the_threads_keeps_no_array_alive(looker):
+def test_looking_at_the_threads_keeps_no_array_alive():
     """Or whether a job fits its memory would depend on when the garbage collector runs."""
     program = mock.Mock(look_for_failure=mock.Mock(side_effect=sk.MeshError))
-    look = foreign.Lookout(program).watch if looker == "lookout" else samples.may_be_computing
+    look = foreign.Lookout(program).watch
 
     def hold_and_look():
         held = np.zeros(1)
-        if looker == "lookout":
-            in_background(look).join()
-        else:
-            look()
+        in_background(look).join()
         return weakref.ref(held)
 
     gc.disable()
