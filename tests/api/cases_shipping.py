@@ -299,10 +299,8 @@ def change_in_a_server_is_noticed_after_a_large_read():
         assert float(y[10_777, 0]) == first
 
 
-@known_bug
 @case("wrong")
 def change_in_a_server_is_noticed_if_every_line_has_asked_it():
-    """Cause: only the last 8,192 such lines have digests, as a worker's memory is bounded."""
     with socket.socket() as server, sk.Mesh(1), contextlib.suppress(RuntimeError):
         server.bind(("127.0.0.1", 0))
         address = server.getsockname()
@@ -519,10 +517,8 @@ def table_that_c_reads_without_checking_the_index_is_no_setting():
         assert float(sk.apply_gufunc(looked_up, "()->()", sk.ones(4), output_dtypes=float)[0]) == 3
 
 
-@known_bug
 @case("promise")
 def file_that_a_helper_makes_on_another_worker_is_no_change():
-    """Cause: a worker cannot tell who has made a file, and only the helper names a way to."""
 
     def start_log():
         Path("log").touch()
@@ -598,7 +594,7 @@ def answer_of_open_mesh(answer):
 @case("wrong")
 def matplotlibs_epoch_holds_though_a_worker_has_used_another():
     dates, day = imported("matplotlib.dates"), np.datetime64("2000-01-01")
-    with sk.Mesh(2):
+    with sk.Mesh(2, audit=0):  # The audit would fix the script's own epoch, by using it.
         assert answer_of_open_mesh(lambda: dates.date2num(day)) == 10957
         dates.set_epoch("1950-01-01")
         assert answer_of_open_mesh(lambda: dates.date2num(day)) == 18262

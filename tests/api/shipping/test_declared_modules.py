@@ -84,6 +84,15 @@ def test_an_undeclared_module_harms_no_file(mesh, module, tmp_path, monkeypatch,
     assert table.read_text() == "a day's work"
 
 
+def test_the_advice_names_the_other_modules_that_it_imports(mesh, module):
+    module("N = 2", "constants")
+    model = module(IMPORTED.format("import constants", "constants.N"), "model")
+    with refused('model", "constants'):
+        mapped(model.scale)
+    with sk.Mesh(1, imports=["model", "constants"]):
+        assert mapped(model.scale) == 2
+
+
 def test_nor_does_it_call_a_server(mesh, module):
     with socket.create_server(("127.0.0.1", 0)) as server:
         call = f"import socket\nsocket.create_connection({server.getsockname()}).close()"

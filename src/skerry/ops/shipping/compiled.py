@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.errors import PlanError
 from skerry.ops.shipping import machine_code
 from skerry.ops.shipping.fingerprints import SCALARS, Digester, closure_of, python_function_of
 from skerry.ops.shipping.owners import SHARED, is_users, mentions_of, package_of, users_modules
@@ -27,7 +28,7 @@ _sent: weakref.WeakKeyDictionary[FunctionType, tuple[dict[str, bytes], list[Any]
 _sent = weakref.WeakKeyDictionary()
 
 
-class OutOfDate(Exception):
+class OutOfDate(PlanError, ValueError):
     """The driver's machine code has other values than a worker's would have."""
 
 
