@@ -428,7 +428,8 @@ TABLE = {
     "decimal": _attributes(lambda x: x.DefaultContext, "prec", "rounding", "Emin", "Emax", "clamp"),
     "math": _Access(lambda _: {"": _libc.fegetround()}, lambda _, x: _libc.fesetround(x[""])),
     "sqlite3": _together(
-        adapters=_registry(lambda x: x.adapters)._replace(set=_set_adapters), converters=_registry(lambda x: x.converters)
+        adapters=_registry(lambda x: x.adapters)._replace(set=_set_adapters),
+        converters=_registry(lambda x: x.converters),
     ),
     "zoneinfo": _Access(
         lambda x: {"": x.TZPATH},

@@ -11,14 +11,15 @@ from collections.abc import Collection
 from skerry.ops.shipping import pint_units
 from skerry.ops.shipping.namespaces import Unsent
 from skerry.ops.shipping.option_table import TABLE, UNSET, Options, Packed, is_simple
-from skerry.ops.shipping.owners import attributes_of
+from skerry.ops.shipping.owners import attributes_of, package_of
 
 
-def of_driver(packages: Collection[str]) -> dict[str, Options]:
-    """By module. `packages` are those that the function names."""
+def of_driver(packages: Collection[str], only_those: bool) -> dict[str, Options]:
+    """By module. `packages` are those that the function names, and it may use `only_those`."""
     options = {}
     for name, access in TABLE.items():
-        spec = attributes_of(name).get("__spec__")
+        is_wanted = not only_those or package_of(name) in {*packages, "math", "numpy"}
+        spec = is_wanted and attributes_of(name).get("__spec__")
         if spec and not getattr(spec, "_initializing", False):
             module = sys.modules[name]
             with contextlib.suppress(AttributeError, KeyError):  # Its version lacks the setting.
@@ -26,7 +27,7 @@ def of_driver(packages: Collection[str]) -> dict[str, Options]:
                 options[name] = {k: x for k, x in changed.items() if access.is_sent(module, k, x)}
                 if access.only_for and access.only_for not in packages:
                     options[name] = {k: unsent(f"{access.only_for}'s {k}") for k in options[name]}
-    if "pint" in sys.modules:
+    if "pint" in sys.modules and not only_those:
         with contextlib.suppress(AttributeError, KeyError):
             options["pint"] = {"": Packed.of(pint_units.state_of(sys.modules["pint"]))}
     return options

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry import booting
+import skerry.booting
 from skerry.errors import PlanError
 from skerry.ops.shipping import options, refusals, transforms
 from skerry.ops.shipping.compiled import Attribute
@@ -158,7 +158,8 @@ class Snapshot:
         for name in hidden:
             del sys.modules[name]
         sys.modules.update(self._modules)
-        if booting.is_worker:  # The audit may run a copy in the script, beside its other threads.
+        # The audit may run a copy in the script, beside its other threads.
+        if skerry.booting.is_worker:
             self._importer.install(undo)
         for name in [x for x in self._options if x in sys.modules]:
             _set_options(self._options, name)
