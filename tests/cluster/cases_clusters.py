@@ -249,6 +249,26 @@ def function_on_a_cluster_sees_a_variable_set_before_the_import():
     assert said == "48.0" or "SCALE_BY" in said, f"a local mesh gives 48.0, and the cluster {said}"
 
 
+@case("wrong", seconds=150)
+@isolated
+def workers_of_a_cluster_run_setup():
+    if not find_spec("ray"):
+        raise Skipped("it needs Ray")
+    os.environ["HOME"] = os.getcwd()
+    node = f"{sys.executable} -um skerry node --head 127.0.0.1 --data data --cores 2 >log 2>&1"
+    subprocess.Popen(node, shell=True)
+    assert until(lambda: "has joined" in text_of("log"), 90), text_of("log")
+    Path("sea.py").write_text("GAIN = 1\ndef scale(a): return a * GAIN")
+    code = """
+        import sea, skerry as sk
+        (setup := lambda: setattr(sea, "GAIN", 3))()
+        with sk.Mesh(2, cluster="127.0.0.1", imports=["sea"], setup=setup):
+            print(float(sk.map_blocks(sea.scale, sk.ones(16)).sum()))
+    """
+    Path("job.py").write_text(textwrap.dedent(code))
+    assert (said := sh(f"{sys.executable} job.py 2>&1 | tail -n 1")) == "48.0", said
+
+
 @case("wrong", seconds=90)
 @isolated
 def machine_with_another_commit_of_skerry_is_refused():

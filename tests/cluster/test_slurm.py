@@ -378,6 +378,15 @@ def a_prologue_sources_a_script():
     assert not Notebook(Slurm())(f"sk.Mesh(1, cluster='slurm', job={job!r}).close()")
 
 
+def workers_run_setup():
+    Path("sea.py").write_text("GAIN = 1\ndef scale(a): return a * GAIN")
+    own = Notebook(Slurm())
+    own(f"import sys; sys.path.append({str(Path.cwd())!r}); import sea")
+    own("setup = lambda: setattr(sea, 'GAIN', 3); setup()")
+    own("mesh = sk.Mesh(2, cluster='slurm', imports=['sea'], setup=setup)")
+    assert own("print(float(sk.map_blocks(sea.scale, sk.ones(16)).sum()))") == "48.0"
+
+
 def one_nodes_prolog_is_slow():
     own = Notebook(Slurm(prolog='[ "$SLURMD_NODENAME" != n2 ] || /bin/sleep 25'))
     own(with_a_hasty_script({"nodes": 2, "nodelist": "n1,n2"}))
@@ -469,6 +478,7 @@ def test_a_job_that_is_longer_than_its_time_limit(has_store):
         a_strict_centre,
         a_hidden_partition,
         a_prologue_sources_a_script,
+        workers_run_setup,
         one_nodes_prolog_is_slow,
         pytest.param(submitit_runs_the_driver, marks=pytest.mark.long),
         pytest.param(the_workers_are_in_a_container, marks=pytest.mark.long),
