@@ -10,6 +10,8 @@ import sys
 import time
 import warnings
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from contextvars import ContextVar
 
 import numpy as np
 
@@ -23,6 +25,13 @@ _TOLERANCES = {2: 1e-2, 4: 1e-4}  # relative, by the bytes of a float
 _TOLERANCE = 1e-6  # for wider ones, which may have been computed from narrower ones
 _MAGNIFIED = 64  # how many times further than one rounding of the operands a result may be off
 _MOST_REPEATS, _REPEATING_SECONDS = 32, 1.0
+# Meanwhile Skerry's functions give NumPy's arrays, as they do on a worker.
+is_running = ContextVar("is_running", default=False)
+
+
+class NeedsAMesh(BaseException):
+    """The function would use the mesh here, as when xarray opens a file with our chunk manager.
+    The mesh is in the middle of a read, so the function cannot be audited."""
 
 
 def as_captured(function: Function) -> Function:
@@ -48,7 +57,10 @@ def as_captured(function: Function) -> Function:
 def difference(function: Function, operands: Blocks, theirs: Blocks) -> str | None:
     """How the function's results differ from a worker's, if they do. One that does not repeat
     itself here, as with random numbers of its own, has no single answer to be held to."""
-    with warnings.catch_warnings(record=True):  # The workers have shown them.
+    with ExitStack() as stack:
+        stack.enter_context(warnings.catch_warnings(record=True))  # The workers have shown them.
+        stack.callback(is_running.set, False)
+        is_running.set(True)
         ours = function(*operands)
         if not _first_difference(ours, theirs, ours):
             return None
