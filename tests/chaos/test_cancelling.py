@@ -59,10 +59,12 @@ def cut_short(folder, mesh=None):
 
 
 def counted(x, folder):
-    """A copy of `x` that leaves a file for each time that its first block is computed."""
+    """A copy of `x` that leaves a file for each time that its first block is computed by a
+    worker. The audit computes it once more, in this process."""
+    script = os.getpid()
 
     def function(block):
-        if block[0, 0] == 0:
+        if block[0, 0] == 0 and os.getpid() != script:
             (folder / f"run-{time.time_ns()}").touch()
         return block
 

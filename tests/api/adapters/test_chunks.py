@@ -157,7 +157,8 @@ def test_xarray_maps_blocks_as_with_dask(mesh, field, downloads, name):
     xr.testing.assert_allclose(found.compute(), expected.compute())
 
 
-def test_blocks_run_on_the_workers(mesh, field):
+def test_blocks_run_on_the_workers(mesh, field, monkeypatch):
+    monkeypatch.setattr(mesh._program.verdicts, "audit", 0)
     found = both(field, time=2)[0].map_blocks(lambda b: xr.full_like(b, os.getpid()))
     pids = set(np.unique(found.values))
     assert pids <= {worker.pid for worker in mesh.workers} and len(pids) >= min(
