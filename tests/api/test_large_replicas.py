@@ -9,7 +9,7 @@ import pytest
 
 import skerry as sk
 
-DIFFERS = "different results on two workers"
+DIFFERS = "two different results"
 
 
 def large(function):

@@ -115,11 +115,11 @@ class Docket:
     """The applications that await a verdict on this worker, by their numbers."""
 
     def __init__(self) -> None:
-        self.open(0, {})
+        self.open(Worker(0, (1,), memoryview(b"")), {})
 
-    def open(self, rank: int, faults: dict[int, Fault]) -> None:
+    def open(self, worker: Worker, faults: dict[int, Fault]) -> None:
         """`faults` are the executor's, by the names of the values that carry them."""
-        self._rank, self._faults = rank, faults
+        self.worker, self._faults = worker, faults
         self.evidence: dict[int, Evidence] = {}
         self.origins: dict[int, frozenset[int]] = {}  # the applications that each value came from
         self._running: set[int] = set()  # in the current instruction
@@ -130,7 +130,7 @@ class Docket:
         """Ranks begin with unlike credits, so that their samples are from unlike places."""
         self._running.add(application)
         if application not in self.evidence:
-            self.evidence[application] = Evidence((0.5 + self._rank * 0.618034) % 1)
+            self.evidence[application] = Evidence((0.5 + self.worker.rank * 0.618034) % 1)
         return self.evidence[application]
 
     def file(self) -> BlockFile:

@@ -57,7 +57,8 @@ class Observer:
         evidence, began = docket.running(self.application), time.monotonic()
         results = self.function(*blocks)
         evidence.seconds += (seconds := time.monotonic() - began)
-        if not any(x.size for x in results):
+        # A function that has caught a cancellation may have returned a stand-in.
+        if docket.worker.has_abandoned or not any(x.size for x in results):
             return results
         if self.share and isinstance(self.function, Looped):
             self._sample_lines(evidence, self.function, blocks, results, seconds)

@@ -1,15 +1,23 @@
-"""A cache that changes between two reads is no reason to refuse the second."""
+"""An element of a function's result that is computed again has its first value, or is refused.
+
+A change that makes no difference, as to a cache, is no reason to refuse.
+"""
 
 import importlib
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
+import zarr
 
 import skerry as sk
+from skerry.plan import kernel
+
+CHANGED = "two different results"
 
 
 def applied(function):
@@ -74,7 +82,7 @@ def test_each_block_may_read_a_file_of_its_own_in_c(tmp_path, monkeypatch):
         y = applied(calibrated)
         assert y[500].to_numpy()[0] == 501 and y[501:504].to_numpy()[0, 0] == 502
         write(501, 2.0)
-        with pytest.raises(RuntimeError, match=r"501\.nc, which has changed"):
+        with pytest.raises(RuntimeError, match=CHANGED):
             y[501].to_numpy()
 
 
@@ -101,7 +109,7 @@ def test_a_file_that_comes_or_goes_is_a_change(tmp_path, monkeypatch, is_there, 
         y[1].to_numpy()
         assert y[700:800].to_numpy()[77, 0] == 777 + at_first
         Path("correction").unlink() if at_first else Path("correction").touch()
-        with pytest.raises(RuntimeError, match=r"looked for .*correction"):
+        with pytest.raises(RuntimeError, match=CHANGED):
             y[777].to_numpy()
 
 
@@ -177,5 +185,77 @@ def test_a_line_that_asks_is_compared_however_large_the_first_read(tmp_path, mon
         y[1].to_numpy()
         assert y[10_000:20_000].to_numpy()[777, 0] == y[:20_000].to_numpy()[10_777, 0] == 10_777
         Path("folder/new").touch()
-        with pytest.raises(RuntimeError, match="two different results"):
+        with pytest.raises(RuntimeError, match=CHANGED):
             y[10_776:10_779].to_numpy()
+
+
+def plus_file(path, where=None):
+    """A function that adds the number in a file: to all elements, or to those of one value."""
+    path.write_text("1")
+    return lambda a: a + float(path.read_text()) * (where is None or a == where)
+
+
+def test_a_function_reads_its_file_when_it_runs_and_persist_fixes_the_result(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2):
+        function = plus_file(path := tmp_path / "offset")
+        y = applied(function)
+        path.write_text("2")
+        assert y[5, 0] == 7
+        path.write_text("3")
+        with pytest.raises(RuntimeError, match=CHANGED):
+            y[1500].to_numpy()  # It shares no element and no worker with the first read.
+        kept = sk.apply_gufunc(function, "()->()", sk.open_zarr("raw.zarr")).persist()
+        path.write_text("4")
+        assert (kept[5, 0], kept[1500, 0]) == (8, 1503)
+
+
+def test_new_workers_are_held_to_what_the_old_ones_gave(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        y = applied(plus_file(path := tmp_path / "offset", 777))
+        assert (y[1, 0], y[777, 0]) == (1, 778)
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert y[770:780].max() == 779 and mesh.recoveries == 1
+        path.write_text("2")
+        with pytest.raises(RuntimeError, match=CHANGED):
+            y[777].to_numpy()
+        path.write_text("1")
+        assert y[777, 0] == 778
+
+
+@pytest.mark.parametrize("cells", [12, 700, 9000])
+@pytest.mark.parametrize("options", [{}, {"memory_limit": "6 MiB"}], ids=str)
+def test_any_two_reads_of_an_element_meet_in_a_cell(tmp_path, monkeypatch, cells, options):
+    """Cells hold many places of the batch here, as they do in a very large result."""
+    monkeypatch.setattr(kernel, "_MOST_CELLS_OF_A_SHARD", cells)
+    shape, rng = (97, 51, 410 + cells % 7), np.random.default_rng(cells)  # Plans are cached.
+    data = np.arange(float(np.prod(shape))).reshape(shape)
+    zarr.create_array(tmp_path / "x", data=data, chunks=(2, 20, 100))
+
+    def around(place):
+        steps, reach = rng.integers(1, 4, 3), rng.choice([0, 2, 9, 500], 3)
+        reach[0] %= 11
+        sides = zip(place, steps, reach, strict=True)
+        return tuple(slice(k - min(n, k // step) * step, k + n + 1, step) for k, step, n in sides)
+
+    refusals = []
+    with sk.Mesh(2, audit=0, **options):
+        for turn in range(4):
+            place = tuple(rng.integers(shape))
+            function = plus_file(path := tmp_path / "offset", data[place])
+            y, wanted = (
+                sk.register_rule("ijk->ijk")(function)(sk.open_zarr(tmp_path / "x")),
+                function(data),
+            )
+            if turn == 3 and "memory_limit" in options:
+                assert (y[1:] + y[:-1]).sum() == (wanted[1:] + wanted[:-1]).sum()
+            else:
+                for key in (around(place), around(place)):
+                    np.testing.assert_array_equal(y[key].to_numpy(), wanted[key])
+            path.write_text("2")
+            try:  # If a read needed most of the cells, all of the result has been stored.
+                np.testing.assert_array_equal(y[key := around(place)].to_numpy(), wanted[key])
+            except RuntimeError as error:
+                refusals.append(CHANGED in str(error))
+    assert set(refusals) == {True}

@@ -1,0 +1,282 @@
+"""The script's own process computes real blocks of a function again, and compares.
+
+The hidden setting in these tests is a variable of the C library, which no pickle carries.
+"""
+
+import ctypes
+import os
+import signal
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import skerry as sk
+
+REFUSED = r"on a worker and .* in your script.*setup="
+
+
+def setting():
+    return ctypes.c_int.in_dll(ctypes.CDLL(None), "opterr")
+
+
+def scaled(a):
+    return a * setting().value
+
+
+@pytest.fixture
+def hidden():
+    """Workers have 1."""
+    setting().value = 3
+    yield
+    setting().value = 1
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    mesh = sk.Mesh(2, shard_above=0, store=tmp_path_factory.mktemp("store").as_uri())
+    yield mesh
+    mesh.close()
+
+
+@pytest.fixture
+def mesh(shared):
+    with shared.as_default():
+        yield shared
+
+
+def rows(count=8, length=6):
+    return sk.arange(float(count))[:, None] + sk.zeros((count, length))
+
+
+def applied(function, x, **options):
+    return sk.apply_gufunc(function, "(n)->(n)", x, output_dtypes=float, **options)
+
+
+def through_xarray(function, x):
+    chunked = xr.DataArray(x).chunk(3)
+    return xr.apply_ufunc(function, chunked, dask="parallelized", output_dtypes=[float]).data
+
+
+WAYS = {
+    "gufunc": applied,
+    "vectorize": lambda f, x: applied(f, x, vectorize=True),
+    "chunks": lambda f, x: applied(f, sk.rechunk(x, (3, -1))),
+    "along an axis": lambda f, x: sk.apply_along_axis(f, 0, x),
+    "stencil": lambda f, x: sk.map_overlap(f, x, depth=1, dtype=float),
+    "stencil of chunks": lambda f, x: sk.map_overlap(f, sk.rechunk(x, 3), depth=1, dtype=float),
+    "blocks": lambda f, x: sk.map_blocks(f, sk.rechunk(x, 3), dtype=float),
+    "rule": lambda f, x: sk.register_rule("ij->ij")(f)(x),
+    "second result": lambda f, x: sk.apply_gufunc(lambda a: (a, f(a)), "()->(),()", x)[1],
+    "xarray": through_xarray,
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_failed_audit_costs_only_the_result_and_what_came_from_it(mesh, hidden, way):
+    x = rows()
+    y, good = WAYS[way](scaled, x), WAYS[way](lambda a: a + 1, x)
+    total = (y + 1).sum()
+    del y
+    assert good.sum() == x.sum() + x.size
+    mesh.wait()
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match=REFUSED):
+            total.item()
+
+
+def test_a_ufunc_is_audited(mesh):
+    numba, table = pytest.importorskip("numba"), np.ones(1)
+    ufunc = numba.vectorize(["f8(f8, f8)"])(lambda a, b: a * table[0] - b)
+    assert ufunc(2.0, rows())[5, 0] == -3
+    table = np.ones(1)
+    ufunc = numba.vectorize(["f8(f8)"])(lambda a: a * table[0])
+    table[0] = 5  # The script's machine code still has 1.
+    with pytest.raises(RuntimeError, match=REFUSED):
+        ufunc(rows()).to_numpy()
+
+
+READS = {
+    "to_numpy": lambda y, path: y.to_numpy(),
+    "a scalar": lambda y, path: float(y[5, 0]),
+    "persist": lambda y, path: y.persist(),
+    "save": lambda y, path: sk.save(y, "audited"),
+    "to_zarr": lambda y, path: sk.to_zarr(y, path),
+    "to_netcdf": lambda y, path: xr.DataArray(y).to_netcdf(path),
+    "local_map": lambda y, path: sk.local_map(lambda comm, a: a, y, placements=y.placements),
+}
+
+
+@pytest.mark.parametrize("read", READS)
+def test_every_read_and_commit_waits_for_the_verdict(mesh, hidden, tmp_path, read):
+    with pytest.raises(RuntimeError, match=REFUSED):
+        READS[read](applied(scaled, rows()), tmp_path / "out")
+    with pytest.raises(sk.StoreError):
+        sk.load("audited")
+    with pytest.raises((OSError, ValueError)):
+        (xr.open_dataset if read == "to_netcdf" else sk.open_zarr)(tmp_path / "out")
+
+
+@pytest.mark.parametrize("writer", ["to_zarr", "to_netcdf"])
+def test_a_refused_write_leaves_an_existing_file_as_it_was(mesh, hidden, tmp_path, writer):
+    def write(data, **options):
+        getattr(xr.Dataset({"v": (("y", "x"), data)}), writer)(tmp_path / "out", **options)
+
+    write(np.ones((8, 6)))
+    with pytest.raises(RuntimeError, match=REFUSED):
+        write(applied(scaled, rows()), mode="a")
+    engine = "zarr" if writer == "to_zarr" else None
+    assert (xr.load_dataset(tmp_path / "out", engine=engine).v == 1).all()
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_function_is_audited_as_it_was_when_applied(mesh, monkeypatch, tmp_path, way):
+    table, results = np.zeros(1), []
+    for k in range(3):
+        table[0] = k
+        monkeypatch.setenv("OFFSET", str(10 * k))
+        results.append(WAYS[way](lambda a: a + table[0] + int(os.environ["OFFSET"]), rows()))
+    monkeypatch.chdir(tmp_path)
+    path = list(sys.path)
+    assert [float(y[0, 0]) for y in results] == [0, 11, 22]
+    assert (os.getcwd(), sys.path, os.environ["OFFSET"]) == (str(tmp_path), path, "20")
+
+
+def test_a_change_since_the_call_does_not_hide_a_setting(mesh, hidden):
+    table = np.ones(1)
+    y = applied(lambda a: scaled(a) * table, rows())
+    table[0] = 1 / 3
+    with pytest.raises(RuntimeError, match=REFUSED):
+        y.to_numpy()
+
+
+def rounded(a):
+    return (a + np.sqrt(2)) * (1 + (setting().value == 3) * 2**-52)
+
+
+def chaotic(a):
+    x = rounded(a) / 3
+    for _ in range(200):
+        x = 3.9 * x * (1 - x)
+    return x
+
+
+HARMLESS = {
+    "rounding": rounded,
+    "our own functions": lambda a: sk.exp(a),
+    "magnified rounding": chaotic,
+    "nothing but rounding": lambda a: rounded(a) - np.sqrt(2) - a,
+    "gaps": lambda a: np.where(a < 0.3, np.nan, np.where(a < 0.6, np.inf, rounded(a))),
+    "signs of NaN": lambda a: np.copysign(a * np.nan, setting().value - 2),
+    "random numbers": lambda a: np.random.default_rng().random(a.shape),
+    "a random choice": lambda a: a + np.random.default_rng().integers(2),
+    "the clock": lambda a: a + time.time_ns() % 10**9,
+}
+
+
+@pytest.mark.parametrize("name", HARMLESS)
+def test_no_false_alarm(mesh, hidden, name):
+    x = sk.asarray(np.random.default_rng(0).random((40, 50)))
+    y = applied(HARMLESS[name], x)
+    np.testing.assert_array_equal(y.to_numpy(), y.to_numpy())
+
+
+def test_a_fill_value_does_not_hide_a_difference(mesh, hidden):
+    with pytest.raises(RuntimeError, match=REFUSED):
+        applied(lambda a: np.where(a % 4 == 0, 1e36, scaled(a)), rows()).to_numpy()
+
+
+def test_an_error_that_only_the_script_would_meet_is_reported(mesh, hidden):
+    with pytest.raises(RuntimeError, match=r"raised ZeroDivisionError.*setup="):
+        applied(lambda a: a + 1 // (setting().value - 3), rows()).to_numpy()
+
+
+def in_one_row(line):
+    return scaled(line) if line[0] == 2777 else line
+
+
+def test_a_small_job_is_audited_whole_from_any_thread(mesh, hidden):
+    y = applied(lambda a: np.where(a == 2777, scaled(a), a), rows(4000, 100))
+    with ThreadPoolExecutor(1) as pool, pytest.raises(RuntimeError, match=REFUSED):
+        pool.submit(y.to_numpy).result()
+
+
+@pytest.mark.parametrize("audit", ["all", 4_000_000])
+def test_a_larger_audit_finds_one_row_of_a_large_job(hidden, audit):
+    with sk.Mesh(2, audit=audit):
+        assert applied(lambda a: a, rows(4000, 1000), vectorize=True).max() == 3999
+        with pytest.raises(RuntimeError, match=REFUSED):
+            applied(in_one_row, rows(4000, 1000), vectorize=True).sum().item()
+
+
+def test_with_no_audit_a_function_may_differ_by_process():
+    with sk.Mesh(1, audit=0) as mesh:
+        assert applied(lambda a: a + os.getpid(), rows())[0, 0] == mesh.workers[0].pid
+
+
+@pytest.mark.parametrize("audit", ["some", -1, 0.5, True, None])
+def test_a_bad_budget_is_refused(audit):
+    with pytest.raises(ValueError, match="audit must be"):
+        sk.Mesh(1, audit=audit, dry_run=True)
+
+
+def test_the_audit_of_a_large_job_is_lazy_small_spread_and_reads_nothing_again(tmp_path):
+    script, log = os.getpid(), tmp_path / "log"
+
+    def logged(line):
+        if os.getpid() == script:
+            with open(log, "a") as file:
+                print(line[0], file=file)
+        return line
+
+    data = np.arange(8000.0)[:, None] + np.zeros(1000)
+    zarr.create_array(tmp_path / "x", data=data, chunks=(100, 1000))
+    with sk.Mesh(2, memory_limit="16 MiB", spill=False, audit=80_000) as mesh:
+        total = applied(logged, sk.open_zarr(tmp_path / "x"), vectorize=True).sum()
+        assert not log.exists()
+        assert total == data.sum()
+        assert mesh.stats().bytes_read == data.nbytes
+    assert set(np.histogram(np.loadtxt(log), 8, (0, 8000))[0]) <= {9, 10, 11}
+
+
+def stuck_in_the_script(act):
+    script = os.getpid()
+
+    def stuck(a):
+        if os.getpid() == script:
+            threading.Timer(0.1, act).start()
+            time.sleep(1000)
+        return a
+
+    return applied(stuck, rows())
+
+
+def test_ctrl_c_ends_an_audit_and_other_arrays_do_not_wait_for_it(mesh):
+    y = stuck_in_the_script(lambda: os.kill(os.getpid(), signal.SIGINT))
+    for _ in range(2):
+        with pytest.raises(KeyboardInterrupt):
+            y.to_numpy()
+        assert rows().max() == 7
+
+
+def test_a_worker_that_is_lost_during_an_audit_is_reported():
+    with sk.Mesh(2) as mesh:
+        worker, began = mesh.workers[1].pid, time.monotonic()
+        with pytest.raises(sk.MeshError):
+            stuck_in_the_script(lambda: os.kill(worker, signal.SIGKILL)).to_numpy()
+        assert time.monotonic() - began < 30
+
+
+def test_a_recovery_does_not_forget_a_failed_audit(hidden):
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        bad, good = applied(scaled, rows()), applied(lambda a: a + 1, rows())
+        mesh.wait()
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        assert good.max() == 8 and mesh.recoveries == 1
+        with pytest.raises(RuntimeError, match=REFUSED):
+            bad.to_numpy()
