@@ -92,11 +92,8 @@ def _portable(ufunc: np.ufunc) -> Any:
     """NumPy's own ufuncs travel as they are, so that rules and kernels know them."""
     if getattr(np, ufunc.__name__, None) is ufunc:
         return ufunc
-    # One of Numba's is made from Python code, which may refer to something else by now.
-    return _captured(ufunc) if type(ufunc) is np.ufunc else Captured.of(ufunc)
-
-
-_captured = functools.lru_cache(maxsize=256)(functools.partial(Captured.of, kind="ufunc in C"))
+    # It is captured at each call, as its package's settings may have changed.
+    return Captured.of(ufunc, kind="ufunc in C" if type(ufunc) is np.ufunc else "user's")
 
 
 def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
