@@ -1005,7 +1005,7 @@ def workers_import_nothing_from_the_folder_above_that_the_script_would_not():
             os.chdir("{common}/work")
             sys.path[:0] = "..", ""
             import model
-            with sk.Mesh(2):
+            with sk.Mesh(2, imports=["model"]):
                 sk.to_zarr(sk.ones(4), path)
                 x = sk.map_blocks(lambda a: a * model.gain(), sk.open_zarr(path), dtype=float)
                 print(float(x.sum()))
@@ -1048,7 +1048,7 @@ def workers_find_a_colleagues_class_of_stores_and_data_of_a_package():
         assert not lab.shell(BOB, f"cd {group}; {line}")
         start = """
             sys.path.insert(0, "")
-            sk.Mesh(1)
+            sk.Mesh(1, imports=["tides"])
             import pkgutil, stores
             store = stores.Store(os.environ["HOME"] + "/a.zarr")
             """

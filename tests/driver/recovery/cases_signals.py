@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import faulthandler
+import importlib
 import itertools
 import os
 import signal
@@ -410,7 +411,7 @@ def ctrl_c_stops_a_function_that_keeps_trying_an_import():
         sys.meta_path.append(SlowFileSystem())
         while True:
             try:
-                __import__("not_installed")
+                importlib.import_module("not_installed")
             except ImportError:
                 continue
 
