@@ -66,6 +66,7 @@ IMPORTS = {
     "importlib": lambda: importlib.import_module("SEA".lower()),
     "__import__": lambda: __import__("SEA".lower()),
     "resolve_name": lambda: pkgutil.resolve_name("SEA".lower()),
+    "get_data": lambda: pkgutil.get_data(x := "SEA".lower(), f"{x}.py") and sys.modules[x],
     "eval": lambda: eval("__import__('sea')", {}),
 }
 

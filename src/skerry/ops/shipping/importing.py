@@ -13,7 +13,6 @@ import importlib
 import sys
 from collections.abc import Callable, Collection, Mapping
 from contextvars import ContextVar
-from importlib.abc import Loader
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any, NamedTuple, NoReturn
@@ -125,7 +124,7 @@ class Importer:
         if not (spec and spec.origin):  # A namespace package has no code.
             return spec
         if not self._may_load(name, spec.origin):
-            spec.loader = _Refusing(self._refuse)
+            spec.loader = _Refusing(name, spec.origin, self._refuse)
         elif name in self._with_options and spec.origin.endswith(".py"):
             spec.loader = _Configuring(name, spec.origin, self._set_options)
         return spec
@@ -162,12 +161,15 @@ class Importer:
         )
 
 
-class _Refusing(Loader):
-    def __init__(self, refuse_import: Callable[[str], NoReturn]) -> None:
+class _Refusing(SourceFileLoader):
+    """Every way to run a module asks its loader for the code."""
+
+    def __init__(self, name: str, path: str, refuse_import: Callable[[str], NoReturn]) -> None:
+        super().__init__(name, path)
         self._refuse = refuse_import
 
-    def exec_module(self, module: ModuleType) -> None:
-        self._refuse(module.__name__)
+    def get_code(self, fullname: str) -> NoReturn:
+        self._refuse(fullname)
 
 
 class _Configuring(SourceFileLoader):
