@@ -1,6 +1,6 @@
 # A worker does not know the units that cf-xarray has taught Pint
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by the tester who wrote [this review](reading-units-and-tables.md).
 
@@ -19,3 +19,7 @@ A worker could import it, but would then keep that registry for other scripts' f
 ## Tests
 
 `unit_in_the_spelling_of_cf_is_understood_by_workers` in `tests/api/cases_shipping.py`, which is expected to fail.
+
+## How it was closed
+
+For a function that uses Pint, a worker first imports the modules that set up its registry, in the script's order. See [declared imports](declared-imports.md).

@@ -1,6 +1,6 @@
 # A worker's copy of a package's state loses its ties to other state
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the tester who wrote [this review](reading-replaced-values.md).
 
@@ -41,3 +41,7 @@ In `tests/api/cases_shipping.py`: `copy_of_a_dict_that_a_package_changes_is_trie
 `list_that_gives_the_order_of_connections_is_tried_on_a_sample`, `tuple_that_holds_a_temporary_folder_is_tried_on_a_sample`, `descriptor_within_a_named_tuple_is_tried_on_a_sample`,
 `number_by_which_a_getter_says_loaded_is_not_sent_alone`, `table_that_a_getter_has_loaded_on_workers_too_is_used` and `table_that_the_function_loads_again_is_used`.
 Expected to fail: `dict_that_a_package_holds_twice_stays_one`, `number_that_says_loaded_is_not_sent_alone_to_a_function_that_closes` and `function_that_never_calls_a_getter_that_has_loaded_runs`.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`.

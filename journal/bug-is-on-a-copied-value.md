@@ -1,6 +1,6 @@
 # `is` on a string is true in the script and false on a worker
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-shipping-again.md).
 
@@ -55,3 +55,7 @@ A function that holds such a constant, be it only `np.pi`, is pickled twice. On 
 
 `tests/api/test_constants.py`. `tests/api/test_patches_and_aliases.py` ("a word"). `tests/api/cases_shipping.py`: `phrase_that_a_package_knows_by_its_identity_is_that_on_workers`, `option_that_is_set_to_a_bare_object_is_not_ignored`, `option_that_is_an_item_and_the_packages_own_list_is_not_ignored`,
 `changed_list_that_a_package_tests_under_another_name_is_its_own`, `changed_list_on_the_left_of_is_is_the_packages_own`, `option_that_is_set_to_a_constant_range_is_tried_on_a_sample`, and as known bugs, `changed_list_that_a_package_passes_to_a_helper_is_its_own` and `option_that_is_set_to_a_constant_slice_is_that_constant`.
+
+## How it was closed
+
+[An undeclared package is refused](declared-imports.md). A declared one's constant is the worker's own object if that is equal, as it is once `setup` has made the same change. The scenarios are in `tests/api/shipping/states_of_packages.py`.

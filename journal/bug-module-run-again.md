@@ -1,6 +1,6 @@
 # Applying a function deletes finished results, or starts meshes without end
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by the outside check of 212931b.
 
@@ -58,3 +58,7 @@ The first read of a function whose module imports SciPy and pandas took about 5 
 `library_that_empties_a_file_only_if_a_local_server_answers_is_stopped`, `module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped`,
 `module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopped`,
 and as a known bug, `library_in_c_that_empties_a_file_is_stopped_where_the_kernel_holds_no_calls`. `tests/api/test_imports_that_make_files.py`.
+
+## How it was closed
+
+[No undeclared module is run on a worker](declared-imports.md), on any kernel. The tests are in `tests/api/shipping/test_declared_modules.py`.

@@ -1,6 +1,6 @@
 # A named tuple that is replaced in a package did not reach the workers
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the tester who wrote [this review](reading-units-and-tables.md).
 
@@ -42,3 +42,7 @@ A function that reaches such data is tried on a sample at each application. Of 4
 
 `tests/api/test_replaced_values.py`. In `tests/api/cases_shipping.py`: `named_tuple_that_is_replaced_in_a_package_holds`, `other_data_that_is_replaced_in_a_package_is_tried_on_a_sample`,
 and `series_that_is_replaced_in_a_package_holds` and `named_tuple_whose_name_is_also_a_key_holds`, which are expected to fail.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`.

@@ -1,6 +1,6 @@
 # A package's object takes its connection for open on a worker
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by the reader who wrote [this review](reading-constants-and-singletons.md).
 
@@ -34,3 +34,7 @@ Where no trial can be made, as while another thread is computing, that worker go
 
 `tests/api/test_openings.py`. `tests/api/test_constants.py` ("opens a package's default"). `tests/api/cases_shipping.py`: `packages_object_opens_its_own_connection_on_a_worker`, `database_that_a_worker_has_open_is_not_taken_for_the_scripts`,
 `object_that_has_set_itself_up_with_two_defaults_runs_on_a_worker`, and as a known bug, `packages_object_opens_the_database_that_the_script_chose`.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`.

@@ -1,6 +1,6 @@
 # A package that notes when it opened is refused
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by the reader who wrote [this review](reading-openings-and-buffers.md).
 
@@ -24,3 +24,7 @@ None.
 ## Tests
 
 `tests/api/cases_shipping.py`: `package_that_notes_when_it_opened_runs_on_a_worker`, which is expected to fail.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`.

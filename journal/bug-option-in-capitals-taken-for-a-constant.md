@@ -1,6 +1,6 @@
 # An option that is named in capitals is taken for a constant
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by the reader who wrote [this review](reading-openings-and-buffers.md).
 
@@ -23,3 +23,7 @@ None.
 ## Tests
 
 `tests/api/cases_shipping.py`: `function_may_hold_the_value_of_an_option_that_is_named_in_capitals`, which is expected to fail.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`.

@@ -1,6 +1,6 @@
 # Options that are set in an installed package do not reach the workers
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-shipping-fixes.md).
 
@@ -79,3 +79,7 @@ Functions of NumPy, SciPy, gsw and xarray alone are not tried.
 `setting_that_the_script_makes_in_c_by_any_name_holds`, `setting_in_c_that_matters_only_to_real_data_holds`,
 `option_of_an_object_that_a_package_makes_for_its_own_use_holds`, `option_of_a_singleton_that_takes_arguments_holds`,
 `option_of_a_singleton_that_a_metaclass_keeps_holds`, `option_that_is_set_to_a_large_array_is_not_ignored`, `joblibs_number_of_jobs_is_tried_on_a_sample`, and as known bugs, `joblibs_number_of_jobs_holds`, `named_colour_that_the_script_changes_holds`, `setting_in_c_that_matters_only_to_a_narrow_range_holds` and `option_of_a_singleton_that_can_be_made_again_holds`. `tests/api/test_samples.py`, `test_singletons.py`, `test_patches_and_aliases.py`.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`. [One remainder](bug-insides-of-a-listed-package.md) has its own entry.

@@ -1,6 +1,6 @@
 # A worker that loads a package's own file undoes the script's option
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-openings-and-buffers.md).
 
@@ -39,3 +39,7 @@ To let it pass would give a wrong answer to one that reads the option before it 
 `tests/api/test_replaced_values.py`. In `tests/api/cases_shipping.py`: `loading_a_packaged_file_on_a_worker_does_not_undo_another_option`, `loading_a_packaged_file_does_not_put_back_an_arguments_default`,
 `loading_a_packaged_file_does_not_put_back_a_named_constant` and `loading_a_packaged_file_does_not_undo_an_option_that_has_a_setter`.
 Expected to fail: `loading_a_packaged_file_does_not_undo_an_option_that_it_works_out` and `function_may_set_an_option_after_a_packaged_file_is_loaded`.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`.

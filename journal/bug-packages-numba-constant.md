@@ -1,6 +1,6 @@
 # A package's constant that is replaced after Numba froze it
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the tester who wrote [this review](reading-persist-and-kept-tuples.md).
 
@@ -33,3 +33,7 @@ Such a function is tried on a sample at each application. One that reads another
 
 In `tests/api/cases_shipping.py`: `constant_that_is_replaced_since_a_packages_numba_function_froze_it_is_noticed`, `other_modules_number_that_a_packages_numba_function_froze_is_noticed`, `table_that_a_packages_numba_function_reads_is_no_setting` and `table_beside_a_helper_that_reads_another_modules_number_is_no_setting`.
 Expected to fail: `frozen_constant_that_matters_only_to_real_data_is_noticed`.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`.

@@ -1,6 +1,6 @@
 # A package's list of objects keeps its old order on the workers
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the tester who wrote [this review](reading-persist-and-kept-tuples.md).
 
@@ -29,3 +29,7 @@ The driver cannot tell whether the order has changed, so every function that rea
 ## Tests
 
 In `tests/api/cases_shipping.py`: `reversed_list_of_a_packages_objects_is_tried_on_a_sample`, and as a known bug, `list_of_a_packages_objects_that_is_reversed_holds`.
+
+## How it was closed
+
+[A package's state is no longer copied](declared-imports.md). An undeclared package is refused, and a declared one gets its state from `setup`. The scenarios are now in `tests/api/shipping/states_of_packages.py`.
