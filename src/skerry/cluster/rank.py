@@ -126,7 +126,9 @@ def _serve(
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
                 if message.setup:
                     _run_setup(message.setup)
-                channel.send(frame(Done(0, {rank: values.encode(free // len(settings.ranks))})))
+                mappable = 0 if message.spill is None else spill.mappable()
+                room = free // len(settings.ranks), mappable
+                channel.send(frame(Done(0, {rank: values.encode(room)})))
             elif isinstance(message, Work) and not message.batch:
                 board[Slot.BATCH] = message.number
                 interrupts.look_for_swallowed()

@@ -232,10 +232,9 @@ def a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write():
     assert (xr.load_dataset("ocean.nc").sst == 1).all()
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_template_that_is_being_looked_at_can_be_filled_under_a_client():
-    """Cause: xarray has closed it, and HDF5 will not write what it has open for reading."""
+    """HDF5 will not write a file that it has open for reading."""
     from distributed import Client
 
     with Client(processes=False, dashboard_address=None), sk.Mesh(1):
@@ -271,10 +270,9 @@ def scipys_engine_writes_no_scalar_over_a_record():
             xr.testing.assert_identical(xr.load_dataset(f"{name}.nc", engine=engine), level(values))
 
 
-@known_bug
 @case("lost", seconds=60)
 def an_open_netcdf_4_template_does_not_damage_a_file_that_was_copied_over_it():
-    """Cause: the copy ignores HDF5's lock, and HDF5 writes its first block again as it closes."""
+    """The copy ignores HDF5's lock, and HDF5 writes its first block again as it closes."""
     dataset(sst=np.zeros((4, 5))).to_netcdf("other.nc")
     with sk.Mesh(1):
         later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False)
@@ -391,7 +389,7 @@ def leave_lease(store, **told):
 @known_bug
 @case("promise", seconds=90)
 def a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody():
-    """Cause: it cannot be told from one that is paused, whose deletion would spoil any write."""
+    """Cause: where a store ignores conditions, a late deletion would spoil any write."""
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
         store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, is_final=True, process=["another machine"])
@@ -425,14 +423,13 @@ def a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again():
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
         store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
-        leave_lease(store, deleted=["sst/c/0/0"], process=process, written=folders.now())
+        leave_lease(store, deleted=["sst/c/0/0"], process=process)
         dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w", compute=False).compute()
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_dead_scripts_slow_deletion_of_metadata_spoils_no_write():
-    """Cause: such a request is taken to have landed once its lease has been silent for 20 s."""
+    """It could not be fenced, and lands after its lease has been silent for 20 s."""
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
         store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
