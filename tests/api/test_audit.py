@@ -91,14 +91,16 @@ def test_a_failed_audit_costs_only_the_result_and_what_came_from_it(mesh, hidden
 
 
 def test_a_ufunc_is_audited(mesh):
-    numba, table = pytest.importorskip("numba"), np.ones(1)
-    ufunc = numba.vectorize(["f8(f8, f8)"])(lambda a, b: a * table[0] - b)
-    assert ufunc(2.0, rows())[5, 0] == -3
-    table = np.ones(1)
-    ufunc = numba.vectorize(["f8(f8)"])(lambda a: a * table[0])
-    table[0] = 5  # The script's machine code still has 1.
+    numba = pytest.importorskip("numba")
+    assert numba.vectorize(["f8(f8, f8)"])(lambda a, b: a - b)(2.0, rows())[5, 0] == -3
+    getpid = numba.types.ExternalFunction("getpid", numba.int32())
     with pytest.raises(RuntimeError, match=REFUSED):
-        ufunc(rows()).to_numpy()
+        numba.vectorize(["f8(f8)"])(lambda a: a * getpid())(rows()).to_numpy()
+
+
+def test_the_advice_of_a_failed_audit_works(hidden):
+    with sk.Mesh(2, setup=lambda: setattr(setting(), "value", 3)):
+        assert applied(scaled, rows()).max() == 21
 
 
 READS = {

@@ -57,7 +57,7 @@ def test_numba_may_add_to_its_cache(tmp_path, monkeypatch):
     kernels = importlib.import_module("cached_kernels")
 
     kernels.plus(np.zeros(2))
-    with sk.Mesh(2):
+    with sk.Mesh(2, imports=["cached_kernels"]):
         y = applied(lambda line: kernels.plus(line))
         assert y[500].to_numpy()[0] == 501
         kernels.plus(1)

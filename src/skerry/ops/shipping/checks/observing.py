@@ -3,7 +3,7 @@
 import contextlib
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -40,7 +40,7 @@ class Signature(NamedTuple):
     """The labels of a function's operands, and by their numbers, of the results that are used."""
 
     operands: Sequence[Labels]
-    results: dict[int, Labels]
+    results: Mapping[int, Labels]
 
 
 @dataclass(frozen=True)
