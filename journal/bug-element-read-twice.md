@@ -1,6 +1,6 @@
 # An element of a function's result changes from one read to the next
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the outside check of 212931b.
 
@@ -13,6 +13,11 @@ Found by the outside check of 212931b.
 A result that is not stored is computed by each read. Two runs were compared only within one read.
 
 ## Fix
+
+Every cell of a result that is not stored has a checksum on the driver; see [checksums-of-functions.md](checksums-of-functions.md). Both known bugs below now pass, and
+`tests/api/test_files_read.py` has become `tests/api/test_checksums.py`. The rest of this entry is the first fix, which that replaced.
+
+## The first fix
 
 A worker keeps the digests of the blocks that it rechecks, and a later run on the same block must match. It
 also keeps the operands of the first such block, and runs the function on them again at each later read, as

@@ -1,6 +1,6 @@
 # `persist()` runs a chunked function more than once if its result spills
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the core.
 
@@ -14,7 +14,10 @@ By the tester's reading, what is persisted is the result after its blocks are jo
 
 ## Fix
 
-None was tried: it is a change to the planner, and it was found too late to test one well. No wrong value is given. `apply_gufunc` of an array with no chunks is not affected.
+The further calls were the check's own, which ran some blocks twice. [Checksums](checksums-of-functions.md) replaced it, and refuse only if a chunk really is computed twice,
+as in [bug-function-called-for-every-tile.md](bug-function-called-for-every-tile.md).
+
+At first none was tried: it is a change to the planner, and it was found too late to test one well. No wrong value is given. `apply_gufunc` of an array with no chunks is not affected.
 
 ## Cost
 
@@ -22,4 +25,4 @@ None.
 
 ## Tests
 
-Expected to fail, in `tests/api/adapters/cases_adapters.py`: `a_random_chunked_function_can_be_persisted_though_its_result_spills`.
+In `tests/api/adapters/cases_adapters.py`: `a_random_chunked_function_can_be_persisted_though_its_result_spills`.

@@ -259,3 +259,36 @@ def test_any_two_reads_of_an_element_meet_in_a_cell(tmp_path, monkeypatch, cells
             except RuntimeError as error:
                 refusals.append(CHANGED in str(error))
     assert set(refusals) == {True}
+
+
+def second_result(function, x):
+    options = {"output_dtypes": [float, float], "vectorize": True}
+    return sk.apply_gufunc(lambda a: (a, function(a)), "(n)->(n),(n)", x, **options)[1]
+
+
+APPLYING = {
+    "lines": lambda f, x: sk.apply_along_axis(f, 1, x),
+    "columns": lambda f, x: sk.apply_along_axis(f, 0, x),
+    "chunks": lambda f, x: sk.map_blocks(f, sk.rechunk(x, (100, 500)), dtype=float),
+    "a stencil": lambda f, x: sk.map_overlap(f, x, depth=1, dtype=float),
+    "a second result": second_result,
+    "what came from it": lambda f, x: -(-sk.apply_along_axis(f, 1, x)),
+}
+FIRST_READS = [lambda y: y[777], lambda y: y[:, 700], lambda y: y.sum(), lambda y: y[:900].max(0)]
+
+
+@pytest.mark.parametrize("limit", [None, "6 MiB"])
+@pytest.mark.parametrize("way", APPLYING)
+def test_a_result_that_is_stored_later_is_held_to_earlier_reads(tmp_path, way, limit):
+    data = np.arange(2000 * 1000.0).reshape(2000, 1000)
+    zarr.create_array(tmp_path / "x", data=data, chunks=(100, 500))
+    with sk.Mesh(2, memory_limit=limit, audit=0):
+        for read in FIRST_READS:
+            function = plus_file(path := tmp_path / "offset", data[777, 700])
+            read(y := APPLYING[way](function, sk.open_zarr(tmp_path / "x"))).to_numpy()
+            path.write_text("2")
+            try:
+                found = y.persist()[777, 700].item()
+            except RuntimeError as error:
+                found = CHANGED in str(error) and "refused"
+            assert found in (data[777, 700] + 1, "refused")

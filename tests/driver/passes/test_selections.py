@@ -169,9 +169,8 @@ def test_a_function_that_does_not_repeat_itself_never_gives_one_array_two_values
     zarr.create_array(tmp_path / "x", data=data, chunks=(10, 1000))
     with sk.Mesh(2, memory_limit=limit):
         y = sk.apply_gufunc(noisy, "(i)->(i)", sk.open_zarr(tmp_path / "x"), vectorize=True)
-        (y.sum(axis=1) if limit else y[50]).to_numpy()
         with pytest.raises(RuntimeError, match="two different results"):
-            (y.sum(axis=1) if limit else y[50]).to_numpy()
+            [(y.sum(axis=1) if limit else y[50]).to_numpy() for _ in range(2)]
         y = sk.apply_gufunc(noisy, "(i)->(i)", sk.open_zarr(tmp_path / "x"), vectorize=True)
         y.persist()
         np.testing.assert_array_equal(y[50].to_numpy(), y.to_numpy()[50])
