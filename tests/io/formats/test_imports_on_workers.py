@@ -62,7 +62,7 @@ def test_files_and_functions_need_none_of_the_drivers_modules(tmp_path):
         return np.array([names.count(["skerry", "driver"]) + names.count(["skerry", "api"])])
 
     xr.Dataset({"a": (("t", "y"), np.ones((40, 9)))}).to_zarr(tmp_path / "in")
-    with sk.Mesh(2, shard_above=0):
+    with sk.Mesh(2, shard_above=0, audit=0):
         a = xr.open_zarr(tmp_path / "in", chunked_array_type="skerry").a * np.arange(9)
         xr.apply_ufunc(np.sinc, a, dask="parallelized").to_zarr(tmp_path / "out")
         assert not sk.map_blocks(imported, sk.ones(2).rechunk(1), dtype=int).any()
