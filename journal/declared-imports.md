@@ -54,10 +54,10 @@ Milliseconds for the call, as medians of seven, on two workers of a loaded machi
 | `signal.detrend` | 18 | 22 | 35 | 45 |
 | A fit by scikit-learn | 160 | 14 | 202 | 42 |
 | A fit by statsmodels | 545 | 18 | 611 | 54 |
-| `special.erf` | 0.3 | ERF1 | 0.4 | ERF2 |
+| `special.erf` | 0.3 | 17 | 0.4 | 48 |
 
-A foreign ufunc used to be captured once for good, and so missed a later `special.errstate`. Capturing it at each call took 17 and 48 ms at first. It now
-takes only its own package's settings and NumPy's. With the larger packages, Pint's registry is about a third of a capture.
+A foreign ufunc used to be captured once for good, and so missed a later `special.errstate`. The last row is from before it was made to
+take only its own package's settings and NumPy's. With the larger packages, that cut one capture of `erf` from 69 to 10 ms of processor time, and one of gsw's `rho` from 39 to 33, in single noisy runs. With the larger packages, Pint's registry is about a third of a capture.
 
 ## What failed, and wrong guesses
 
