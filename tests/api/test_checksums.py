@@ -272,7 +272,7 @@ APPLYING = {
     "chunks": lambda f, x: sk.map_blocks(f, sk.rechunk(x, (100, 500)), dtype=float),
     "a stencil": lambda f, x: sk.map_overlap(f, x, depth=1, dtype=float),
     "a second result": second_result,
-    "what came from it": lambda f, x: -(-sk.apply_along_axis(f, 1, x)),
+    "what came from it": lambda f, x: abs(sk.apply_along_axis(f, 1, x)),
 }
 FIRST_READS = [lambda y: y[777], lambda y: y[:, 700], lambda y: y.sum(), lambda y: y[:900].max(0)]
 
