@@ -4,10 +4,8 @@ So it imports no more of Skerry until it is asked for by name, or shown one of o
 """
 
 import functools
-import traceback
 from typing import Any
 
-from xarray.core.options import OPTIONS
 from xarray.namedarray.daskmanager import DaskManager
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
@@ -17,18 +15,6 @@ class LazyManager:
     """Stands for `api.adapters.xarray_manager.SkerryManager`."""
 
     available = True
-
-    def __init__(self) -> None:
-        """xarray makes this as it first chunks anything, when none of our patches is in place. If
-        that is a dataset of scalars, we shall hear no more of it."""
-        frames = (frame for frame, _ in traceback.walk_stack(None))
-        given = next((x.f_locals for x in frames if x.f_code.co_name == "chunk"), {})
-        if given and (given.get("chunked_array_type") or OPTIONS["chunk_manager"]) == "skerry":
-            from skerry.api.adapters import xarray_files
-
-            _manager()  # which puts the patches in place, for the next such dataset
-            if xarray_files.has_lone_scalars(given.get("self")):
-                xarray_files.guard_scalars_of(given["self"])
 
     def is_chunked_array(self, data: Any) -> bool:
         is_ours = type(getattr(data, "_magnitude", data)).__module__.startswith("skerry.")

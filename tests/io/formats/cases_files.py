@@ -555,7 +555,6 @@ def an_append_that_fails_as_it_commits_leaves_the_old_length():
 # Reading
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_file_that_a_delayed_function_opens_is_checked_once_its_array_is_on_the_mesh():
     """Cause: nothing in the graph tells what the function reads."""
@@ -1046,7 +1045,6 @@ def a_closed_file_that_is_replaced_is_not_masked_with_the_old_fill():
         assert mean == 1, f"the mean of 1 and a missing value is {mean}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_file_is_not_read_in_two_versions_from_a_server_that_tells_only_its_size():
     """Cause: nothing but its bytes tells one version from the other."""
@@ -1058,7 +1056,6 @@ def a_file_is_not_read_in_two_versions_from_a_server_that_tells_only_its_size():
             assert float(ds.sst.mean()) == 0, "these are not the values that were opened"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_file_is_read_from_mirrors_that_disagree_on_its_etag():
     """Cause: a change of ETag is taken for a change of the file."""

@@ -127,7 +127,6 @@ class Binary(BackendArray):
         return np.fromfile(self.path)[1:][key.tuple]
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old():
     """Cause: we first hear of the file once the engine has described it, and cannot ask again."""
@@ -154,7 +153,6 @@ def scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone():
         assert (rho := int(ds.rho)) == 1025, f"it gave {rho}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def nor_do_they_if_xarray_has_so_far_chunked_only_for_dask():
     """Cause: xarray has already loaded our manager, and none of our patches is in place yet."""
@@ -177,7 +175,6 @@ def a_huge_variable_without_chunks_outlives_its_store_once_persisted():
         assert kept.area[0] == 3
 
 
-@known_bug
 @case("wrong", seconds=60)
 def persisted_variable_is_not_read_from_what_replaces_its_closed_netcdf_file():
     """Cause: xarray opens the file again by its name, and only reads of Zarr are checked."""
@@ -269,7 +266,6 @@ def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_dates():
         assert (seen := (int(first), int(ds.sst.mean()))) in VERSIONS, f"it gave {seen}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_file_can_be_opened_between_an_append_and_its_note_in_the_attributes():
     """Cause: xarray has seen it grow already, so the new attribute looks like a copy's."""

@@ -1,6 +1,7 @@
-"""A dataset that Dask has opened, and that is then moved to the mesh, is checked as any other."""
+"""A dataset of Dask's that is moved to the mesh keeps the values of that moment."""
 
 import os
+import shutil
 import signal
 
 import dask.array
@@ -43,17 +44,16 @@ def store(tmp_path):
 
 
 @pytest.mark.parametrize("way", OPENERS)
-def test_the_chunks_that_have_changed_are_refused_and_no_others(mesh, store, way):
+def test_a_later_change_to_its_store_does_not_show(mesh, store, way):
     moved = OPENERS[way](store).chunk(**SKERRY)
     dataset(-VALUES[:2]).to_zarr(store, region={"t": slice(0, 2)})
     dataset(VALUES).to_zarr(store, append_dim="t")
     assert_array_equal(moved.v[4:], VALUES[4:])
-    with pytest.raises(sk.StoreError, match="has changed since it was opened"):
-        moved.v.to_numpy()
+    assert_array_equal(moved.v, VALUES)
 
 
 @pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
-def test_so_is_one_of_many_netcdf_files(mesh, tmp_path, engine):
+def test_nor_does_one_to_one_of_many_netcdf_files(mesh, tmp_path, engine):
     paths = [tmp_path / f"{k}.nc" for k in range(3)]
     for path, values in zip(paths, [VALUES[:4], VALUES[4:], -VALUES[4:]], strict=True):
         dataset(values).to_netcdf(path, engine=engine)
@@ -61,8 +61,7 @@ def test_so_is_one_of_many_netcdf_files(mesh, tmp_path, engine):
         early, late = opened.chunk(**SKERRY), (opened + 0).chunk(**SKERRY)
         assert_array_equal(early.v, VALUES)
         os.replace(paths[2], paths[1])
-        with pytest.raises(sk.StoreError, match="has changed since it was opened"):
-            late.v.to_numpy()
+        assert_array_equal(late.v, VALUES)
 
 
 def test_a_formula_of_undecoded_values_is_not_refused_for_lacking_their_packing(mesh, tmp_path):
@@ -78,8 +77,7 @@ def test_a_recovery_does_not_change_a_result_that_has_been_read(store):
         assert_array_equal(total, VALUES.sum(1))
         dataset(-VALUES).to_zarr(store, mode="r+")
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
-        with pytest.raises(sk.StoreError, match="has changed since it was opened"):
-            (total + sk.zeros(8)).to_numpy()
+        assert_array_equal(total + sk.zeros(8), VALUES.sum(1))
 
 
 def test_a_file_that_a_selection_leaves_out_may_have_been_replaced(mesh, tmp_path):
@@ -94,8 +92,8 @@ def test_a_file_that_a_selection_leaves_out_may_have_been_replaced(mesh, tmp_pat
 
 
 @pytest.mark.parametrize("way", ["whole", "from_zarr"])
-def test_a_check_does_not_list_every_position_of_a_long_dimension(mesh, tmp_path, way):
-    """The list would take 512 GiB."""
+def test_only_what_has_been_selected_is_read(mesh, tmp_path, way):
+    """The whole would take 64 GiB."""
     options = {"chunks": (2**20, 1), "dimension_names": ["t", "x"], "fill_value": 1}
     zarr.open_group(tmp_path).create_array("v", shape=(2**36, 1), dtype="i1", **options)
     if way == "whole":
@@ -112,3 +110,12 @@ def test_a_function_still_gets_the_zarr_array_that_it_was_given(mesh, store):
     mapped = inlined(store).v.data.map_blocks(rows, zarr.open_array(store / "v"), dtype=float)
     moved = dataset(dask.optimize(mapped)[0]).chunk(**SKERRY)
     assert_array_equal(moved.v, VALUES + np.tile(VALUES[:2], (4, 1)))
+
+
+@pytest.mark.parametrize("way", ["whole", "formula", "inlined and optimized"])
+def test_a_store_that_went_before_the_move_is_not_read_as_gaps(mesh, store, way):
+    opened = OPENERS[way](store)
+    shutil.rmtree(store)
+    for move in lambda: opened.chunk(**SKERRY), lambda: sk.asarray(opened.v.data):
+        with pytest.raises(sk.StoreError, match="since it was opened"):
+            move()

@@ -1,4 +1,4 @@
-"""A file that changes while it is being opened gives one version or an error, and never a mixture.
+"""A file that changes while it is being opened is opened again, and never gives a mixture.
 
 Each change is made just before a variable is stamped, which is after it has been described.
 """
@@ -8,10 +8,8 @@ import os
 import shutil
 import subprocess
 import sys
-import time
 import zipfile
 from functools import partial
-from types import SimpleNamespace
 
 import h5py
 import netCDF4
@@ -21,7 +19,6 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.api.adapters import xarray_files
 from skerry.io.formats import archives, sandbox
 
 pytestmark = pytest.mark.filterwarnings(
@@ -61,14 +58,19 @@ def meanwhile(monkeypatch):
     """`meanwhile(change)` has that called once, just before a file's `sst` is stamped."""
     stamp, changes = archives.Watched.__init__, []
 
-    def change_and_stamp(self, file):
+    def change_and_stamp(self, file, *rest):
         if changes and (file.name.endswith("sst") or file.shape == (4, 5)):
             changes.pop()()
-        stamp(self, file)
+        stamp(self, file, *rest)
 
     monkeypatch.setattr(archives.Watched, "__init__", change_and_stamp)
     yield changes.append
     assert not changes
+
+
+def assert_opens_as_it_now_is(path, opener=xr.open_dataset, **options):
+    with opener(path, **options, **SKERRY) as ours, opener(path, **options) as plain:
+        xr.testing.assert_identical(ours.compute(), plain.load())
 
 
 CHANGES = {
@@ -88,16 +90,14 @@ def test_new_values_are_not_put_beside_the_old(mesh, tmp_path, meanwhile, engine
     publish(forecast(), path := tmp_path / "ocean", engine)
     newer = forecast(20.0, **CHANGES[change])
     meanwhile(lambda: publish(newer, path, engine))
-    with pytest.raises(sk.StoreError, match=REPLACED):
-        xr.open_dataset(path, engine=engine, **SKERRY)
+    assert_opens_as_it_now_is(path, engine=engine)
 
 
 @pytest.mark.parametrize("engine", ["netcdf4", "zarr"])
 def test_nor_does_skerry_decode_them_with_the_old_scale(mesh, tmp_path, meanwhile, engine):
     publish(forecast(), path := tmp_path / "ocean", engine)
     meanwhile(lambda: publish(forecast(20.0, 0.25), path, engine))
-    with pytest.raises(sk.StoreError, match=REPLACED):
-        (sk.open_zarr if engine == "zarr" else sk.open_netcdf)(path, "sst")
+    assert (sk.open_zarr if engine == "zarr" else sk.open_netcdf)(path, "sst").mean() == 20
 
 
 @pytest.mark.parametrize("engine", ENGINES)
@@ -113,8 +113,8 @@ def test_nor_if_the_file_is_written_over(mesh, tmp_path, meanwhile, change):
     publish(forecast(), path := tmp_path / "ocean", "netcdf4")
     publish(forecast(20.0, **CHANGES[change]), newer := tmp_path / "newer", "netcdf4")
     meanwhile(lambda: path.write_bytes(newer.read_bytes()))
-    with pytest.raises(sk.StoreError, match=REPLACED):
-        xr.open_dataset(path, **SKERRY)
+    with xr.open_dataset(path, **SKERRY) as ds:
+        xr.testing.assert_identical(ds.compute(), xr.load_dataset(newer))
 
 
 @pytest.fixture
@@ -187,8 +187,7 @@ def test_nor_if_it_has_nothing_but_scalars(mesh, tmp_path, once_described, engin
 
     publish(xr.Dataset({"sst": ((), 283.0, {"units": "K"})}), path := tmp_path / "ocean", engine)
     once_described(write_over)
-    with pytest.raises(sk.StoreError, match=REPLACED):
-        xr.open_dataset(path, engine=engine, **SKERRY)
+    assert_opens_as_it_now_is(path, engine=engine)
 
 
 @pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
@@ -210,8 +209,7 @@ def test_nor_beside_a_group_that_has_no_lazy_array(
         xr.open_datatree(path, **options).close()
     else:
         once_described(lambda: publish_tree(cruise(**{change: "new"})))
-        with pytest.raises(sk.StoreError, match=REPLACED):
-            xr.open_datatree(path, **options)
+        assert_opens_as_it_now_is(path, xr.open_datatree, engine=engine, group=group)
 
 
 @pytest.mark.parametrize(("engine", "change"), [("netcdf4", "coordinates"), ("scipy", "packing")])
@@ -221,8 +219,7 @@ def test_nor_if_it_is_away_as_it_is_chunked(mesh, tmp_path, engine, change):
         path.unlink()
         sst = ds.sst.chunk(chunked_array_type="skerry")
         publish(forecast(20.0, **CHANGES[change]), path, engine)
-        with pytest.raises(sk.StoreError, match=REPLACED):
-            float(sst.mean())
+        assert sst.mean() == 10
 
 
 def test_nor_if_it_is_a_zip_file(mesh, tmp_path, meanwhile):
@@ -235,8 +232,7 @@ def test_nor_if_it_is_a_zip_file(mesh, tmp_path, meanwhile):
 
     pack(forecast())
     meanwhile(lambda: pack(forecast(20.0, 0.25)))
-    with pytest.raises(sk.StoreError, match=REPLACED):
-        sk.open_zarr(tmp_path / "ocean.zip", "sst")
+    assert sk.open_zarr(tmp_path / "ocean.zip", "sst").mean() == 20
 
 
 @pytest.mark.parametrize("engine", ["netcdf4", "zarr"])
@@ -256,8 +252,7 @@ def test_nor_beside_the_coordinates_that_a_group_inherits(
     with xr.open_datatree(path, engine=engine, **SKERRY) as tree:
         assert tree["run"].sst.mean() == 10
     meanwhile(lambda: publish_tree(forecast(20.0, **CHANGES[change])))
-    with pytest.raises(sk.StoreError, match=REPLACED):
-        xr.open_datatree(path, engine=engine, **SKERRY)
+    assert_opens_as_it_now_is(path, xr.open_datatree, engine=engine)
 
 
 @pytest.mark.parametrize("by_xarray", [False, True])
@@ -277,11 +272,17 @@ def test_an_append_meanwhile_is_harmless(mesh, tmp_path, meanwhile, engine, by_x
         forecast(), path := tmp_path / "ocean", engine.replace("in place", "netcdf4"), **classic
     )
     meanwhile(append)
+    days = 5 if engine == "in place" else 8  # It is opened again.
+    days = 4 if engine == "zarr" and not by_xarray else days  # One array has only grown.
     if by_xarray:
         with xr.open_dataset(path, engine=engine.replace("in place", "netcdf4"), **SKERRY) as ds:
-            xr.testing.assert_identical(ds.compute(), xr.decode_cf(forecast()))
+            xr.testing.assert_identical(
+                ds.compute(), xr.decode_cf(forecast(days=days, run="12Z" if days == 8 else "00Z"))
+            )
     else:
-        assert (sk.open_zarr if engine == "zarr" else sk.open_netcdf)(path, "sst").sum() == 200
+        assert (sk.open_zarr if engine == "zarr" else sk.open_netcdf)(
+            path, "sst"
+        ).sum() == 50 * days
 
 
 @pytest.mark.parametrize("engine", ["netcdf4", "zarr"])
@@ -299,29 +300,16 @@ def test_so_is_a_new_variable(mesh, tmp_path, meanwhile, engine):
         assert ds.sst.mean() == 10
 
 
-def test_so_is_an_append_that_writes_a_scalar_just_as_that_is_stamped(mesh, tmp_path, monkeypatch):
-    def stamp_and_append(self, file):
-        stamp(self, file)
-        if file.name.endswith("cycle") and more:
-            more.pop().to_zarr(path, append_dim="t")
-
+def test_so_is_an_append_that_writes_a_scalar_again(mesh, tmp_path, meanwhile):
     publish(forecast(), path := tmp_path / "ocean", "zarr")
-    stamp, more = archives.Watched.__init__, [xr.decode_cf(forecast(first=4))]
-    monkeypatch.setattr(archives.Watched, "__init__", stamp_and_append)
-    assert xr.open_zarr(path, **SKERRY).cycle == 1 and not more
+    meanwhile(lambda: xr.decode_cf(forecast(first=4)).to_zarr(path, append_dim="t"))
+    assert xr.open_zarr(path, **SKERRY).cycle == 1
 
 
-def test_or_one_that_has_only_written_its_attributes_so_far(mesh, tmp_path, meanwhile, monkeypatch):
-    def finish_in_a_pause(seconds):
-        if seconds and more:
-            more.pop().to_zarr(path, append_dim="t")
-
+def test_or_one_that_has_only_written_its_attributes_so_far(mesh, tmp_path, meanwhile):
     publish(forecast(), path := tmp_path / "ocean", "zarr")
-    more = [xr.decode_cf(forecast(first=4, run="12Z"))]
     meanwhile(lambda: zarr.open_group(path, use_consolidated=False).attrs.put({"run": "12Z"}))
-    clock = SimpleNamespace(**vars(time) | {"sleep": finish_in_a_pause})
-    monkeypatch.setattr(xarray_files, "time", clock)
-    assert xr.open_zarr(path, **SKERRY).sst.mean() == 10 and not more
+    assert xr.open_zarr(path, consolidated=False, **SKERRY).sst.mean() == 10
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -463,9 +451,7 @@ def test_a_group_may_have_its_own_copy_of_a_coordinate(mesh, tmp_path, engine, m
 
 
 @pytest.mark.parametrize("kind", [float, np.float16])
-def test_a_file_of_half_floats_is_not_refused_unless_it_is_replaced(
-    mesh, tmp_path, meanwhile, kind
-):
+def test_a_file_of_half_floats_is_read_with_its_own_scale(mesh, tmp_path, meanwhile, kind):
     def write(scale):
         with h5py.File(tmp_path / "new", "w") as file:
             file["sst"] = np.ones((4, 5), "f2")
@@ -477,8 +463,8 @@ def test_a_file_of_half_floats_is_not_refused_unless_it_is_replaced(
     with xr.open_dataset(tmp_path / "ocean.h5", **options) as ds:
         assert ds.sst.mean() == 2
     meanwhile(lambda: write(3.0))
-    with pytest.raises(sk.StoreError, match=REPLACED):
-        xr.open_dataset(tmp_path / "ocean.h5", **options)
+    with xr.open_dataset(tmp_path / "ocean.h5", **options) as ds:
+        assert ds.sst.mean() == 3
 
 
 def write_without_fills(path, first=0):

@@ -20,7 +20,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import base
+from skerry.io.formats import versions
 from tests.io.store.conftest import s3  # noqa: F401
 from tests.support.servers import LazyReferences, Server
 
@@ -220,12 +220,12 @@ def test_a_change_within_one_tick_of_a_coarse_clock_is_noticed(tmp_path, monkeyp
         changed = status.st_ctime_ns // 10**9 * 10**9
         return SimpleNamespace(**fields, st_ctime_ns=changed, st_mtime_ns=changed)
 
-    monkeypatch.setattr(base, "os", SimpleNamespace(stat=coarse))
+    monkeypatch.setattr(versions, "_fresh_status", coarse)
     stamps = []
     for names in "ab", "a":
         for name in names:
             (tmp_path / name).write_bytes(os.urandom(8))
-        stamps += [base.stamp_of_path(str(tmp_path / name)) for name in names]
+        stamps += [versions.of_path(str(tmp_path / name)) for name in names]
     assert len(set(stamps)) == 3
 
 
@@ -313,6 +313,9 @@ def test_so_is_one_whose_server_tells_nothing_but_its_size(mesh, tmp_path, chunk
     assert opened().chunk(**SKERRY).sst.mean() == 10
     ds = opened()
     served(path, 20.0, 0.25)
+    if chunks is not None:  # It has been read at once.
+        assert ds.sst.mean() == 10
+        return
     with pytest.raises(sk.StoreError, match="since it was opened"):
         float(ds.chunk(**SKERRY).sst.mean())
 
@@ -411,6 +414,8 @@ def test_so_is_a_file_that_another_engine_reads(mesh, tmp_path):
     np.ones(6).tofile(path)
     used, unread = (xr.open_dataset(path, engine=Engine, chunks={}, **SKERRY) for _ in range(2))
     assert used.sst.sum() == 6
+    unchunked = xr.open_dataset(path, engine=Engine)
     np.zeros(6).tofile(path)
+    assert unread.sst.sum() == 6
     with pytest.raises(sk.StoreError, match="since it was opened"):
-        float(unread.sst.sum())
+        unchunked.chunk(**SKERRY)

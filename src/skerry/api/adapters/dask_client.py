@@ -5,15 +5,14 @@ Only the driver can use its mesh. So such a file joins the mesh as it arrives th
 
 import sys
 import traceback
-from collections.abc import Iterable
 from typing import Any, NoReturn
 
 from numpy.lib.mixins import NDArrayOperatorsMixin
 from xarray.core import indexing
 from xarray.namedarray.parallelcompat import guess_chunkmanager
 
-from skerry.api.adapters import xarray_files
-from skerry.driver import looks, sites
+from skerry.api.adapters import xarray_layers, xarray_records
+from skerry.driver import sites
 
 
 def _is_dask_worker() -> bool:
@@ -36,14 +35,12 @@ def _refuse(*args: Any, **kwargs: Any) -> NoReturn:
 
 
 class File(indexing.ExplicitlyIndexedNDArrayMixin):
-    """The arguments of a `from_array` that is yet to be called, and what xarray read with them."""
+    """The arguments of a `from_array` that is yet to be called."""
 
     __getitem__ = _oindex_get = _vindex_get = get_duck_array = _refuse
 
     def __init__(self, array: Any, chunks: Any, options: dict[str, Any]) -> None:
         self.array, self.chunks_asked, self.options = array, chunks, options
-        self.version = xarray_files.version_of(array)
-        self.opened: xarray_files.Opened | None = None
 
 
 class Selection(indexing.LazilyIndexedArray, NDArrayOperatorsMixin):
@@ -56,20 +53,13 @@ class Selection(indexing.LazilyIndexedArray, NDArrayOperatorsMixin):
         return self
 
     def __reduce__(self) -> Any:
-        return _arrive, (self.array, self.key)
+        record = xarray_records.record_of(xarray_layers.innermost(self.array.array))
+        return _arrive, (self.array, self.key, record)
 
 
-def send_along(opened: xarray_files.Opened, arrays: Iterable[Any]) -> None:
-    """The driver will stamp these arrays' file later, when it may no longer be what was opened."""
-    for array in arrays:
-        if isinstance(array, Selection) and array.array.version is not None:
-            array.array.opened = opened
-
-
-def _arrive(file: File, key: Any) -> Any:
+def _arrive(file: File, key: Any, record: xarray_records.Record) -> Any:
+    xarray_records.attach(xarray_layers.handle_of(xarray_layers.innermost(file.array)), record)
     if _is_dask_worker():
         return Selection(file, key)
     whole = guess_chunkmanager("skerry").from_array(file.array, file.chunks_asked, **file.options)
-    if file.opened and not looks.binding() and xarray_files.version_of(file.array) != file.version:
-        file.opened.check(has_changed=True)  # which lets an append pass
     return indexing.apply_indexer(indexing.as_indexable(whole), key)

@@ -2,10 +2,12 @@
 
 Such an array is pickled as the name of its file, and a worker would read whatever had that name
 later. So a small one is read as the function is applied, and each read of another is checked.
+One that has no version to check is read at once too, or else refused.
 """
 
 import copy
 import io
+import os
 from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 from typing import Any
@@ -16,16 +18,22 @@ from xarray.backends import BackendArray, ScipyDataStore
 from xarray.core import indexing
 
 from skerry.api import files
-from skerry.api.adapters import xarray_files
+from skerry.api.adapters import xarray_files, xarray_layers, xarray_records
 from skerry.errors import MeshError, StoreError
 from skerry.io.formats import zarrs
+from skerry.io.formats.versions import NoVersion
 from skerry.units import MiB
 
 _SMALL = 2**16  # elements
 _MOST_READ = 4 * MiB  # for one function, which may hold far more than it uses
+_MOST_WITHOUT_VERSION = 64 * MiB  # the same, of arrays whose reads could not be checked
+_NO_VERSION = (
+    "{}, and is too large to be sent with the function that holds it. Load what the function needs "
+    "of it first, or open it with unchanging=True"
+)
 
 
-class _Checked(BackendArray):
+class _Checked(xarray_layers.Guarded):
     """`watcher` is the reason to refuse every read, if the file had already been replaced."""
 
     def __init__(self, backend: Any, watcher: xarray_files.Wrapped | str) -> None:
@@ -36,15 +44,15 @@ class _Checked(BackendArray):
         if isinstance(self._watcher, str):
             raise StoreError(self._watcher)
         try:
-            return self._backend[key]
+            return xarray_layers.unscrambled(self._backend)[key]
         finally:
-            self._watcher.verify(list(map(xarray_files.positions_of, self.shape, key.tuple)))
+            self._watcher.verify(list(map(xarray_layers.positions_of, self.shape, key.tuple)))
 
     async def async_getitem(self, key: Any) -> Any:
         return self[key]
 
 
-class _Read(BackendArray):
+class _Read(xarray_layers.Guarded):
     def __init__(self, elements: np.ndarray, dtype: np.dtype) -> None:
         self._elements, self.shape, self.dtype = elements, elements.shape, dtype
 
@@ -62,65 +70,93 @@ class Reducer:
     def __init__(self, stack: ExitStack) -> None:
         self._stack = stack
         self._watched: dict[int, Any] = {}  # xarray's own arrays, which something already checks
-        self._room = _MOST_READ
+        self._taken = 0  # bytes
 
     def __call__(self, x: Any) -> Any:
         if issubclass(type(x), xarray_files.Wrapped):
-            backend = xarray_files.innermost(x.array)
+            backend = xarray_layers.innermost(x.array)
             self._watched[id(backend)] = backend
+        # We are not asked about an object of the script's own class, so its layer stands for it.
+        is_layer = type(x) in (indexing.LazilyIndexedArray, indexing.LazilyVectorizedIndexedArray)
+        is_foreign = (
+            is_layer and _is_xarrays_backend(x.array) and not xarray_layers.is_known(x.array)
+        )
+        if is_foreign and (reduced := self(x.array)):
+            return type(x), (reduced[0](*reduced[1]), x.key)
         if type(x) is ScipyDataStore and not hasattr(x._manager, "_args"):
             # Its arrays are sent whole. A dataset holds only its `close`, which uses this.
             return SimpleNamespace, (), {"_manager": io.BytesIO()}
-        if _is_xarrays_backend(x) and xarray_files.has_been_read_whole(x):
+        if _is_xarrays_backend(x) and xarray_layers.has_been_read_whole(x):
             with suppress(Exception):  # as if it has been closed
                 return _Read, (np.array(x.get_duck_array()), x.dtype)
         if not _is_xarrays_backend(x) or id(x) in self._watched or _is_in_memory(x):
             return None
-        self._stack.enter_context(xarray_files.closed_again(x))
-        try:
-            watcher = xarray_files.watcher_of(twin := copy.copy(x))
-        except (OSError, KeyError) as error:  # Another file may have its name, and lack it.
-            self._watched[id(twin)] = twin
-            return _Checked, (twin, _reason_for(error))
-        if not watcher:
-            return None
+        self._stack.enter_context(xarray_layers.closed_again(x))
+        twin = copy.copy(x)
         self._watched[id(twin)] = twin
-        if (elements := self._read(_Checked(twin, watcher))) is not None:
+        try:
+            return self._stand_in_for(twin)
+        except (OSError, KeyError) as error:  # Another file may have its name, and lack it.
+            return _Checked, (twin, _reason_for(error))
+
+    def _stand_in_for(self, x: Any) -> Any:
+        try:
+            watcher = xarray_files.watcher_of(x)
+        except NoVersion as error:
+            if (elements := self._read(x, _MOST_WITHOUT_VERSION)) is None:
+                raise StoreError(_NO_VERSION.format(error)) from None
+            return _Read, (elements, x.dtype)
+        most = _MOST_READ if x.size <= _SMALL else 0
+        if (elements := self._read(_Checked(x, watcher), most)) is not None:
             return _Read, (elements, x.dtype)
         files.held_by_functions.update(watcher.locations)
-        return _Checked, (twin, watcher)
+        return _Checked, (x, watcher)
 
-    def _read(self, x: _Checked) -> np.ndarray | None:
-        if x.size > _SMALL or x.size * x.dtype.itemsize > self._room:
+    def _read(self, x: Any, most: int) -> np.ndarray | None:
+        if self._taken + x.size * x.dtype.itemsize > most:
             return None
         try:
-            elements = np.array(x.get_duck_array())
-        except MeshError:
+            with xarray_records.loading():
+                elements = np.array(x.get_duck_array())
+        except (MeshError, StoreError):
             raise
         except Exception:  # Whoever reads it will hear of that.
             return None
-        self._room -= elements.nbytes
+        self._taken += elements.nbytes
         return elements if elements.shape == x.shape else None
 
 
+class _CheckedByName(_Checked):
+    """For the driver, where a file that xarray has open is still read rightly once deleted."""
+
+    def __getitem__(self, key: Any) -> Any:
+        backend = self._backend
+        path = xarray_records.record_of(backend).path
+        if path and not os.path.lexists(path) and xarray_layers.is_open(backend):
+            return xarray_layers.unscrambled(backend)[key]
+        with xarray_layers.closed_again(backend):
+            return super().__getitem__(key)
+
+
 def check_reads_of(variable: Variable) -> None:
-    """For one that stays in its file though its dataset has been persisted. Only Zarr gives
-    zeros for what has gone. An open NetCDF file is still read rightly, which a check would refuse.
-    """
-    if type(backend := xarray_files.innermost(variable._data)).__name__ != "ZarrArrayWrapper":
+    """For one that stays in its file though its dataset has been persisted."""
+    if not _is_xarrays_backend(backend := xarray_layers.backend_of(variable)):
         return
     try:
-        watcher: xarray_files.Wrapped | str | None = xarray_files.watcher_of(backend)
+        with xarray_layers.closed_again(backend):
+            watcher: xarray_files.Wrapped | str | None = xarray_files.watcher_of(backend)
     except MeshError:
         raise
     except Exception as error:  # as for an Icechunk session, which cannot be pickled
         watcher = str(error) if isinstance(error, StoreError) else None
     if watcher:
-        variable._data = xarray_files.layers_over(_Checked(backend, watcher), variable._data)
+        variable._data = xarray_layers.layers_over(_CheckedByName(backend, watcher), variable._data)
 
 
 def _is_xarrays_backend(x: Any) -> bool:
-    return issubclass(type(x), BackendArray) and type(x).__module__.startswith("xarray.")
+    """Whether it is any engine's array, with elements that are still in its source."""
+    is_lazy = issubclass(type(x), BackendArray) and not issubclass(type(x), xarray_layers.Guarded)
+    return is_lazy and 0 not in x.shape
 
 
 def _is_in_memory(backend: Any) -> bool:

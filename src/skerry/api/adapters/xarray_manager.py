@@ -8,7 +8,7 @@ import functools
 import math
 from collections.abc import Callable
 from operator import methodcaller
-from types import FrameType, SimpleNamespace
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -19,35 +19,26 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 from skerry.api import adapters, times, tracebacks
 from skerry.api.adapters import (
     dask_client,
-    dask_sources,
     lock_order,
     writing,
     xarray_files,
+    xarray_layers,
+    xarray_on_driver,
+    xarray_opening,
+    xarray_records,
     xarray_ufuncs,
 )
 from skerry.api.adapters.wrapping import is_dasks, sk
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
-from skerry.api.files import compute_together, from_file
+from skerry.api.files import compute_together, from_file, read_at_once
 from skerry.api.lazy import alias, marked
 from skerry.api.wrappers import is_wrapper
-from skerry.driver import looks
 from skerry.io.formats import packing
+from skerry.io.formats.versions import NoVersion
 
 _MOST_TIMES = 2**20
-
-
-def _check_if_last(frame: FrameType, array: Any) -> None:
-    """xarray has no hook at the end of opening, so its last lazy variable stands for one. `array`
-    is what that has just become, unless it is a scalar."""
-    name, chunked = frame.f_locals["name"], frame.f_locals["variables"]
-    # In a look, xarray may have been given a private copy in place of the file at that path.
-    if name != xarray_files.last_in(frame.f_locals["backend_ds"]) or looks.binding():
-        return
-    arrays = {key: x._data for key, x in chunked.items()} | ({} if array is None else {name: array})
-    (opened := xarray_files.Opened(frame, arrays)).check()
-    dask_client.send_along(opened, arrays.values())
 
 
 class SkerryManager(ChunkManagerEntrypoint[Any]):
@@ -68,42 +59,41 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         dtype: Any = None,
         previous_chunks: Any = None,
     ) -> Any:
-        if frame := xarray_files.opening():  # It comes here even for scalars, as to nothing else.
-            xarray_files.guard_scalars()
-            if not shape:
-                _check_if_last(frame, None)
+        xarray_opening.notice_opening()  # Nothing else of xarray's calls this method.
         labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
         return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
 
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
-        """`from_array_kwargs` may give `mesh` and `placements`."""
+        """`from_array_kwargs` may give `mesh`, `placements` and `unchanging`."""
         adapters.for_xarray.turn_on(for_good=True)
-        xarray_files.guard_scalars()
-        with xarray_files.checked_once_stamped(data):
+        with xarray_opening.chunking(bool(kwargs.get("unchanging"))):
             array = self._from_array(data, chunks, kwargs)
-        if frame := xarray_files.opening():
-            _check_if_last(frame, array)
         return marked(array) if isinstance(array, Array) else array
 
     def _from_array(self, data: Any, chunks: Any, kwargs: dict[str, Any]) -> Any:
         lazy = type(data).__name__ == "ImplicitToExplicitIndexingAdapter"
         kind = getattr(data.dtype, "kind", "O")
         # Names stay on the driver, and so does a file's time axis, with its bounds.
-        in_memory = isinstance(xarray_files.innermost(data), (np.ndarray, pd.Index))
+        in_memory = isinstance(xarray_layers.innermost(data), (np.ndarray, pd.Index))
         small = not in_memory and math.prod(data.shape) < _MOST_TIMES
         if kind not in "biufcmM" or (kind in "mM" and small):
-            return xarray_files.left_on_driver(data) if lazy else data
+            return xarray_on_driver.left_on_driver(data) if lazy else data
         if lazy and dask_client.opens_for_a_client():
             return dask_client.Selection(dask_client.File(data, chunks, kwargs))
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
-        if in_memory or xarray_files.has_been_read_whole(data):
+        if in_memory or xarray_layers.has_been_read_whole(data):
             return sk.asarray(np.asarray(data), device=mesh, placements=placements).rechunk(chunks)
         if not lazy and is_wrapper(type(data)):
             raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
         asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype)
-        data = dask_sources.watched(data) if is_dasks(data) else data
-        file, key = xarray_files.file_behind(data, tuple(max(1, *own) for own in asked))
-        array = from_file(file, placements, mesh)[key]
+        unchanging = xarray_records.use(data) or bool(kwargs.get("unchanging"))
+        try:
+            grain = tuple(max(1, *own) for own in asked)
+            file, key = xarray_files.file_behind(data, grain, unchanging)
+            array = from_file(file, placements, mesh, unchanging)[key]
+        except NoVersion:
+            name = xarray_layers.name_of(xarray_layers.innermost(data))
+            array = read_at_once(xarray_layers.unscrambled(data), name, placements, mesh)
         array = array.view(data.dtype) if kind in "mM" else array
         # One chunk is what xarray asks for when a file has none, and says nothing about writing.
         return array.rechunk(asked) if any(len(lengths) > 1 for lengths in asked) else array

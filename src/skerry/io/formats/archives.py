@@ -14,7 +14,8 @@ import numpy as np
 
 from skerry.errors import DamagedFileError, StoreError
 from skerry.io.formats import working_folder
-from skerry.io.formats.base import EMPTY, File, Key, opening, oriented, span
+from skerry.io.formats.base import File, Key, opening, oriented, span
+from skerry.io.formats.versions import EMPTY
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
 from skerry.ops.shipping import current_folder
@@ -60,21 +61,24 @@ class Archive(ABC):
 
 
 class Watched(Archive):
-    """One file, with the stamps that its parts had when it was opened."""
+    """One file, with the versions that its parts had when it was opened.
 
-    def __init__(self, file: File) -> None:
+    Raises `NoVersion` if they have none, unless the user has said that it is `unchanging`.
+    """
+
+    def __init__(self, file: File, unchanging: bool = False) -> None:
         with opening(file.name):
             file.check()
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
-        self._stamps = file.survey()
+        self._is_checked = file.is_local or not unchanging
+        self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
         try:
             self._pickled = current_folder.pickled(file)
         except Exception:
             if not file.stays_on_driver:
                 raise
             self.file = file
-        file.check_is_current()  # It was described before it was stamped, and may have changed.
         self._parts = list(map(np.arange, self._stamps.shape))  # to which the stamps belong
         self._folder = working_folder.current() if file.is_relative else None
 
@@ -85,6 +89,8 @@ class Watched(Archive):
         return file
 
     def narrowed(self, window: Window) -> Archive:
+        if not self._is_checked:
+            return self
         narrow = copy.copy(self)
         narrow._parts = list(map(chunks.touched, window, self._part_shape))
         narrow._stamps = np.asarray(self._stamps[np.ix_(*narrow._parts)])
@@ -115,6 +121,8 @@ class Watched(Archive):
         return block
 
     def verify(self, window: Window) -> None:
+        if not self._is_checked:
+            return
         file, touched = self.file, map(chunks.touched, window, self._part_shape)
         for part in itertools.product(*(numbers.tolist() for numbers in touched)):
             expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]

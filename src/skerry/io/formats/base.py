@@ -3,41 +3,28 @@
 import contextlib
 import math
 import os
-import time
-import zlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
 from skerry.errors import StoreError
 from skerry.layout.chunks import Positions
-from skerry.linux import has_lasting_inodes
 
 Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
-# The shape and attributes of each array in a group, by its name. The group's own name is empty.
-Outline = dict[Any, tuple[tuple[int, ...], Mapping[str, Any]]]
 
-EMPTY = 1  # the stamp of a part that is there, but has no bytes
 ANYWHERE = "?"  # the location of data that another library reads, from files unknown to us
-REPLACED = "{} has been replaced since it was opened; open it again"
 _MOST_PARTS = 2**26  # the driver keeps a stamp for each
 _LONGEST_ADVISED = 2**26  # bytes
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
-_COARSE_CLOCK = 5  # Linux's CLOCK_REALTIME_COARSE, from which files get their times
-_SECOND, _JIFFIES = 10**9, 2 * 10**7  # The second is the most by which that clock lags.
-# What fsspec's file systems call a file's version. The last three are zip's, FTP's and WebHDFS's.
-_MARKS = "ETag", "etag", "e_tag", "mtime", "Last-Modified", "CRC", "modify", "modificationTime"
-_has_inodes: dict[int, bool] = {}  # by device
 
 
 class File(ABC):
     """One array in storage. It is pickled to the workers, so it holds nothing open until read.
 
-    It is kept in *parts*, such as Zarr's chunk files. Each has a *stamp*, a number that changes
-    when the part does, and is 0 if the part is absent.
+    It is kept in *parts*, such as Zarr's chunk files. `stamp` gives the version of each (see
+    `versions`), or raises `NoVersion`.
     """
 
     name: str
@@ -47,6 +34,7 @@ class File(ABC):
     decoders: Sequence[Decoder] = ()
     locations: tuple[str, ...] = ()  # of the arrays or files that it reads; see `zarrs.location`
     is_relative = False  # it may name a file by a path that depends on the working folder
+    is_local = False  # Its version costs no request, so it is checked even if it is `unchanging`.
     stays_on_driver = False  # so it is no matter if it cannot be pickled
 
     @property
@@ -121,40 +109,6 @@ def oriented(block: np.ndarray, window: Sequence[Positions]) -> np.ndarray:
         elif positions.step < 0:
             block = np.flip(block, d)
     return block
-
-
-def stamp_of(size: int | None, mark: object) -> int:
-    return EMPTY if size == 0 else max(EMPTY + 1, zlib.crc32(repr((size, mark)).encode()))
-
-
-def stamp_of_path(path: str) -> int:
-    try:
-        status = os.stat(path)
-    except FileNotFoundError:
-        return 0
-    _let_tick_pass(status.st_ctime_ns)
-    if status.st_dev not in _has_inodes:
-        _has_inodes[status.st_dev] = has_lasting_inodes(path)
-    # Programs that unpack archives set the time of modification, but cannot set that of change. Two
-    # files that were made within one tick have the same times, and may take each other's place.
-    inode = status.st_ino * _has_inodes[status.st_dev]
-    return stamp_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
-
-
-def stamp_of_entry(entry: Mapping[str, Any]) -> int:
-    """Of what a file system of fsspec's says about a file."""
-    marks = map(entry.get, _MARKS)
-    return stamp_of(entry["size"], str(next(filter(None, marks), None)).strip('"'))
-
-
-def _let_tick_pass(changed: int) -> None:
-    """Until the file system's clock has moved on, a further change would leave the same times.
-
-    Some, such as Lustre, count in whole seconds. A time far ahead is from a clock that is wrong.
-    """
-    tick = 1 if changed % _SECOND else _SECOND
-    while 0 < (left := changed + tick - time.clock_gettime_ns(_COARSE_CLOCK)) <= tick + _JIFFIES:
-        time.sleep(max(left / _SECOND, 0.001))
 
 
 def location_of_file(path: str) -> str:

@@ -6,6 +6,7 @@ import base64
 import contextlib
 import copy
 import functools
+import itertools
 import json
 import math
 import os
@@ -13,6 +14,7 @@ import posixpath
 import re
 import struct
 import sys
+import threading
 import time
 import traceback
 import zipfile
@@ -25,26 +27,21 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.io.formats.base import (
-    REPLACED,
-    File,
-    Key,
-    NoSuchVariable,
-    Outline,
-    opening,
-    stamp_of,
-    stamp_of_entry,
-    stamp_of_path,
-)
+from skerry.io.formats import versions
+from skerry.io.formats.base import File, Key, NoSuchVariable, opening
 from skerry.io.formats.folders import NEW, OLD, PATIENCE, now
 from skerry.io.formats.packing import ATTRIBUTES, unpacking
+from skerry.io.formats.versions import REPLACED, Changed, NoVersion
+from skerry.net.threads import in_parallel
 from skerry.net.watchdog import Watchdog
 
 Options = Mapping[str, Any] | None
 METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
-_DECODING = *ATTRIBUTES, "units", "calendar"
+DECODING = *ATTRIBUTES, "units", "calendar"
 _AT_EXIT = 5.0  # seconds
 _AT_ONCE = 32  # requests for the stamps of remote files
+_MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one
+_STALE_CACHE = "the cache of {} has an old version of it. Clear the cache, or open it without one"
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
 
@@ -57,6 +54,7 @@ class ZarrFile(File):
         self.shape, self.dtype, self.grain = array.shape, array.dtype, array.chunks
         self.locations = (location(array.store_path),)
         self.is_relative = _is_relative(self.array.store)
+        self.is_local = local_root(array.store) is not None
         self._missed: set[str] = set()  # the keys that reads have not found, until they are checked
 
     @property
@@ -89,16 +87,34 @@ class ZarrFile(File):
             return 0
 
     def survey(self) -> np.ndarray:
-        """One listing, which reads no chunk."""
+        """It reads no chunk, and takes one listing if the store allows that."""
         grid = [-(-size // part) for size, part in zip(self.shape, self.part_shape, strict=True)]
-        stamps = np.zeros(grid, np.uint32)
+        stamps, store = np.zeros(grid, np.uint32), Stamps(self.array.store)
+        if not store.has_versions:
+            raise NoVersion(f"{self.name} is in a kind of store that tells no versions")
         if not grid:
             return super().survey()
-        for key, stamp in Stamps(self.array.store).under(self.array.path):
-            part = tuple(map(int, re.findall(r"\d+", key)))
-            inside = len(part) == len(grid) and all(k < n for k, n in zip(part, grid))
-            if inside and self.array.metadata.encode_chunk_key(part) == key:
-                stamps[part] = stamp
+        if store.is_on_the_web:
+            return self._ask_for_each(stamps)
+        try:
+            for key, stamp in store.under(self.array.path):
+                part = tuple(map(int, re.findall(r"\d+", key)))
+                inside = len(part) == len(grid) and all(k < n for k, n in zip(part, grid))
+                if inside and self.array.metadata.encode_chunk_key(part) == key:
+                    stamps[part] = stamp
+        except Exception:  # Each client has its own error for a listing that is not allowed.
+            if self.is_local:
+                raise
+            return self._ask_for_each(stamps)
+        return stamps
+
+    def _ask_for_each(self, stamps: np.ndarray) -> np.ndarray:
+        first = (0,) * stamps.ndim
+        if self.stamp(first) != self.stamp(first):
+            raise NoVersion(f"the server of {self.name} tells another version each time")
+        if stamps.size > _MOST_UNLISTED:
+            raise NoVersion(f"{self.name} cannot be listed, and has too many chunks to ask about")
+        stamps.flat[:] = ask_together(self.stamp, np.ndindex(stamps.shape))
         return stamps
 
     def check_is_current(self) -> None:
@@ -115,17 +131,29 @@ class Stamps:
         self._root = local_root(store) if self.kind != "ObjectStore" else None
         self._targets: dict[str, int] = {}  # the stamps of the files that references lead to
 
+    @property
+    def has_versions(self) -> bool:
+        """A worker's copy of an Icechunk session stays at its snapshot, so it needs no others."""
+        icechunk = sys.modules.get("icechunk")
+        return bool(self.kind or (icechunk and isinstance(self.store, icechunk.IcechunkStore)))
+
+    @property
+    def is_on_the_web(self) -> bool:
+        """A web server's pages of links give no versions, and need not name every file."""
+        return self.kind == "FsspecStore" and "http" in np.ravel(self.store.fs.protocol)
+
     def of(self, key: str) -> int:
         store = self.store
         if self._root:
-            return stamp_of_path(os.path.join(self._root, key))
+            return versions.of_path(os.path.join(self._root, key))
         if self.kind == "ObjectStore":
             return _object_stamp(store.store.head(key))
         if self.kind == "FsspecStore":
             path = posixpath.join(store.path.rstrip("/"), key)
-            return self._of_entry(path, sync(store.fs._info(path, refresh=True)))
+            fresh = {} if self.is_on_the_web else {"refresh": True}  # That client has no cache.
+            return self._of_entry(path, sync(store.fs._info(path, **fresh)))
         if self.kind == "ZipStore":
-            return stamp_of_path(store.path) if sync(store.exists(key)) else 0
+            return versions.of_path(store.path) if sync(store.exists(key)) else 0
         return 0
 
     def under(self, prefix: str) -> Iterator[tuple[str, int]]:
@@ -135,7 +163,7 @@ class Stamps:
             for folder, below, names in os.walk(top, followlinks=True):
                 below[:] = [name for name in below if not _is_loop(os.path.join(folder, name))]
                 paths = (os.path.join(folder, name) for name in names)
-                yield from ((path[len(top) :], stamp_of_path(path)) for path in paths)
+                yield from ((path[len(top) :], versions.of_path(path)) for path in paths)
         elif self.kind == "ObjectStore":
             for page in store.store.list(prefix or None, chunk_size=1000):
                 yield from ((entry["path"][skip:], _object_stamp(entry)) for entry in page)
@@ -150,12 +178,12 @@ class Stamps:
         elif self.kind == "ZipStore":
             with zipfile.ZipFile(store.path) as archive:
                 keys = [key for key in archive.namelist() if key.startswith(prefix)]
-            yield from ((key[skip:], stamp_of_path(store.path)) for key in keys)
+            yield from ((key[skip:], versions.of_path(store.path)) for key in keys)
 
     def _of_entry(self, path: str, entry: Mapping[str, Any]) -> int:
         """A chunk that the references hold themselves has no stamp, and may not even be listed."""
         if "reference" not in np.ravel(self.store.fs.protocol):
-            return stamp_of_entry(entry)
+            return versions.of_entry(entry)
         return self._of_target(self._target_of(path))
 
     def _target_of(self, path: str) -> str:
@@ -171,7 +199,7 @@ class Stamps:
 
         if url and url not in self._targets:
             fs = self.store.fs.fss[split_protocol(url)[0]]
-            self._targets[url] = _stamp_of_url(getattr(fs, "sync_fs", fs), url)
+            self._targets[url] = version_of_url(getattr(fs, "sync_fs", fs), url)
         return self._targets.get(url, 0)
 
 
@@ -221,42 +249,104 @@ def _with_word_of_a_copy(store: Any, variable: str | None) -> Iterator[None]:
         raise
 
 
-def check_is_current(array: Any) -> None:
-    """Raise if an array that was opened some time ago has since been replaced by one whose chunks
-    mean something else. Growing, as by an append, does no harm."""
-    import zarr
+class Stored:
+    """The metadata that a store has now, beneath any cache, to compare with what was opened."""
+
+    def __init__(self, store: Any) -> None:
+        self._given, self._beneath = store, _beneath_caches(store)
+        self._store = store if self._beneath is None else self._beneath
+        self._groups: dict[str, Any] = {}  # those with consolidated metadata, or else None
+        self._lock = threading.Lock()
+
+    def array(self, opened: Any) -> Any:
+        return placed_at(opened, type(opened.store_path)(self._store, opened.path))
+
+    def has(self, node: Any, exactly: bool = False) -> bool:
+        """Whether an array's chunks still mean the same. Growing, as by an append, does no harm.
+        With `exactly`, every attribute of the array or group must be the same too."""
+        if _is_of_a_replaced_zip_file(self._store):
+            return False
+        if _kind(self._store) and not is_shared(self._store):
+            return True  # Workers get a copy of it.
+        meaning, shape = _meaning(node, exactly), _shape_of(node)
+        return any(
+            _meaning(now, exactly) == meaning and np.all(np.less_equal(shape, _shape_of(now)))
+            for now in self._now(node)
+        )
+
+    def has_grown(self, nodes: Mapping[str, Any]) -> bool:
+        """Whether any of these arrays, by their paths, is longer, or any group has a new array."""
+        return any(
+            now.shape != node.shape
+            if hasattr(node, "shape")
+            else any(x.path not in nodes for x in now.array_values())
+            for node in nodes.values()
+            for now in itertools.islice(self._now(node), 1)
+        )
+
+    def refusal(self) -> StoreError:
+        return Changed((REPLACED if self._beneath is None else _STALE_CACHE).format(self._given))
+
+    def _now(self, node: Any) -> Iterator[Any]:
+        """A node as each group above it lists it, and then by its own metadata. Consolidated
+        metadata may lag behind the node's own, and is what xarray goes by."""
+        import zarr
+
+        names = node.path.split("/") if node.path else []
+        version = node.metadata.zarr_format
+
+        def group_at(path: str, is_consolidated: bool) -> Any:
+            place = zarr.storage.StorePath(self._store, path)
+            return zarr.Group(sync(zarr.AsyncGroup.open(place, version, is_consolidated)))
+
+        is_group = isinstance(node, zarr.Group)
+        for depth in range(len(names) + is_group):
+            top, rest = "/".join(names[:depth]), "/".join(names[depth:])
+            with self._lock, contextlib.suppress(Exception):  # It may be absent or damaged.
+                if top not in self._groups:
+                    self._groups[top] = None
+                    self._groups[top] = group_at(top, True)
+            group = self._groups[top]
+            if type(found := group.get(rest) if rest and group is not None else group) is type(
+                node
+            ):
+                yield found
+        with contextlib.suppress(Exception):  # It may be absent or damaged.
+            if is_group:
+                yield group_at(node.path, False)
+            else:
+                place = zarr.storage.StorePath(self._store, node.path)
+                yield zarr.Array(sync(zarr.AsyncArray.open(place, version)))
+
+
+def ask_together(request: Callable[[Any], Any], items: Iterable[Any]) -> list[Any]:
+    """Make a request to a store for each item, many at once."""
+    answers = in_parallel(request, items, _AT_ONCE)
+    if error := next((x for x in answers if isinstance(x, OSError)), None):
+        raise error
+    return answers
+
+
+def _shape_of(node: Any) -> tuple[int, ...]:
+    return getattr(node, "shape", ())
+
+
+def _meaning(node: Any, with_every_attribute: bool) -> str:
     from zarr.buffer import default_buffer_prototype
 
-    def meaning(x: Any) -> str:
-        files = x.metadata.to_buffer_dict(default_buffer_prototype())
+    fields = {}
+    if hasattr(node, "shape"):
+        files = node.metadata.to_buffer_dict(default_buffer_prototype())
         fields = json.loads((files.get("zarr.json") or files[".zarray"]).to_bytes())
-        fields |= {"shape": None, "attributes": [x.attrs.get(name) for name in _DECODING]}
-        return json.dumps(fields, sort_keys=True, default=repr)
+    attributes = {k: x for k, x in node.attrs.items() if with_every_attribute or k in DECODING}
+    fields |= {"shape": len(_shape_of(node)), "attributes": attributes}
+    return json.dumps(fields, sort_keys=True, default=repr)
 
-    def is_alike(stored: Any) -> bool:
-        has_shrunk = any(now < then for now, then in zip(stored.shape, array.shape, strict=True))
-        return meaning(stored) == meaning(array) and not has_shrunk
 
-    def is_listed_in(group: str) -> bool:
-        """Consolidated metadata may lag behind the array's own, and is what xarray goes by."""
-        with contextlib.suppress(Exception):
-            listing = zarr.open_group(array.store, path=group, mode="r", zarr_format=version)
-            return is_alike(listing[array.path[len(group) :].lstrip("/")])
-        return False
-
-    if _is_of_a_replaced_zip_file(array.store):
-        raise StoreError(REPLACED.format(array.store_path))
-    if not is_shared(array.store):
-        return
-    version, cause = array.metadata.zarr_format, None
-    try:
-        if is_alike(zarr.Array(sync(zarr.AsyncArray.open(array.store_path, zarr_format=version)))):
-            return
-    except Exception as error:  # Its own metadata may be absent or damaged, and not be needed.
-        cause = error
-    names = array.path.split("/") if array.path else []
-    if not any(is_listed_in("/".join(names[:depth])) for depth in range(len(names))):
-        raise StoreError(REPLACED.format(array.store_path)) from cause
+def check_is_current(array: Any) -> None:
+    """Raise if an array has since been replaced by one that is decoded otherwise."""
+    if not (stored := Stored(array.store)).has(array):
+        raise stored.refusal()
 
 
 def check_cached_labels(array: Any) -> None:
@@ -280,10 +370,7 @@ def check_cached_labels(array: Any) -> None:
             check_is_current(stored)
             if labels is None or np.array_equal(labels, stored[...], labels.dtype.kind in "fcmM"):
                 continue
-        raise StoreError(
-            f"the cache of {array.store} has an old version of {name!r}. Clear the cache, or open "
-            f"the store without it"
-        )
+        raise StoreError(_STALE_CACHE.format(array.store))
 
 
 def _beneath_caches(store: Any) -> Any:
@@ -293,35 +380,6 @@ def _beneath_caches(store: Any) -> Any:
     if are_zarrs and any(kind.__name__ == "CacheStore" for kind in kinds):
         return portable_store(_unwrapped(store))
     return portable_store(store) if is_cached_by_fsspec(store) else None
-
-
-def elements_now(beside: Any, path: str, shape: tuple[int, ...]) -> np.ndarray | None:
-    """The first elements now at `path` in the store of the array `beside`, or None."""
-    import zarr
-
-    store, version = beside.store, beside.metadata.zarr_format
-    with contextlib.suppress(Exception):
-        array = zarr.open_array(store, path=path, mode="r", zarr_format=version)
-        return np.asarray(array[tuple(map(slice, shape))])
-    return None
-
-
-def outlines_now(beside: Any, group: str) -> Iterator[Outline]:
-    """Of a group in the store of the array `beside`: by the consolidated metadata of the root and
-    of the group, either of which may lag behind, and then by each array's own."""
-    import zarr
-
-    store, version = beside.store, beside.metadata.zarr_format
-    for top, is_consolidated in dict.fromkeys([("", True), (group, True), (group, False)]):
-        try:
-            node: Any = zarr.open_group(
-                store, path=top, mode="r", zarr_format=version, use_consolidated=is_consolidated
-            )
-            node = node if top == group else node[group]
-            outline = {name: (x.shape, dict(x.attrs)) for name, x in node.arrays()}
-        except Exception:  # It may have no such metadata, or the store may not allow a listing.
-            continue
-        yield outline | {"": ((), dict(node.attrs))}
 
 
 def _is_of_a_replaced_zip_file(store: Any) -> bool:
@@ -574,16 +632,19 @@ def _kind(store: Any) -> str:
 
 
 def _object_stamp(entry: Mapping[str, Any]) -> int:
-    return stamp_of(entry["size"], str(entry["e_tag"] or entry["last_modified"]).strip('"'))
+    """obstore gives the start of 1970 for a date that the server did not send."""
+    date = entry["last_modified"]
+    dated = {"name": entry["path"], "last_modified": date if date.timestamp() else None}
+    return versions.of_entry({**entry, **dated})
 
 
-def _stamp_of_url(fs: Any, url: str) -> int:
+def version_of_url(fs: Any, url: str) -> int:
     if "file" in np.ravel(fs.protocol):
-        return stamp_of_path(fs._strip_protocol(url))
+        return versions.of_path(fs._strip_protocol(url))
     try:
         fs.invalidate_cache(url)
         is_asynchronous = fs.async_impl and fs.asynchronous
-        return stamp_of_entry(sync(fs._info(url)) if is_asynchronous else fs.info(url))
+        return versions.of_entry(sync(fs._info(url)) if is_asynchronous else fs.info(url))
     except FileNotFoundError:
         return 0
 

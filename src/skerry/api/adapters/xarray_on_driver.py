@@ -1,0 +1,134 @@
+"""A file's names, dates and scalars, which stay on the driver when the rest goes to a mesh."""
+
+import contextlib
+import math
+from typing import Any
+
+import numpy as np
+from xarray import DataTree, Variable
+from xarray.backends import BackendArray
+from xarray.core import indexing
+
+from skerry.api import files
+from skerry.api.adapters import xarray_files, xarray_records
+from skerry.api.adapters.wrapping import array_in
+from skerry.api.adapters.xarray_layers import (
+    Guarded,
+    backend_of,
+    innermost,
+    lazy_array_of,
+    name_of,
+    unscrambled,
+)
+from skerry.errors import MeshError
+from skerry.io.formats.netcdf import NetcdfFile
+from skerry.io.formats.versions import NoVersion
+from skerry.units import MiB
+
+_READ_AT_ONCE = 2**16  # names or dates
+_MOST_PERSISTED = 256 * MiB  # on the driver, of one dataset
+
+
+class OnDriver(Guarded):
+    """It is read at once if it is small or has no version. Otherwise each read is checked."""
+
+    def __init__(self, data: Any) -> None:
+        unchanging = xarray_records.use(data)
+        source = xarray_files.source_of(data, unchanging)
+        self._file: xarray_files.Wrapped | None = None
+        self._data, self.shape, self.dtype = data, data.shape, data.dtype
+        self._untried = source if isinstance(source, NetcdfFile) else None
+        self._elements: np.ndarray | None = None
+        if math.prod(self.shape) <= _READ_AT_ONCE:
+            with contextlib.suppress(Exception):  # Whoever reads it will hear of that.
+                self._load()
+                return
+        if source:
+            source.stays_on_driver = True
+        try:
+            self._file = xarray_files.Wrapped(data, data.shape, source, unchanging)
+        except NoVersion:
+            files.check_fits_driver(name_of(innermost(data)), data)
+            with xarray_records.loading():
+                self._load()
+
+    def _load(self) -> None:
+        self._elements, self._data = self._read((slice(None),) * len(self.shape)), None
+
+    def __getitem__(self, key: Any) -> Any:
+        support = indexing.IndexingSupport.OUTER
+        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+
+    def _read(self, key: tuple[Any, ...]) -> np.ndarray:
+        if self._elements is not None:
+            adapter = indexing.NumpyIndexingAdapter(self._elements)
+            return np.array(adapter.oindex[indexing.OuterIndexer(key)], self._elements.dtype)
+        positions = [np.atleast_1d(np.arange(n)[k]) for n, k in zip(self.shape, key, strict=True)]
+        try:
+            if self._untried:
+                self._untried.rehearse()
+                self._untried = None
+            lazy = unscrambled(self._data)
+            # xarray cannot give an outer index to characters that were picked point by point.
+            if not any(isinstance(side, np.ndarray) for side in key):
+                lazy = type(lazy)(lazy.array, indexing.BasicIndexer)
+            return np.asarray(lazy[key])
+        finally:
+            if self._file:
+                self._file.verify(positions)
+
+
+def left_on_driver(data: Any) -> Any:
+    """What xarray is to keep in place of a lazy array that does not go to the mesh."""
+    if not _is_unguarded(innermost(data)):
+        return data.array
+    lazy: Any = indexing.LazilyIndexedArray(OnDriver(data))
+    return indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
+
+
+def _is_unguarded(backend: Any) -> bool:
+    return isinstance(backend, BackendArray) and not isinstance(backend, Guarded)
+
+
+def keep_scalars(group: Any) -> None:
+    """Read the scalars of a dataset or a tree's node, as xarray hands none to a chunk manager."""
+    for variable in group.variables.values():
+        if not variable.dims and _is_unguarded(backend_of(variable)):
+            variable._data = left_on_driver(lazy_array_of(variable))
+
+
+def with_scalars_kept(chunked: Any) -> Any:
+    """The same, for a new dataset that shares its scalars with the one that it was chunked from."""
+    chunked._variables = {k: x if x.dims else x.copy(False) for k, x in chunked._variables.items()}
+    keep_scalars(chunked)
+    return chunked
+
+
+def persist_on_driver(data: Any) -> list[Variable]:
+    """Read the variables of a dataset or a tree that have no chunks. Returns any that are too
+    large for that or cannot be read, and so are still in their files."""
+    nodes = data.subtree if isinstance(data, DataTree) else [data]
+    variables = sorted((x for node in nodes for x in node.variables.values()), key=lambda x: x.size)
+    backends = [innermost(x._data) for x in variables]
+    is_ours = any(isinstance(x, OnDriver) or array_in([x]) is not None for x in backends)
+    room, left = _MOST_PERSISTED, list[Variable]()
+    for variable, backend in zip(variables, backends, strict=True):
+        # Nothing tells whose a dataset of scalars is, but reading those harms nobody.
+        if not isinstance(backend, BackendArray) or (variable.ndim and not is_ours):
+            continue
+        if isinstance(backend, OnDriver) or variable.size <= _READ_AT_ONCE:
+            variable.load()
+        elif (room := room - variable.nbytes) < 0 or not _loads(variable):
+            left.append(variable)
+    return left
+
+
+def _loads(variable: Variable) -> bool:
+    """The script may never use it. If it does, it hears then why it could not be read."""
+    try:
+        variable._data = variable.copy(data=unscrambled(variable._data)).load()._data
+    except MeshError:
+        raise
+    except Exception:
+        return False
+    return True

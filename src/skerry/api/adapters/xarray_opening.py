@@ -1,0 +1,172 @@
+"""Wrappers of xarray's openers, which note a file's version before xarray describes it.
+
+A dataset that is not opened for a mesh may be chunked for one later. So every opening is recorded,
+but only those for a mesh are checked, or changed in any way.
+"""
+
+import contextlib
+import warnings
+from collections.abc import Iterator, Mapping
+from contextvars import ContextVar
+from functools import partial
+from typing import Any
+
+from xarray import Dataset, DataTree, Variable, coders, conventions
+from xarray.backends import BackendArray
+from xarray.backends.common import AbstractWritableDataStore
+from xarray.core.options import OPTIONS
+
+from skerry.api.adapters import xarray_layers as layers
+from skerry.api.adapters import xarray_records as records
+from skerry.api.adapters.wrapping import Function, wraps
+from skerry.api.adapters.xarray_on_driver import keep_scalars
+from skerry.api.array import Array
+from skerry.driver import hooks
+from skerry.io.formats import netcdf, versions
+from skerry.io.formats.silence import unless_silent
+
+_BACKENDS = "xarray.backends"
+_vouched: ContextVar[bool] = ContextVar("vouched", default=False)
+# The opening that first loads Skerry begins before its wrapper is on. This gathers what it uses.
+_unwrapped: ContextVar[records.Scope | None] = ContextVar("unwrapped", default=None)
+
+
+def is_for_a_mesh(options: Mapping[str, Any]) -> bool:
+    """Whether a call of xarray's with these keywords chunks by our manager."""
+    manager = options.get("chunked_array_type") or OPTIONS["chunk_manager"]
+    return manager == "skerry" or getattr(manager, "array_cls", None) is Array
+
+
+def is_unchanging(options: Mapping[str, Any]) -> bool:
+    return bool((options.get("from_array_kwargs") or {}).get("unchanging"))
+
+
+@wraps(f"{_BACKENDS}.zarr:open_zarr", applies=lambda _, kwargs: "unchanging" in kwargs)
+def _open_zarr(original: Function, /, *args: Any, unchanging: bool, **kwargs: Any) -> Any:
+    """It calls `open_dataset`, but passes on no keyword that it does not know."""
+    with hooks.setting(_vouched, unchanging):
+        return original(*args, **kwargs)
+
+
+@wraps(*(f"{_BACKENDS}.api:open_{x}" for x in ("dataset", "datatree", "groups")), always=True)
+def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -> Any:
+    unchanging = bool(kwargs.pop("unchanging", _vouched.get())) or is_unchanging(kwargs)
+    call = partial(original, filename_or_obj, *args, **kwargs)
+
+    def for_a_mesh() -> Any:
+        note = partial(_noted, filename_or_obj, tries_coordinates=True)
+        scope = records.Scope(unchanging, True, unless_silent("the file", note, lambda: None))
+        with contextlib.ExitStack() as on_error:
+            with scope.checked():
+                for group in _groups_of(opened := call()):
+                    on_error.callback(group.close)
+                    keep_scalars(group)
+            on_error.pop_all()
+        return opened
+
+    if kwargs.get("chunks") is not None and is_for_a_mesh(kwargs):
+        return versions.until_steady(for_a_mesh)
+    scope = records.Scope(unchanging, True, _noted(filename_or_obj))
+    with hooks.setting(records.current, scope):
+        opened = call()
+    for variable in (x for group in _groups_of(opened) for x in group.variables.values()):
+        backend = layers.backend_of(variable)
+        if isinstance(backend, BackendArray) and not layers.is_known(backend):
+            scope.describe_foreign(backend)
+    return opened
+
+
+def _noted(source: Any, tries_coordinates: bool = False) -> dict[str, int]:
+    """The version that xarray is about to describe, by its path, if it is a local file's."""
+    if not (path := layers.local_file(source)):
+        return {}
+    try:
+        version = versions.of_path(path)
+        if tries_coordinates:
+            netcdf.rehearse_coordinates(path)
+        return {} if versions.may_be_cached(path, version) else {path: version}
+    except (FileNotFoundError, PermissionError):  # xarray will say so in its own words.
+        return {}
+
+
+def _groups_of(opened: Any) -> list[Any]:
+    if isinstance(opened, DataTree):
+        return list(opened.subtree)
+    return [opened] if isinstance(opened, Dataset) else list(opened.values())
+
+
+@wraps(f"{_BACKENDS}.common:AbstractDataStore.load", always=True)
+def _describe(original: Function, self: Any) -> Any:
+    variables, attributes = original(self)
+    if scope := records.current.get():
+        scope.describe(self, variables, attributes)
+    return variables, attributes
+
+
+@wraps(
+    f"{_BACKENDS}.zarr:ZarrArrayWrapper.__getitem__",
+    f"{_BACKENDS}.netCDF4_:NetCDF4ArrayWrapper.__getitem__",
+    f"{_BACKENDS}.h5netcdf_:H5NetCDFArrayWrapper.__getitem__",
+    f"{_BACKENDS}.scipy_:ScipyArrayWrapper.__getitem__",
+    always=True,
+)
+def _read(original: Function, self: Any, key: Any) -> Any:
+    return layers.reported_read(self, key, partial(original, self))
+
+
+@wraps(
+    "xarray.core.common:DataWithCoords.set_close",
+    "xarray:DataTree.set_close",
+    applies=lambda *_: _unwrapped.get() is not None,
+)
+def _end_opening(original: Function, self: Any, close: Any) -> None:
+    """Each of xarray's openers ends with this call, for a dataset or for each node of a tree."""
+    original(self, close)
+    scope = _unwrapped.get()
+    assert scope
+    _unwrapped.set(None)
+    with scope.checked():
+        store = getattr(close, "__self__", None)
+        if isinstance(store, AbstractWritableDataStore) and not scope.unchanging:
+            _check_against(store, self)
+        keep_scalars(self)
+    if isinstance(self, DataTree) and self is not _groups_of(self.root)[-1]:
+        notice_opening()
+
+
+def notice_opening() -> None:
+    """xarray is opening a dataset for a mesh. One that no wrapper saw is checked as it ends."""
+    if not records.current.get() and not _unwrapped.get():
+        _unwrapped.set(records.Scope(is_opening=True))
+
+
+@contextlib.contextmanager
+def chunking(unchanging: bool) -> Iterator[None]:
+    """For a block that puts one variable on a mesh. An error ends any opening around it."""
+    opening = _unwrapped.get()
+    _unwrapped.set(None)
+    with records.checking(unchanging):
+        yield
+        if opening and (scope := records.current.get()):
+            opening.uses |= {id(use): use for use in scope.uses.values()}
+            opening.unchanging = unchanging
+    _unwrapped.set(opening)
+
+
+def _check_against(store: Any, group: Any) -> None:
+    """No record was made as xarray read a group's indexes, so they are decoded once more."""
+    variables, _ = store.load()
+    for name in variables.keys() & group.xindexes.keys():
+        held, stored = group.variables[name], variables[name]
+        stored = stored[: held.size]  # It may have been appended to.
+        applied = {key: x for key, x in stored.attrs.items() if key not in held.attrs}
+        times = coders.CFDatetimeCoder(use_cftime=held.dtype.kind == "O")
+        with warnings.catch_warnings(action="ignore"):
+            now = conventions.decode_cf_variable(
+                name,
+                Variable(stored.dims, stored.values, applied),
+                decode_times=times,
+                decode_timedelta=held.dtype.kind == "m",
+            )
+            if not held.to_base_variable().equals(now.load().astype(held.dtype)):
+                raise versions.Changed(versions.REPLACED.format("this file"))

@@ -1,0 +1,341 @@
+"""What xarray learnt of a source as it opened it, and the check that this still holds.
+
+xarray reads metadata and coordinates first, and workers read the values later. The two belong
+together if, once the versions of the values have been noted, the source is still as it was
+described. For a file that is so if it has the version that was noted before it was opened. A Zarr
+store has no one version, so each read that xarray made is recorded, and is then made again.
+"""
+
+import contextlib
+import copy
+import hashlib
+import itertools
+import os
+import pickle
+import warnings
+import weakref
+from collections.abc import Iterator, Mapping
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.api.adapters import xarray_layers as layers
+from skerry.driver import hooks
+from skerry.errors import MeshError, StoreError
+from skerry.io.formats import hdf5_sources, netcdf, sandbox, versions, zarrs
+from skerry.io.formats.silence import unless_silent
+from skerry.io.formats.versions import REPLACED, Changed, NoVersion
+from skerry.ops.shipping import current_folder
+
+_TOO_EARLY = (
+    "{} was opened before any mesh was, and may have been replaced since it was opened. Open it "
+    'after the mesh, or pass from_array_kwargs={{"unchanging": True}} to say that it has not been'
+)
+_clock = itertools.count(1)
+_records: dict[int, "Record"] = {}  # by the identity of what `layers.handle_of` gives
+
+
+class _Read(NamedTuple):
+    place: Any  # a Zarr array's path, or a NetCDF variable's group and name
+    key: Any
+    digest: str
+
+
+class _Outline(NamedTuple):
+    """A NetCDF variable or group, with its attributes as text."""
+
+    shape: tuple[int, ...]
+    decoding: str
+    attributes: str
+
+
+@dataclass
+class Record:
+    """One file or Zarr group. It holds none of xarray's objects, which would keep a file open."""
+
+    made_at: int = 0  # by `_clock`, or 0 if the source was opened before our wrappers were on
+    unchanging: bool = False
+    path: str | None = None  # of a local file
+    version: int | None = None  # of the file, if that is known to be the one that was described
+    nodes: dict[Any, Any] = field(default_factory=dict)  # zarr's nodes or outlines, by their places
+    reads: list[_Read] = field(default_factory=list)
+
+
+class _Use(NamedTuple):
+    record: Record
+    backends: dict[Any, Any]  # by their places
+    reads: list[_Read]
+
+
+@dataclass
+class Scope:
+    """One call that opens or chunks. The sources that it has used are checked together."""
+
+    unchanging: bool = False
+    is_opening: bool = False
+    noted: dict[str, int] = field(default_factory=dict)  # versions from before the call, by path
+    uses: dict[int, _Use] = field(default_factory=dict)
+    loading_since: int = 0  # by `_clock`, while a source with no version is being read whole
+
+    def describe(self, store: Any, variables: Mapping[Any, Any], attributes: Any) -> None:
+        """Record the variables and attributes that one of xarray's stores has just given."""
+        backends = [x for x in map(layers.backend_of, variables.values()) if layers.is_known(x)]
+        record = Record(next(_clock), self.unchanging)
+        if hasattr(store, "zarr_group"):
+            arrays = (x.get_array() for x in backends)
+            record.nodes = {x.path: zarrs.placed_at(x, x.store_path) for x in arrays}
+            record.nodes[store.zarr_group.path] = store.zarr_group
+            for backend in backends:
+                attach(layers.handle_of(backend), record)
+        elif hasattr(store, "_manager"):
+            record.path = layers.path_of(store)
+            record.version = self.noted.get(record.path or "")
+            if remote := layers.remote_file_of(store):
+                with contextlib.suppress(NoVersion):
+                    record.version = versions.of_entry(remote._details or {})
+            record = _records.get(id(store._manager), record)  # The groups of a tree share one.
+            attach(store._manager, record)
+            record.nodes |= _outlines(getattr(store, "_group", None), variables, attributes)
+        self.uses.setdefault(id(record), _Use(record, {}, record.reads)).backends.update(
+            {layers.place_of(x): x for x in backends}
+        )
+
+    def describe_foreign(self, backend: Any) -> None:
+        """Of another engine's array we know only the file that the engine was given."""
+        path, version = next(iter(self.noted.items()), (None, None))
+        attach(backend, Record(next(_clock), self.unchanging, path, version))
+
+    def use(self, backend: Any) -> _Use:
+        record = record_of(backend)
+        use = self.uses.setdefault(id(record), _Use(record, {}, list(record.reads)))
+        use.backends[layers.place_of(backend)] = backend
+        return use
+
+    def read(self, backend: Any, key: Any, getitem: Any) -> Any:
+        if self.loading_since:
+            # A file that a task of Dask's opens for itself is that task's own affair.
+            if record_of(backend).made_at < self.loading_since:
+                self.use(backend)
+            return getitem(key)
+        reads, elements = self.use(backend).reads, getitem(key)
+        reads.append(
+            _Read(layers.place_of(backend), _bounded(key, backend.shape), _digest(elements))
+        )
+        return elements
+
+    def check(self) -> None:
+        if self.unchanging:
+            return
+        with hooks.setting(current, None):
+            for path, version in self.noted.items():
+                if versions.of_path(path) != version:
+                    raise Changed(
+                        f"{REPLACED.format(path)}, or pass unchanging=True if its values are steady"
+                    )
+            for use in self.uses.values():
+                if use.backends and not use.record.unchanging:
+                    backend = next(iter(use.backends.values()))
+                    check = _check_store if layers.is_zarrs(backend) else _check_file
+                    call = partial(check, use, backend, self.is_opening)
+                    unless_silent(layers.name_of(backend), call, lambda: None)
+
+    @contextlib.contextmanager
+    def checked(self) -> Iterator[None]:
+        """A change is reported in place of any other error, which it may well have caused."""
+        with hooks.setting(current, self):
+            try:
+                yield
+            except (MeshError, StoreError):
+                raise
+            except Exception:
+                self.check()
+                raise
+        self.check()
+
+
+current: ContextVar[Scope | None] = layers.recorder
+
+
+def checking(unchanging: bool = False) -> contextlib.AbstractContextManager[None]:
+    """For a block that takes data from xarray's sources. It joins any such block around it."""
+    return contextlib.nullcontext() if current.get() else Scope(unchanging).checked()
+
+
+@contextlib.contextmanager
+def loading() -> Iterator[None]:
+    """For a block that reads a source whole. Those reads are too large to be made twice."""
+    with checking():
+        scope = copy.copy(current.get())
+        assert scope
+        scope.loading_since = next(_clock)
+        with hooks.setting(current, scope):
+            yield
+
+
+def use(data: Any) -> bool:
+    """Have the source of a lazy array checked. Returns whether the user has vouched for it."""
+    scope, backend = current.get(), layers.innermost(data)
+    assert scope, "only inside `checking`"
+    if (record := scope.use(backend).record).unchanging or scope.unchanging:
+        return True
+    if not record.made_at:
+        if layers.is_zarrs(backend):
+            zarrs.check_cached_labels(backend.get_array())
+        elif record.path and _is_decoded_otherwise(data, record.path):
+            raise Changed(REPLACED.format(record.path))
+    return False
+
+
+def attach(handle: Any, record: Record) -> None:
+    """Keep a record for as long as a handle lives, unless that allows no weak reference."""
+    with contextlib.suppress(TypeError):
+        weakref.finalize(handle, _records.pop, id(handle), None)
+        _records[id(handle)] = record
+
+
+def record_of(backend: Any) -> Record:
+    """A file that was opened before our wrappers were on gets its record now. Its present version
+    counts only if it is older than the process, or if xarray still has that very file open."""
+    if record := _records.get(id(handle := layers.handle_of(backend))):
+        return record
+    record = Record(path=layers.path_behind(backend) if layers.is_known(backend) else None)
+    if path := record.path:
+        version, is_open = versions.of_path(path), layers.is_open(backend)
+        if versions.is_older_than_process(path) or (is_open and versions.is_held_open(path)):
+            record.version = version
+    attach(handle, record)
+    return record
+
+
+def _is_decoded_otherwise(data: Any, path: str) -> bool:
+    """With no record of a variable's attributes, its layers still have those that they apply."""
+    backend = layers.innermost(data)
+    now = netcdf.described_now(path, layers.path_within(backend))
+    if not now or {backend.dtype.kind, now[2].kind} - set("iuf"):
+        return False
+    _, shape, dtype, _, attributes = now
+    is_alike = dtype.name == backend.dtype.name and layers.decodes_by(data, attributes)
+    return not is_alike or netcdf.has_shrunk(backend.shape, shape)
+
+
+def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:
+    """An append does no harm. It may bring new attributes, with which an opening starts again."""
+    stored = zarrs.Stored(backend.get_array().store)
+    nodes = use.record.nodes | {place: x.get_array() for place, x in use.backends.items()}
+    groups = {place for place, x in nodes.items() if not hasattr(x, "shape")}
+    used = [nodes[x] for x in {*groups, *use.backends, *(read.place for read in use.reads)}]
+
+    def is_repeated(read: _Read) -> bool:
+        with contextlib.suppress(ValueError, RuntimeError):  # Another codec has written the chunk.
+            return _digest(type(backend)(stored.array(nodes[read.place]))[read.key]) == read.digest
+        return False
+
+    is_alike = all(zarrs.ask_together(is_repeated, use.reads))
+    if is_alike and not all(zarrs.ask_together(partial(stored.has, exactly=True), used)):
+        may_differ = not use.record.made_at or (not is_opening and stored.has_grown(nodes))
+        is_alike = may_differ and all(map(stored.has, used))
+    if not is_alike:
+        raise stored.refusal()
+
+
+def _check_file(use: _Use, backend: Any, is_opening: bool) -> None:
+    """A file that has another version is let pass only if it has been appended to."""
+    record, name = use.record, use.record.path or layers.name_of(backend)
+    if record.version is not None:
+        now = versions.of_path(record.path) if record.path else layers.remote_version(backend)
+        if now == record.version and not (record.nodes and _has_other_sources(record.path)):
+            return
+        if not now and record.path and layers.is_open(backend):
+            return  # It has no name now, so all that was taken from it came by xarray's handle.
+        has_changed = now is not None and now != record.version
+    elif record.path and not record.made_at:
+        raise StoreError(_TOO_EARLY.format(name))
+    elif not record.nodes or not layers.can_reopen(backend):
+        return
+    elif is_opening and not record.path and layers.remote_version(backend) is None:
+        return  # It has no version, so it has been read whole within this call.
+    else:
+        has_changed = False
+    if not record.nodes or not _is_as_recorded(use, backend, must_have_grown=has_changed):
+        raise Changed(REPLACED.format(name))
+    if has_changed and record.path:
+        backend.datastore.close()  # xarray's handle may be of the file that has been replaced.
+
+
+def _has_other_sources(path: str | None) -> bool:
+    """Their versions were noted only after the file had been described."""
+    return bool(path and hdf5_sources.sources_of(path))
+
+
+def _is_as_recorded(use: _Use, backend: Any, must_have_grown: bool) -> bool:
+    """A path is opened by the reader process, since HDF5 here would answer from its cache."""
+    before, store = use.record.nodes, backend.datastore
+    reads = [(read.place, read.key) for read in use.reads]
+    try:
+        asked = current_folder.pickled(store), list(before), reads
+        if isinstance(layers.opened_by(store), str):
+            *found, count = sandbox.call(_open_again_in, os.getcwd(), *asked)
+        else:
+            *found, count = _open_again(*asked)
+    except Exception:  # Its successor may lack a variable, or be no NetCDF file at all.
+        return False
+    pairs = [(old, _Outline(*new)) for old, new in zip(before.values(), found[0], strict=True)]
+    if found[1] != [read.digest for read in use.reads] or any(
+        old.decoding != new.decoding or netcdf.has_shrunk(old.shape, new.shape)
+        for old, new in pairs
+    ):
+        return False
+    has_grown = count > len(before) or any(old.shape != new.shape for old, new in pairs)
+    return has_grown or (not must_have_grown and all(old == new for old, new in pairs))
+
+
+def _open_again_in(folder: str, *asked: Any) -> tuple[list[Any], list[Any], int]:
+    with contextlib.chdir(folder):
+        return _open_again(*asked)
+
+
+def _open_again(pickled: bytes, places: list[Any], reads: Any) -> tuple[list[Any], list[Any], int]:
+    """The outlines at these places, the digests of these reads, and how many places there are."""
+    store, outlines, arrays = pickle.loads(pickled), dict[Any, _Outline](), dict[Any, Any]()
+    store._manager._mode = "r"
+    with contextlib.closing(store), warnings.catch_warnings(action="ignore"):
+        for group in {group for group, _ in places}:
+            own = copy.copy(store)
+            if hasattr(own, "_group"):
+                own._group = group
+            variables, attributes = own.load()
+            outlines |= _outlines(group, variables, attributes)
+            arrays |= {(group, name): layers.backend_of(x) for name, x in variables.items()}
+        digests = [_digest(arrays[place][key]) for place, key in reads]
+    return [tuple(outlines[place]) for place in places], digests, len(outlines)
+
+
+def _outlines(group: Any, variables: Mapping[Any, Any], attributes: Any) -> dict[Any, _Outline]:
+    def text(found: Mapping[Any, Any]) -> str:
+        return repr({name: np.asarray(x).tolist() for name, x in found.items()})
+
+    outlines = {(group, None): _Outline((), "", text(attributes))}
+    for name, x in variables.items():
+        decoding = text({key: x.attrs[key] for key in zarrs.DECODING if key in x.attrs})
+        outlines[group, name] = _Outline(x.shape, f"{x.dims}{x.dtype.str}{decoding}", text(x.attrs))
+    return outlines
+
+
+def _bounded(key: Any, shape: tuple[int, ...]) -> Any:
+    """The same index, but one that will take no more once the array has grown."""
+
+    def bounded(side: slice, size: int) -> slice:
+        start, stop, step = side.indices(size)
+        return slice(start, stop if stop >= 0 else None, step) if start >= 0 else slice(0)
+
+    sides = zip(key.tuple, shape, strict=True)
+    return type(key)(tuple(bounded(x, n) if isinstance(x, slice) else x for x, n in sides))
+
+
+def _digest(elements: Any) -> str:
+    x = np.asarray(elements)
+    content = x.tobytes() if x.dtype.kind in "biufcmMSU" else ascii(x.tolist()).encode()
+    return hashlib.sha256(content).hexdigest()

@@ -1,0 +1,139 @@
+"""File versions. A version is a number that changes when its file does, and is 0 if that is absent.
+
+A source is read lazily only if it has a version, so that each later read can be checked against it.
+"""
+
+import contextlib
+import email.utils
+import os
+import time
+import zlib
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+
+from skerry.errors import StoreError
+from skerry.linux import has_lasting_inodes
+
+_T = TypeVar("_T")
+
+EMPTY = 1  # the version of a file that is there, but has no bytes
+REPLACED = "{} has been replaced since it was opened; open it again"
+_COARSE_CLOCK = 5  # Linux's CLOCK_REALTIME_COARSE, from which files get their times
+_SECOND, _JIFFIES = 10**9, 2 * 10**7  # The second is the most by which that clock lags.
+_PAUSES = 0, 0.02, 0.1, 0.3  # seconds before each further attempt to open a file that has changed
+# These are the names that fsspec's file systems have for an ETag, a date or a checksum.
+_MARKS = (
+    *("ETag", "etag", "e_tag", "mtime", "Last-Modified", "CRC", "modify", "modificationTime"),
+    *("LastModified", "last_modified", "Content-MD5", "Digest"),
+)
+_has_inodes: dict[int, bool] = {}  # by device
+_first_opened: dict[tuple[int, int], int] = {}  # versions, by device and inode
+
+
+class Changed(StoreError):
+    """A source is no longer as it was described."""
+
+
+class NoVersion(StoreError):
+    """Nothing would tell if this source changed."""
+
+
+def version_of(size: int | None, mark: object) -> int:
+    return EMPTY if size == 0 else max(EMPTY + 1, zlib.crc32(repr((size, mark)).encode()))
+
+
+def of_path(path: str) -> int:
+    try:
+        status = _fresh_status(path)
+    except (FileNotFoundError, NotADirectoryError):
+        return 0
+    _let_tick_pass(status.st_ctime_ns)
+    if status.st_dev not in _has_inodes:
+        _has_inodes[status.st_dev] = has_lasting_inodes(path)
+    # Programs that unpack archives set the time of modification, but cannot set that of change. Two
+    # files that were made within one tick have the same times, and may take each other's place.
+    inode = status.st_ino * _has_inodes[status.st_dev]
+    return version_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
+
+
+def _fresh_status(path: str) -> os.stat_result:
+    """An NFS client answers `stat` from its cache, but asks the server when a file is opened."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    except PermissionError:  # Nobody will read it, but it may be one chunk among many.
+        return os.stat(path)
+    try:
+        return os.fstat(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def of_entry(entry: Mapping[str, Any]) -> int:
+    """The version in what a file system of fsspec's says about a file. A size alone is none."""
+    name = next((name for name in _MARKS if entry.get(name) not in (None, "")), None)
+    if name is None:
+        raise NoVersion(f"the server of {entry.get('name')} gives it no ETag or date")
+    if name == "Last-Modified" and (date := email.utils.parsedate_tz(entry[name])):
+        _let_tick_pass(email.utils.mktime_tz(date) * _SECOND)
+    return version_of(entry["size"], str(entry[name]).strip('"'))
+
+
+def _let_tick_pass(changed: int) -> None:
+    """Until the file system's clock has moved on, a further change would leave the same times.
+
+    Some, such as Lustre, count in whole seconds. A time far ahead is from a clock that is wrong.
+    """
+    tick = 1 if changed % _SECOND else _SECOND
+    while 0 < (left := changed + tick - time.clock_gettime_ns(_COARSE_CLOCK)) <= tick + _JIFFIES:
+        time.sleep(max(left / _SECOND, 0.001))
+
+
+def until_steady(attempt: Callable[[], _T]) -> _T:
+    """Open a source, and do so again if `attempt` finds that it changed meanwhile."""
+    try:
+        return attempt()
+    except Changed as error:
+        reason = str(error)
+    for pause in _PAUSES:
+        time.sleep(pause)
+        try:
+            return attempt()
+        except (OSError, ValueError, KeyError) as error:  # Its successor may be half written.
+            if pause == _PAUSES[-1]:
+                raise Changed(reason) from error
+    raise AssertionError("the last attempt returns or raises")
+
+
+def may_be_cached(path: str, version: int) -> bool:
+    """Whether this process may still have an earlier version open, which was since written over.
+    HDF5 would describe that one from its cache. Call this just before each opening of the file."""
+    status = os.stat(path)
+    if not any(os.path.samestat(status, other) for _, other in _open_files()):
+        _first_opened[status.st_dev, status.st_ino] = version
+    is_known = _first_opened.get((status.st_dev, status.st_ino)) == version
+    return not is_known and not is_older_than_process(path)
+
+
+def is_held_open(path: str) -> bool:
+    """Whether this process has the file open, and has none open that lost this name to it."""
+    status, held = os.stat(path), list(_open_files())
+    unlinked = (link for link, other in held if not other.st_nlink)
+    if f"{os.path.realpath(path)} (deleted)" in map(os.path.realpath, unlinked):
+        return False
+    return any(os.path.samestat(status, other) for _, other in held)
+
+
+def _open_files() -> Iterator[tuple[str, os.stat_result]]:
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):  # It has just been closed.
+            yield f"/proc/self/fd/{number}", os.fstat(int(number))
+
+
+def is_older_than_process(path: str) -> bool:
+    """Whether the file, and each link on the way to it, was last changed before this process began.
+    Its version is then the one that it had whenever this process opened it."""
+    ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+    age = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
+    links = (x.lstat() for x in (Path(path), *Path(path).parents) if x.is_symlink())
+    return all(x.st_ctime <= time.time() - age for x in (_fresh_status(path), *links))
