@@ -12,8 +12,10 @@ from typing import Any
 import numpy as np
 
 from skerry.api import blocks, files, wrappers
+from skerry.api.adapters.wrapping import is_dasks
 from skerry.api.arguments import Function
 from skerry.api.array import Array
+from skerry.api.files import from_dask
 from skerry.api.functions import (
     creation,
     elementwise,
@@ -131,6 +133,8 @@ def _assigned(call: _Call) -> None:
 def _cast(call: _Call) -> Array:
     """`asarray` and `astype`."""
     x, dtype = call[call.first], call["dtype"]
+    if is_dasks(x) and x.dtype.kind in "mM" and x.size > 0:
+        x = from_dask(x, call["placements"], call["device"], call["unchanging"]).view(x.dtype)
     x = x if isinstance(x, Array) else np.asarray(wrappers.unmasked(x), dtype)
     casting = call.get("casting", "unsafe")
     dtype = np.empty(0, x.dtype).astype(x.dtype if dtype is None else dtype, casting=casting).dtype

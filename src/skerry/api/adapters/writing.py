@@ -66,7 +66,7 @@ def store(
         return write_all()
     path = None
     if targets and sys.modules.get("xarray"):  # Dask's wrappers do not need it to be installed.
-        from skerry.api.adapters.xarray_files import path_behind
+        from skerry.api.adapters.xarray_layers import path_behind
 
         path = path_behind(targets[0])
     template = file_drafts.templates.pop(path or "", None)

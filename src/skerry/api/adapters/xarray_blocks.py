@@ -11,7 +11,7 @@ import numpy as np
 import xarray as xr
 
 from skerry.api.adapters.wrapping import mesh_of, sk, wraps
-from skerry.api.adapters.xarray_files import closed_again
+from skerry.api.adapters.xarray_layers import closed_again
 from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of

@@ -23,7 +23,7 @@ from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.adapters.writing import as_errand, writing_from
-from skerry.api.adapters.xarray_files import path_behind
+from skerry.api.adapters.xarray_layers import path_behind
 from skerry.api.files import (
     refuse_a_template_over_a_source,
     refuse_to_clear_a_source,

@@ -8,7 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import chunks, memory_order
+from skerry.api import chunks, files, memory_order
+from skerry.api.adapters.wrapping import is_dasks
 from skerry.api.arguments import DType, integers
 from skerry.api.array import Array, by_rule, caller, is_called_by, read_number, refuse_overflow
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
@@ -40,9 +41,16 @@ def asarray(
     device: _Device = None,
     copy: bool | None = None,
     placements: Placements = None,
+    unchanging: bool = False,  # `open_zarr` says why this is off.
 ) -> Array:
-    """Put data on the mesh. It is copied there, so later changes to `obj` do not show."""
+    """Put data on the mesh. It is copied there, so later changes to `obj` do not show.
+
+    A Dask array is computed at once. With `unchanging=True` you vouch that whatever it reads will
+    not change, and the workers then compute each part when they need it.
+    """
     _check_device(device)
+    if is_dasks(obj) and copy is not False and obj.dtype.kind in "biufc" and obj.size > 0:
+        obj = files.from_dask(obj, placements, device, unchanging)
     if order is not None:
         array = asarray(obj, dtype, copy=copy, placements=placements)
         if array is not obj and checked_order(order) in "CF":
