@@ -1,6 +1,6 @@
 # A file is refused if its appender notes the new step just as it is being opened
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the last fixes to opening files.
 
@@ -21,3 +21,7 @@ None has been tried. The driver sees the same inode and shapes with another attr
 ## Tests
 
 `a_file_can_be_opened_between_an_append_and_its_note_in_the_attributes` in `tests/io/formats/cases_opening.py`.
+
+## How it was closed
+
+[File versions](file-versions.md): a file that changes as it is opened is opened again.

@@ -1,6 +1,6 @@
 # A Dask array that is moved to the mesh is read with no check
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a tester of the connectors.
 
@@ -40,3 +40,7 @@ A file that has been written again since the move is refused even if its values 
 
 `tests/io/formats/test_dask_sources.py`. In `tests/io/formats/cases_files.py`: `a_file_within_the_tasks_of_a_dask_array_is_checked_once_that_is_on_the_mesh`,
 and `a_file_that_a_delayed_function_opens_is_checked_once_its_array_is_on_the_mesh`, which is expected to fail.
+
+## How it was closed
+
+[File versions](file-versions.md): a graph has no version, so it is computed as it is moved, or refused unless it is said to be `unchanging`.

@@ -43,3 +43,7 @@ hold 99 MiB where it held 69. With `h5netcdf`, or for dates, that process import
 `test_a_file_that_was_read_in_chunks_is_not_left_locked` in `tests/io/formats/test_stale.py`.
 Also `a_damaged_index_does_not_end_the_mesh_with_another_engine` and `test_a_damaged_index_costs_only_its_variable_whatever_that_holds`.
 Expected to fail: `a_damaged_coordinate_does_not_end_the_script_that_opens_it`, in the first file.
+
+## With a mesh open
+
+[File versions](file-versions.md): once a mesh has opened, the wrapper of xarray's openers has the reader process read the coordinates and the ends of dates first. The open case has no mesh yet, so none of our code runs before the crash.

@@ -1,6 +1,6 @@
 # A file that was replaced while it was being opened gave new values with the old scale
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a tester of the connectors.
 
@@ -64,3 +64,7 @@ A Zarr group whose attributes are edited just as it is being opened, by anything
 
 `tests/io/formats/test_opening.py`, which makes each change just before a variable is stamped. The expected failure is in `cases_opening.py`, beside it, as are
 `a_file_replaced_on_its_way_from_a_dask_client_is_not_mixed_with_the_old` and `only_an_append_is_let_pass_on_the_way_from_a_dask_client`.
+
+## How it was closed
+
+[File versions](file-versions.md): the version is noted before any engine opens the file, and the opening is repeated if it has changed. The comparisons above are gone. What xarray reads before a process's first mesh is [a bug of its own](bug-opened-before-any-mesh.md).

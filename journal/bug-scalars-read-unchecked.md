@@ -1,6 +1,6 @@
 # A dataset's scalars were read later, with no check
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a tester of the connectors.
 
@@ -41,3 +41,7 @@ A later `chunk()` raises if a scalar's file has been replaced, as it does for na
 
 `test_scalars_stay_as_they_were_opened` and the three tests after it, in `tests/io/formats/test_opening.py`, and
 `scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone` in `cases_opening.py`.
+
+## How it was closed
+
+[File versions](file-versions.md): xarray's wrappers go on as a mesh opens, and those of the openers and of `Dataset.chunk` read the scalars. No frame is searched. A dataset of scalars that is chunked before any mesh has opened never comes to Skerry; see [that bug](bug-opened-before-any-mesh.md).

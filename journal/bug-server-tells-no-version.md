@@ -1,6 +1,6 @@
 # A web server's file is known only by what the server says of it
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the reader who wrote [this review](reading-values-again.md).
 
@@ -32,3 +32,7 @@ Opening a remote file takes one more request for each variable, and each read lo
 
 tests/io/formats/test_stale.py: `test_so_is_one_whose_server_tells_nothing_but_its_size` and the two after it. Open, in tests/io/formats/cases_files.py:
 `a_file_is_not_read_in_two_versions_from_a_server_that_tells_only_its_size`, `a_file_is_read_from_mirrors_that_disagree_on_its_etag`.
+
+## How it was closed
+
+[File versions](file-versions.md): a file whose server tells no version, or another one each time, is read at once, or refused unless it is said to be `unchanging`. Both open cases pass. Mirrors that agree twice by chance and differ later still get a refusal.

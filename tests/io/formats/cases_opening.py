@@ -313,5 +313,18 @@ def a_link_that_is_set_back_is_not_read_with_the_other_files_scale():
         assert xr.open_dataset("latest.nc", chunks={}, **SKERRY).sst.mean() == 10
 
 
+@known_bug
+@case("wrong", seconds=60)
+def a_store_opened_before_any_mesh_does_not_keep_its_old_coordinates():
+    """Cause: none of our code ran as xarray read them, and the script may have set its own."""
+    for first, sst in VERSIONS:
+        new = xr.Dataset({"sst": ("t", np.full(4, float(sst)))}, {"t": first + np.arange(4)})
+        new.to_zarr("ocean.zarr", mode="w")
+        if not first:
+            ds = xr.open_zarr("ocean.zarr", chunks=None)
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        assert_is_one_version(ds.chunk(**SKERRY))
+
+
 if __name__ == "__main__":
     main()

@@ -112,7 +112,7 @@ def test_a_function_still_gets_the_zarr_array_that_it_was_given(mesh, store):
     assert_array_equal(moved.v, VALUES + np.tile(VALUES[:2], (4, 1)))
 
 
-@pytest.mark.parametrize("way", ["whole", "formula", "inlined and optimized"])
+@pytest.mark.parametrize("way", ["whole", "formula", "from_zarr", "inlined and optimized"])
 def test_a_store_that_went_before_the_move_is_not_read_as_gaps(mesh, store, way):
     opened = OPENERS[way](store)
     shutil.rmtree(store)

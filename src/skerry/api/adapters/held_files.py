@@ -93,6 +93,7 @@ class Reducer:
             return None
         self._stack.enter_context(xarray_layers.closed_again(x))
         twin = copy.copy(x)
+        xarray_records.attach(xarray_layers.handle_of(twin), xarray_records.record_of(x))
         self._watched[id(twin)] = twin
         try:
             return self._stand_in_for(twin)

@@ -192,7 +192,8 @@ def use(data: Any) -> bool:
 def attach(handle: Any, record: Record) -> None:
     """Keep a record for as long as a handle lives, unless that allows no weak reference."""
     with contextlib.suppress(TypeError):
-        weakref.finalize(handle, _records.pop, id(handle), None)
+        if id(handle) not in _records:
+            weakref.finalize(handle, _records.pop, id(handle), None)
         _records[id(handle)] = record
 
 

@@ -71,7 +71,7 @@ class Watched(Archive):
             file.check()
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
-        self._is_checked = file.is_local or not unchanging
+        self._is_checked = file.is_checked = file.is_local or not unchanging
         self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
         try:
             self._pickled = current_folder.pickled(file)

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.io.formats import packing
+from skerry.io.formats import packing, zarrs
 from skerry.io.formats.base import ANYWHERE, File, Key
 from skerry.io.formats.versions import NoVersion
 
@@ -37,10 +37,15 @@ def read_whole(array: Any) -> np.ndarray:
     """A Dask graph runs in this process, where its reads of files can be seen, unless a Dask
     `Client` already holds parts of it."""
     dask, distributed = sys.modules.get("dask.array"), sys.modules.get("distributed")
-    is_sent = dask and distributed and isinstance(array, dask.Array)
-    if is_sent and distributed and not distributed.futures_of(array):
-        return _as_numbers(np.asarray(array.compute(scheduler="threads")), array.dtype)
-    return _as_numbers(np.asarray(array), array.dtype)
+    if not (dask and isinstance(array, dask.Array)):
+        return _as_numbers(np.asarray(array), array.dtype)
+    is_kept_here = distributed and not distributed.futures_of(array)
+    elements = np.asarray(array.compute(scheduler="threads") if is_kept_here else array)
+    if zarr := sys.modules.get("zarr"):  # Dask decodes such an array as it was when it was opened.
+        layers = (x for x in array.dask.layers.values() if x.is_materialized())
+        for held in (x for layer in layers for x in layer.values() if isinstance(x, zarr.Array)):
+            zarrs.check_is_current(held)
+    return _as_numbers(elements, array.dtype)
 
 
 def _as_numbers(elements: np.ndarray, dtype: np.dtype) -> np.ndarray:

@@ -77,6 +77,8 @@ class ZarrFile(File):
         return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
 
     def stamp(self, part: tuple[int, ...]) -> int:
+        if not self.is_checked:
+            return 0
         place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
         if place.path in self._missed:  # it was read as the fill value, even if it is back by now
             self._missed.discard(place.path)
