@@ -189,7 +189,11 @@ def _redirection(cells: int) -> CodeType:
     """Code can take the place only of code that has as many free variables."""
     unused = "".join(f"_{k}, " for k in range(cells))
     call = f"({unused}_skerry_wrapped(*args, **kwargs),)[-1]"
-    outer = eval(f"lambda {unused}: lambda *args, _skerry_wrapped, **kwargs: {call}")
+    outer = eval(
+        compile(
+            f"lambda {unused}: lambda *args, _skerry_wrapped, **kwargs: {call}", __file__, "eval"
+        )
+    )
     return outer(*range(cells)).__code__
 
 
