@@ -169,16 +169,21 @@ def file_behind(data: Any, chunks: tuple[int, ...], unchanging: bool) -> tuple[F
         if file is not None:
             file.dtype, file.decoders = np.dtype(data.dtype), decoders
             return file, (*(key or ()), ...)
-    indexed = [layer.key.tuple for layer in layers if hasattr(layer, "key")]
-    untouched = data.shape == backend.shape and all(
-        isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
-    )
-    grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
+    grain = file.grain if file and _is_whole(data) else chunks or contiguous_grain(data.shape)
     wrapped = Wrapped(data, grain, source, unchanging)
     if data.shape and isinstance(source, NetcdfFile) and source.has_index:
         # If a chunk would take most of the sandbox's memory, the worker must take its chance.
         wrapped.has_index = math.prod(source.grain) * backend.dtype.itemsize <= _MOST_AT_ONCE
     return wrapped, ...
+
+
+def _is_whole(data: Any) -> bool:
+    """Whether its layers select all of the stored array, in order."""
+    *layers, backend = layers_of(data)
+    indexed = [layer.key.tuple for layer in layers if hasattr(layer, "key")]
+    return data.shape == backend.shape and all(
+        isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
+    )
 
 
 def watcher_of(backend: Any) -> Wrapped:
