@@ -220,7 +220,7 @@ def test_a_change_within_one_tick_of_a_coarse_clock_is_noticed(tmp_path, monkeyp
         changed = status.st_ctime_ns // 10**9 * 10**9
         return SimpleNamespace(**fields, st_ctime_ns=changed, st_mtime_ns=changed)
 
-    monkeypatch.setattr(versions, "_fresh_status", coarse)
+    monkeypatch.setattr(versions, "nfs", SimpleNamespace(stat=lambda path, _: coarse(path)))
     stamps = []
     for names in "ab", "a":
         for name in names:

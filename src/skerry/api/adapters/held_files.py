@@ -7,13 +7,11 @@ One that has no version to check is read at once too, or else refused.
 
 import copy
 import io
-import os
 from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
-from xarray import Variable
 from xarray.backends import BackendArray, ScipyDataStore
 from xarray.core import indexing
 
@@ -125,33 +123,6 @@ class Reducer:
             return None
         self._taken += elements.nbytes
         return elements if elements.shape == x.shape else None
-
-
-class _CheckedByName(_Checked):
-    """For the driver, where a file that xarray has open is still read rightly once deleted."""
-
-    def __getitem__(self, key: Any) -> Any:
-        backend = self._backend
-        path = xarray_records.record_of(backend).path
-        if path and not os.path.lexists(path) and xarray_layers.is_open(backend):
-            return xarray_layers.unscrambled(backend)[key]
-        with xarray_layers.closed_again(backend):
-            return super().__getitem__(key)
-
-
-def check_reads_of(variable: Variable) -> None:
-    """For one that stays in its file though its dataset has been persisted."""
-    if not _is_xarrays_backend(backend := xarray_layers.backend_of(variable)):
-        return
-    try:
-        with xarray_layers.closed_again(backend):
-            watcher: xarray_files.Wrapped | str | None = xarray_files.watcher_of(backend)
-    except MeshError:
-        raise
-    except Exception as error:  # as for an Icechunk session, which cannot be pickled
-        watcher = str(error) if isinstance(error, StoreError) else None
-    if watcher:
-        variable._data = xarray_layers.layers_over(_CheckedByName(backend, watcher), variable._data)
 
 
 def _is_xarrays_backend(x: Any) -> bool:

@@ -56,6 +56,7 @@ class Wrapped(Sliced):
             raise NoVersion(f"{self.name} has no version")
         if source and source.locations:
             self.locations = source.locations
+        self.path = source.path if source else None
         self._source = source and Watched(source, unchanging)
         self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
 

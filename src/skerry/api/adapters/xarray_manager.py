@@ -119,9 +119,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             compute_together(ours)
         return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 
-    def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
+    def persist(self, *data: Any, copy: bool = True, **kwargs: Any) -> tuple[Any, ...]:
         def persisted(x: Any) -> Any:  # as Dask's is, a lazy one's result is an array of its own
-            return x.persist().rechunk(None) if getattr(x, "_is_lazy", False) else x.persist()
+            kept = x.persist(copy=copy)
+            return kept.rechunk(None) if getattr(x, "_is_lazy", False) else kept
 
         return tuple(_inside(x, persisted) for x in data)
 
@@ -145,8 +146,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return func(*(np.asarray(x) if isinstance(x, Array) else x for x in args), **kwargs)
         arrays = [x for x in args if isinstance(x, Array)]
         encodes = dtype is not None and np.dtype(dtype).kind in "iu" and times.time_dtype(args[0])
-        if encodes and dtype != np.int64 and (args[0].mesh.dry_run or np.isnat(args[0]).any()):
-            dtype = np.int64  # whatever is stated, NaT is encoded as its least value, to be masked
+        if encodes:  # Times are encoded in 64 bits, and only later masked and cast to `dtype`.
+            dtype = np.int64
         constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
         if dtype is not None and np.dtype(dtype).kind in "mM":
             func = functools.partial(packing.decode_times_exactly, func, np.dtype(dtype))

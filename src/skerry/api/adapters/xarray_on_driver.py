@@ -5,13 +5,11 @@ import math
 from typing import Any
 
 import numpy as np
-from xarray import DataTree, Variable
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from skerry.api import files
 from skerry.api.adapters import xarray_files, xarray_records
-from skerry.api.adapters.wrapping import array_in
 from skerry.api.adapters.xarray_layers import (
     Guarded,
     backend_of,
@@ -20,13 +18,10 @@ from skerry.api.adapters.xarray_layers import (
     name_of,
     unscrambled,
 )
-from skerry.errors import MeshError
 from skerry.io.formats.netcdf import NetcdfFile
 from skerry.io.formats.versions import NoVersion
-from skerry.units import MiB
 
 _READ_AT_ONCE = 2**16  # names or dates
-_MOST_PERSISTED = 256 * MiB  # on the driver, of one dataset
 
 
 class OnDriver(Guarded):
@@ -102,33 +97,3 @@ def with_scalars_kept(chunked: Any) -> Any:
     chunked._variables = {k: x if x.dims else x.copy(False) for k, x in chunked._variables.items()}
     keep_scalars(chunked)
     return chunked
-
-
-def persist_on_driver(data: Any) -> list[Variable]:
-    """Read the variables of a dataset or a tree that have no chunks. Returns any that are too
-    large for that or cannot be read, and so are still in their files."""
-    nodes = data.subtree if isinstance(data, DataTree) else [data]
-    variables = sorted((x for node in nodes for x in node.variables.values()), key=lambda x: x.size)
-    backends = [innermost(x._data) for x in variables]
-    is_ours = any(isinstance(x, OnDriver) or array_in([x]) is not None for x in backends)
-    room, left = _MOST_PERSISTED, list[Variable]()
-    for variable, backend in zip(variables, backends, strict=True):
-        # Nothing tells whose a dataset of scalars is, but reading those harms nobody.
-        if not isinstance(backend, BackendArray) or (variable.ndim and not is_ours):
-            continue
-        if isinstance(backend, OnDriver) or variable.size <= _READ_AT_ONCE:
-            variable.load()
-        elif (room := room - variable.nbytes) < 0 or not _loads(variable):
-            left.append(variable)
-    return left
-
-
-def _loads(variable: Variable) -> bool:
-    """The script may never use it. If it does, it hears then why it could not be read."""
-    try:
-        variable._data = variable.copy(data=unscrambled(variable._data)).load()._data
-    except MeshError:
-        raise
-    except Exception:
-        return False
-    return True

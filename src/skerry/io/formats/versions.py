@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
+from skerry.io import nfs
 from skerry.linux import has_lasting_inodes
 
 _T = TypeVar("_T")
@@ -43,9 +44,10 @@ def version_of(size: int | None, mark: object) -> int:
     return EMPTY if size == 0 else max(EMPTY + 1, zlib.crc32(repr((size, mark)).encode()))
 
 
-def of_path(path: str) -> int:
+def of_path(path: str, revalidated: set[str] | None = None) -> int:
+    """It is fresh even on NFS. `revalidated` is as for `nfs.stat`."""
     try:
-        status = _fresh_status(path)
+        status = nfs.stat(path, revalidated)
     except (FileNotFoundError, NotADirectoryError):
         return 0
     _let_tick_pass(status.st_ctime_ns)
@@ -55,18 +57,6 @@ def of_path(path: str) -> int:
     # files that were made within one tick have the same times, and may take each other's place.
     inode = status.st_ino * _has_inodes[status.st_dev]
     return version_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
-
-
-def _fresh_status(path: str) -> os.stat_result:
-    """An NFS client answers `stat` from its cache, but asks the server when a file is opened."""
-    try:
-        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-    except PermissionError:  # Nobody will read it, but it may be one chunk among many.
-        return os.stat(path)
-    try:
-        return os.fstat(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def of_entry(entry: Mapping[str, Any]) -> int:
@@ -136,4 +126,4 @@ def is_older_than_process(path: str) -> bool:
     ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
     age = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
     links = (x.lstat() for x in (Path(path), *Path(path).parents) if x.is_symlink())
-    return all(x.st_ctime <= time.time() - age for x in (_fresh_status(path), *links))
+    return all(x.st_ctime <= time.time() - age for x in (nfs.stat(path), *links))
