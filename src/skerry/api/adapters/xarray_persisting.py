@@ -1,12 +1,15 @@
 """xarray persists only the variables that have chunks. The others must outlast their files too."""
 
+from contextlib import nullcontext
 from typing import Any
 
 from xarray import Dataset, DataTree, Variable
 from xarray.backends import BackendArray
 
 from skerry.api.adapters.wrapping import mesh_of
-from skerry.api.adapters.xarray_files import OnDriver, _unscrambled, innermost
+from skerry.api.adapters.xarray_layers import innermost, unscrambled
+from skerry.api.adapters.xarray_on_driver import OnDriver
+from skerry.api.adapters.xarray_records import loading
 from skerry.errors import MeshError
 from skerry.units import MiB
 
@@ -25,7 +28,8 @@ def take_unchunked_variables(whole: Dataset | DataTree) -> None:
         if isinstance(innermost(variable._data), BackendArray) and (is_ours or not variable.ndim):
             room -= variable.nbytes
             try:
-                _take(variable, mesh, fits_driver=room >= 0)
+                with loading() if is_ours else nullcontext():
+                    _take(variable, mesh, fits_driver=room >= 0)
             except MeshError:
                 raise
             except Exception as error:
@@ -37,7 +41,7 @@ def take_unchunked_variables(whole: Dataset | DataTree) -> None:
 
 def _take(variable: Variable, mesh: Any, fits_driver: bool) -> None:
     if fits_driver or variable.dtype.kind not in "biufcmM":  # A mesh cannot hold text or objects.
-        variable._data = variable.copy(data=_unscrambled(variable._data)).load()._data
+        variable._data = variable.copy(data=unscrambled(variable._data)).load()._data
     else:
         options: Any = {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": mesh}}
         variable._data = variable.chunk("auto", **options)._data
