@@ -64,6 +64,7 @@ take only its own package's settings and NumPy's. With the larger packages, that
 - A recursive Numba function always differed from its fresh copy, which called the old machine code. The copy now gets a dispatcher of its own.
 - A loader that had only `exec_module` made `pkgutil.get_data` return None, with no refusal.
 - Putting an adapter in `sqlite3.adapters` is not all that `register_adapter` does, so the table calls that.
+- Sending Pint's enabled contexts with every function refused xclim's spells: a worker had Pint, but not xclim's context. They now go only to a function that names Pint or a package built on it.
 - The audit asks whether a function would be captured the same again. Any later import changed the answer, until the list of imports was kept apart.
 
 ## What still reads code

@@ -29,7 +29,7 @@ def of_driver(packages: Collection[str], only_those: bool) -> dict[str, Options]
                     options[name] = {k: unsent(f"{access.only_for}'s {k}") for k in options[name]}
     if "pint" in sys.modules and not only_those:
         with contextlib.suppress(AttributeError, KeyError):
-            options["pint"] = {"": Packed.of(pint_units.state_of(sys.modules["pint"]))}
+            options["pint"] = {"": Packed.of(pint_units.state_of(sys.modules["pint"], packages))}
     return options
 
 

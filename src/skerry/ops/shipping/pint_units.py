@@ -28,8 +28,10 @@ def registrars(packages: Collection[str]) -> Collection[str]:
     return () if {"pint", *map(package_of, _REGISTRARS)}.isdisjoint(packages) else _REGISTRARS
 
 
-def state_of(pint: Any) -> dict[str, Any]:
-    """How it differs from a new registry. One that has not been used has only its `params`."""
+def state_of(pint: Any, packages: Collection[str]) -> dict[str, Any]:
+    """How it differs from a new registry. One that has not been used has only its `params`.
+    Contexts go only if Pint matters to the function's `packages`, as xclim enables its own around
+    functions that have no units."""
     attributes = vars(pint.application_registry.get())
     stock = vars(_stock(pint)) if "_units" in attributes else {}
     settings = {x: attributes[x] for x in _SETTINGS if attributes.get(x) != stock.get(x)}
@@ -42,7 +44,7 @@ def state_of(pint: Any) -> dict[str, Any]:
     else:  # Its numbers, such as decimals, would not mix with a worker's floats.
         units = {name: x for name, x in units.items() if name not in stocks}
     state = {"units": units, "settings": settings, "caches": caches}
-    active = getattr(attributes.get("_active_ctx"), "contexts", ())
+    active = getattr(attributes.get("_active_ctx"), "contexts", ()) if registrars(packages) else ()
     style = getattr(attributes.get("formatter"), "default_format", None)
     return state | {"contexts": [(x.name, x.defaults) for x in reversed(active)], "format": style}
 
