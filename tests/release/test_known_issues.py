@@ -1,4 +1,4 @@
-"""The expected failures, the journal and the README's known issues say the same."""
+"""The expected failures, the journal and the page of open bugs say the same."""
 
 import re
 
@@ -26,9 +26,9 @@ def test_each_bug_that_is_not_fixed_has_an_expected_failure():
     assert [entry for entry in sorted(UNFIXED) if not failing_cases_of(entry)] == []
 
 
-def test_the_readme_lists_the_bugs_that_are_not_fixed():
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    assert set(re.findall(r"journal/(bug-[\w-]+\.md)", section)) == UNFIXED
+def test_one_page_lists_the_bugs_that_are_not_fixed():
+    page = (ROOT / "docs/open-bugs.md").read_text()
+    assert set(re.findall(r"journal/(bug-[\w-]+\.md)", page)) == UNFIXED
 
 
 def test_every_entry_of_the_journal_is_in_its_index():
