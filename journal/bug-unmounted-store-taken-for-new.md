@@ -45,3 +45,4 @@ After a store has been renamed on purpose, or every disk of a `disks://` store h
 ## How it was closed
 
 A load where there is no store raises, and a save begins one only if the parent folder exists. `sites.py` has gone. See [store-identity.md](store-identity.md). The cases above are no longer expected to fail.
+[A first save directly under the mount point](bug-first-save-under-a-mount-point.md) is what remains.

@@ -21,6 +21,7 @@ The figures are from the studies that preceded this entry, and were not measured
 and removals, reservations and records of format 1 get it too. See [store-identity.md](store-identity.md).
 
 **The manifest** never changes, so it needs no vote. It goes to a majority of the voters before the record is offered. The model checker has that step, and catches a manifest on fewer disks.
+[A later reading](reading-store-format-2.md) lowered that majority to two, as full disks refused saves that they used to allow.
 
 | Where it could lie | Verdict |
 |---|---|

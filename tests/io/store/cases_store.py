@@ -997,6 +997,17 @@ def store_that_is_opened_while_unmounted_is_not_called_empty():
         assert is_refused(save, "x", field(1), store, machines) and not os.listdir("scratch")
 
 
+@known_bug
+@case("wrong")
+def first_save_under_an_empty_mount_point_is_not_hidden_by_the_mount():
+    """P4. Cause: a first save begins a store wherever its folder's parent exists."""
+    with mounted():
+        save("x", field(0), "scratch/saves")
+    latest = field(0 if is_refused(save, "x", field(1), "scratch/saves") else 1)
+    with mounted():
+        assert np.array_equal(load("x", "scratch/saves"), latest)
+
+
 @case("lost")
 def store_of_several_disks_outlives_every_roster():
     """Every record and every chunk is still there, so the save could be found."""
