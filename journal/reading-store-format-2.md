@@ -24,6 +24,7 @@ The first fix costs nothing unless a disk from before a salvage is there. Such a
 - [A first save directly under an empty mount point](bug-first-save-under-a-mount-point.md).
 - If the disks of a copy and its original are mixed, and neither was salvaged, the later save of each name wins. So it did at 1df7273.
 - A manifest lies only on voters, so a save is refused if all of them but one are full, though disks with no vote have room.
+- Five voters need four to answer, and seven need five, as at 1df7273. The page on saving promised a majority, and was corrected; the code was not changed.
 
 ## Tried, and sound
 
