@@ -11,7 +11,7 @@ import io
 import os
 import sqlite3
 import tarfile
-import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import h5py
@@ -25,7 +25,8 @@ import skerry as sk
 
 _MODULES = """atexit bz2 concurrent.futures csv ctypes fsspec gzip icechunk joblib logging lzma
 matplotlib.figure mmap multiprocessing.pool netCDF4 obstore.store pyarrow.csv pyarrow.dataset
-pyarrow.feather pyarrow.fs pyarrow.parquet shutil subprocess sys tempfile time zipfile"""
+pyarrow.feather pyarrow.fs pyarrow.parquet shutil subprocess sys tempfile time zipfile
+pyarrow.orc threading"""
 DATASET = xr.Dataset({"sst": ("x", np.arange(1.0, 5))}, {"x": np.arange(4)})
 FRAME = pd.DataFrame({"total": [0.0], "year": [1998]})
 TABLE = pa.table(FRAME)
@@ -75,7 +76,15 @@ def finish(worker):
 
 
 def in_a_thread(*call):
-    finish(threading.Thread(target=call[0], args=call[1:]))
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(*call).result()
+
+
+def replace_with_draft(name):
+    try:
+        os.replace("draft", name)
+    finally:
+        Path("draft").unlink(missing_ok=True)
 
 
 def add_to(archive):
@@ -110,7 +119,7 @@ OUR_NETCDF_WRITES = [
     "xr.save_mfdataset([ours(), ours()], ['old.nc', 'new.nc'])",
     "ours().to_netcdf('draft.nc'); os.replace('draft.nc', 'old.nc')",
 ]
-# Python's audit events show these, so a dry run's block refuses them too.
+# A dry run's block refuses these too.
 PYTHONS_CHANGES = [
     "Path('old.txt').write_text('new')",
     "Path('link').write_text('new')",
@@ -134,6 +143,23 @@ PYTHONS_CHANGES = [
     "zarr.open_group('old.zarr', mode='w')",
     "zarr.open_group('old.zarr')['sst'][1] = 7",
     "zarr.open_group('old.zarr').attrs.update(done=True)",
+    "zarr.create_array('old.zarr', data=np.ones(6), chunks=(2,), overwrite=True)",
+    "netCDF4.Dataset('old.nc', 'w').close()",
+    "with netCDF4.Dataset('old.nc', 'a') as file: file.title = 'new'",
+    "h5py.File('old.h5', 'w').close()",
+    "FRAME.to_parquet('old.txt')",
+    "in_a_thread(os.remove, 'old.txt')",
+    "with concurrent.futures.ThreadPoolExecutor() as pool: pool.submit(os.remove, 'link').result()",
+    "netCDF4.Dataset(filename=Path('old.nc'), mode='w').close()",
+    "type('Mine', (netCDF4.Dataset,), {})('old.nc', 'w').close()",
+    "with h5py.File('old.h5', mode='r+') as file: file['sst'][0] = 7",
+    "FRAME.to_feather('old.txt')",
+    "pa.parquet.write_table(TABLE, 'old.txt')",
+    "in_a_thread(in_a_thread, shutil.rmtree, 'out')",
+    "in_a_thread(lambda: (2 * DATASET).to_netcdf('old.nc'))",
+    "in_a_thread(lambda: (2 * DATASET).to_zarr('old.zarr', mode='w'))",
+    "Path('old.txt').unlink()",
+    "Path('draft').write_text('new'); replace_with_draft('old.txt')",
 ]
 _COMMANDS = [
     "rm -rf out old.*",
@@ -161,12 +187,8 @@ _OTHER_CHANGES = [
     "ours().compute().to_zarr('old.zarr', mode='w')",
     # Libraries in C, C++ and Rust
     "assert not ctypes.CDLL(None).unlink(b'old.txt')",
-    "netCDF4.Dataset('old.nc', 'w').close()",
-    "with netCDF4.Dataset('old.nc', 'a') as file: file.title = 'new'",
-    "h5py.File('old.h5', 'w').close()",
     "FRAME.to_sql('totals', sqlite3.connect('old.db'), if_exists='replace')",
     "sqlite3.connect(':memory:').executescript('ATTACH \"old.db\" AS a; DELETE FROM totals')",
-    "FRAME.to_parquet('old.txt')",
     "FRAME.to_parquet('out', partition_cols=['year'])",
     "pa.feather.write_feather(FRAME, 'old.txt')",
     "pa.csv.CSVWriter('old.txt', TABLE.schema).close()",
@@ -174,14 +196,12 @@ _OTHER_CHANGES = [
     "pa.fs.SubTreeFileSystem(os.getcwd(), pa.fs.LocalFileSystem()).delete_dir('out')",
     "with open('old.txt', 'a') as file: file.truncate(0)",
     # Threads, processes and programs
-    "with concurrent.futures.ThreadPoolExecutor() as pool: pool.submit(os.remove, 'link').result()",
     *(f"subprocess.run({command!r}, shell=True, check=True)" for command in _COMMANDS),
     "os.system('rm old.txt')",
     "os.spawnlp(os.P_WAIT, 'rm', 'rm', 'old.txt')",
     "os.waitpid(os.posix_spawnp('rm', ['rm', 'old.txt'], os.environ), 0)",
     "subprocess.run([sys.executable, '-c', WRITE], check=True)",
     "subprocess.run(['env', '-i', sys.executable, '-c', WRITE])",
-    "in_a_thread(os.remove, 'old.txt')",
     "in_a_thread(sk.to_zarr, sk.ones(4), 'new.zarr')",
     *(
         f"finish(multiprocessing.get_context({how!r}).Process(target=os.remove, args=['old.txt']))"

@@ -24,13 +24,13 @@ def run(job):
 
 @pytest.mark.parametrize("job", OUR_WRITES + OUR_NETCDF_WRITES)
 def test_a_job_stops_at_a_write(mesh, unchanged, job):
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match=r"past_writes|no values"):
+    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
         run(f"{job}; Path('done').touch()")
     found = sk.explain(run, f"{job}; Path('done').touch()", sandbox=False, show=False)
     assert found.stopped and not found.refused
 
 
-@pytest.mark.parametrize("job", OUR_WRITES)
+@pytest.mark.parametrize("job", OUR_WRITES + OUR_NETCDF_WRITES[:-1])
 def test_or_skips_it_if_it_has_asked_to(unchanged, job):
     with sk.Mesh(2, dry_run=True, past_writes=True):
         run(job)
@@ -78,6 +78,11 @@ def test_a_block_may_make_and_change_files_of_its_own_and_add_to_a_table(folder)
             for text in "first", "second":
                 Path("draft").write_text(text)
                 os.replace("draft", "report.txt")
+            for kind in netCDF4.Dataset, h5py.File:
+                kind("old.nc").close()
+                kind("own.nc", "w").close(), kind("own.nc", "a").close()
+                in_a_thread(os.remove, "own.nc")
+            h5py.File(io.BytesIO(), "w").close()
             DATASET.to_zarr("in.zarr")
             DATASET.to_zarr("in.zarr", append_dim="x")
             with open("old.txt", "a") as table:
@@ -158,6 +163,32 @@ def test_a_large_result_is_counted(archive, work, wrap):
         result = wrap(work(archive()))  # noqa: F841
         assert (stats := mesh.stats()) == mesh.stats() and stats.upper_bound
     assert explained.bytes_read == stats.bytes_read >= 8 * np.prod(SHAPE)
+
+
+def test_so_is_the_memory_for_a_view_of_one(archive):
+    with small_mesh():
+        assert sk.explain(lambda: (2 * archive())[::2], show=False).peak_bytes > 2**20
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda x: print(x.mean()),
+        lambda x: f"{x.mean():.2f}",
+        lambda x: (print(mean := x.mean()), print(mean)),
+        lambda x: xr.DataArray(2 * x).to_netcdf("new.nc"),
+        lambda x: xr.DataArray(2 * x).to_netcdf("new.nc", compute=False).compute(),
+        lambda x: xr.DataArray(x.mean(axis=0)).to_netcdf("new.nc"),
+    ],
+)
+def test_and_a_result_that_is_used_and_then_dropped(archive, unchanged, use):
+    def job():
+        use(archive())
+
+    with small_mesh(past_writes=True) as mesh:
+        explained = sk.explain(job, show=False)
+        job()
+        assert explained.bytes_read == mesh.stats().bytes_read == 8 * np.prod(SHAPE)
 
 
 def test_but_not_twice_and_nor_is_a_file_that_is_only_opened(archive, tmp_path):

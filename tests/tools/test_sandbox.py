@@ -27,7 +27,7 @@ import xarray as xr
 import skerry as sk
 from skerry.net.watchdog import comes_true
 from skerry.tools.explaining.sandbox import Unavailable, kernel, process
-from tests.tools.harmful_jobs import DATASET, JOBS, contents, namespace, ours, total
+from tests.tools.harmful_jobs import DATASET, JOBS, WRITE, contents, namespace, ours, total
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 explain = functools.partial(sk.explain, show=False)
@@ -317,3 +317,8 @@ def test_it_works_beside_a_thread_that_keeps_the_mesh_busy(means, unchanged):
         finally:
             is_over.set()
         busy.result()
+
+
+def test_it_says_that_another_processs_work_is_left_out(means, unchanged, capsys):
+    explain(lambda: subprocess.run([sys.executable, "-c", WRITE], check=True))
+    assert "leaves out the work of a process" in capsys.readouterr().err

@@ -8,7 +8,9 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from skerry.api.calls import operation, running
 from skerry.api.handle import Handle
+from skerry.driver import unfinished
 from skerry.driver.forms import facts, pictures
 from skerry.driver.forms.meshes import card
 from skerry.driver.forms.text import grid, placed
@@ -86,12 +88,22 @@ def _remark(x: Handle) -> str:
     return facts.state(x._program)
 
 
+@operation
+def output(*arrays: Array) -> None:
+    """Count on a dry run the work of printing or writing these, which the job may then drop."""
+    unfinished.plan_pass(running(), [x._get() for x in arrays])
+
+
 def _read_if_small(x: Array) -> Any:
     """What NumPy would have in its place. None if it is large, or was never to have values.
 
     It is a read like any other, so it raises if the mesh has failed or closed.
     """
-    if x.size > _MOST_ELEMENTS or x._program.session is None or _remark(x) == "donated":
+    if x.size > _MOST_ELEMENTS or _remark(x) == "donated":
+        return None
+    if x._program.session is None:
+        if not x._program.closed:
+            output(getattr(x, "ticks", x))
         return None
     elements = x.to_numpy()
     return elements[()] if x._is_scalar else elements

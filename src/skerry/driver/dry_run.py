@@ -6,14 +6,15 @@ only inside the kernel's sandbox, or on a mesh that has `past_writes=True`.
 """
 
 import contextlib
+import logging
 import math
 import os
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from typing import TYPE_CHECKING, Any
 
 from skerry.driver import hooks
@@ -49,6 +50,7 @@ class Scope:
     began: int = field(default_factory=next_serial)
     older_threads: list[threading.Thread] = field(default_factory=threading.enumerate)
     thread: int = field(default_factory=threading.get_native_id)  # that began it
+    pid: int | None = field(default_factory=os.getpid)  # of the process whose work is counted
     is_open: bool = True
 
 
@@ -56,10 +58,11 @@ class Scope:
 _entered: ContextVar[tuple[Scope | None, ...]] = ContextVar("dry_runs", default=())
 _is_part_of_a_write: ContextVar[bool] = ContextVar("is_part_of_a_write", default=False)
 _older_than: ContextVar[float] = ContextVar("older_than", default=math.inf)  # a serial
+_started_in: ContextVar[Scope | None] = ContextVar("started_in", default=None)  # of this thread
 _open: list[Scope] = []  # in any thread
 _of_process: Scope | None = None
 if _VARIABLE in os.environ:
-    _of_process = Scope(past_writes=os.environ[_VARIABLE] == "past writes", explains=True)
+    _of_process = Scope(past_writes=os.environ[_VARIABLE] == "past writes", explains=True, pid=None)
 # They are called as a scope begins, to guard other packages' writers.
 guards: list[Callable[[], None]] = []
 
@@ -72,8 +75,8 @@ def here() -> Scope | None:
 
 
 def around_thread() -> Scope | None:
-    """For a thread that is in no block, an open scope during which it was started. Python does not
-    say who started it, so it may belong to that scope's job or to another."""
+    """For a thread that is in no block, an open scope during which it was started. It may be a
+    pool's, and so may be working for that scope's job or for another."""
     if not _open or _entered.get():
         return None
     thread = threading.current_thread()
@@ -87,6 +90,15 @@ def around_thread() -> Scope | None:
 
 def explanation() -> Scope | None:
     return scope if (scope := here()) and scope.explains else None
+
+
+def warn_if_uncounted() -> None:
+    """To be called as a mesh is opened."""
+    if (scope := explanation()) and scope.pid != os.getpid():
+        logging.getLogger("skerry").warning(
+            "skerry: the explanation leaves out the work of a process that the job has started. To "
+            "count that work, explain it by itself, or do it in a thread"
+        )
 
 
 def enter(mesh: "Mesh") -> None:
@@ -142,10 +154,32 @@ def _add_audit_hook() -> None:
     """Python cannot take such a hook away again, so it must be quick."""
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in EVENTS and (scope := here()) and scope.private_folders is None:
+        if event in EVENTS and (scope := _guarding()):
             scope.files.audit(event, arguments)
 
     sys.addaudithook(hook)
+
+
+def _guarding() -> Scope | None:
+    """The scope that keeps the calling code from changing older files."""
+    scope = here()
+    if not (scope or _entered.get()) and (starter := _started_in.get()) and starter.is_open:
+        scope = starter
+    return scope if scope and scope.private_folders is None else None
+
+
+def guard_thread(thread: threading.Thread) -> None:
+    """To be called before a thread is started. Its mark is in a context, and so does not hold for
+    work that brings another, as a real job's does to zarr's threads."""
+    if scope := _guarding():
+        (context := Context()).run(_started_in.set, scope)
+        vars(thread)["run"] = partial(context.run, thread.run)
+
+
+def check_opening(file: object) -> None:
+    """To be called before a library opens a file for writing in C, which raises no audit event."""
+    if isinstance(file, (str, bytes, os.PathLike)) and (scope := _guarding()):
+        scope.files.audit("open", (file, None, os.O_RDWR))
 
 
 def check_write(program: "Program") -> None:

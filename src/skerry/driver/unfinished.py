@@ -37,9 +37,13 @@ def _is_work(node: Node) -> bool:
 
 
 def read_through(program: Program, nodes: Sequence[Node]) -> None:
-    """Plan one pass over these, as writing them would. It raises if that cannot fit."""
     if nodes:
-        program.tell(Write(CHECK.function), [Value(program, x) for x in dict.fromkeys(nodes)])
+        plan_pass(program, [Value(program, x) for x in dict.fromkeys(nodes)])
+
+
+def plan_pass(program: Program, values: Sequence[Value]) -> None:
+    """Plan one pass over these, as writing them would. It raises if that cannot fit."""
+    program.tell(Write(CHECK.function), values)
 
 
 def cost(program: Program) -> Ledger:

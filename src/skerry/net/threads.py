@@ -21,7 +21,8 @@ _THREADS = 128  # they only wait, and a thousand disks should not take many turn
 
 def in_background(function: Callable[..., object], *arguments: Any) -> threading.Thread:
     name = f"skerry {getattr(function, '__qualname__', 'call')}"
-    thread = threading.Thread(target=function, args=arguments, name=name, daemon=True)
+    run = contextvars.Context().run  # It is no part of any dry run in which it is started.
+    thread = threading.Thread(target=run, args=(function, *arguments), name=name, daemon=True)
     with held_back():  # It waits on an `Event`, whose lock a signal could leave held.
         thread.start()
     return thread

@@ -14,9 +14,10 @@ from typing import Any
 
 import xarray
 
-from skerry.api.adapters.wrapping import Function, array_in
+from skerry.api.adapters.wrapping import Function, array_in, sk
 from skerry.api.adapters.writing import postponed
 from skerry.api.files import check_write, refuse_to_clear_a_source
+from skerry.api.forms import output
 from skerry.driver import dry_run
 from skerry.errors import PlanError
 from skerry.io.formats import zarrs
@@ -56,10 +57,16 @@ def _arrays_of(data: Any) -> list[Any]:
     return [x for x in held if x is not None]
 
 
+def _count_pass(arrays: list[Any]) -> None:
+    for mesh in dict.fromkeys(x.mesh for x in arrays):
+        output(*(getattr(x, "ticks", x) for x in arrays if x.mesh is mesh))
+
+
 def plan_reading(arrays: list[Any]) -> None:
-    """For a write that cannot be planned, so that the plan ends as it does at a read."""
-    for x in arrays:
-        x[(*[slice(1)] * x.ndim, ...)].to_numpy()
+    """Count a write whose file the job could not go on to open, and end the plan as at a read."""
+    _count_pass(arrays)
+    if arrays:
+        sk.zeros(()).to_numpy()
 
 
 def _is_private(scope: dry_run.Scope, path: str) -> bool:
@@ -127,7 +134,7 @@ def _to_zarr(scope: dry_run.Scope, original: Function, call: Any, arrays: list[A
 
 
 def _to_netcdf(scope: dry_run.Scope, original: Function, call: Any, arrays: list[Any]) -> Any:
-    """How NetCDF is written depends on the file, so a plan ends here as it does at a read."""
+    """How NetCDF is written depends on the file, so only one pass over the arrays is counted."""
     path = call["filepath" if "filepath" in call else "path_or_file"]
     is_named = isinstance(path, (str, os.PathLike))  # or else the job has opened it itself
     if path is None or not (arrays or (is_named and not _may_write_file(scope, path))):
@@ -135,7 +142,7 @@ def _to_netcdf(scope: dry_run.Scope, original: Function, call: Any, arrays: list
 
     def fill() -> None:
         _check_is_open(scope)
-        plan_reading(arrays)
+        (plan_reading if scope.explains else _count_pass)(arrays)
 
     if call["compute"]:
         fill()

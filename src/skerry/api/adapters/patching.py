@@ -25,6 +25,7 @@ Function = Callable[..., Any]
 
 # Everybody's programs lean on these packages, so none of their own modules is searched and changed.
 FOUNDATIONS = ("dask", "pint", "scipy", "sparse", "zarr")
+_IMMUTABLE = 1 << 8  # Py_TPFLAGS_IMMUTABLETYPE
 
 
 class Patch(NamedTuple):
@@ -141,6 +142,8 @@ class Switch:
             if type(inner := getattr(owner, step)) is ModuleType:
                 self._replace(owner, step, _overlay(inner))
             owner = getattr(owner, step)
+        if isinstance(owner, type) and owner.__flags__ & _IMMUTABLE:
+            return None  # Some builds of a compiled package have such classes.
         fits, found = _fits(patch.wrapper, original), original
         # A script may have imported a public function by name, before anything was patched.
         is_public = not owners and getattr(sys.modules[package], name, None) is found
