@@ -275,6 +275,43 @@ def zarr_write_deletes_no_folder_that_is_swapped_for_its_store():
             assert any(folder.rglob("one.tex")), f"her closed folder was emptied ({moment})"
 
 
+@case("lost", seconds=120)
+def explanation_deletes_no_folder_that_is_given_one_of_its_names():
+    """Ann's job makes a draft, a hard link or a temporary folder, and the sandbox has a folder of
+    its own. Her closed folder is given each of those names, during the explanation or after it."""
+    jobs = [
+        "os.mkdir('draft'); pause('draft'); os.replace('draft', 'out')",
+        "os.replace(pause(tempfile.mkdtemp(dir='.')), 'out')",
+        "os.system('ln old new; echo more > new'); os.remove(pause('new'))",
+    ]
+    with Lab() as lab:
+        for k, job in enumerate(jobs):
+            group = lab.group_folder(f"project-{k}")
+            temporary = lab.group_folder(f"project-{k}/tmp")
+            lab.shell(ANN, f"cd {group}; mkdir -m 700 a tmp/b out; echo text | tee a/x tmp/b/x old")
+            code = f"""
+                import contextlib, tempfile
+                def pause(name):
+                    print(name); input()
+                    return name
+                def job():
+                    with contextlib.suppress(OSError):
+                        {job}
+                sk.Mesh(1); sk.explain(job, show=False); pause("over")
+                """
+            ann = lab.script(ANN, code, cwd=group, TMPDIR=str(temporary))
+            name = ann.stdout.readline().strip()
+            assert name != "over", f"this could not write in the group's folder: {job}"
+            (scratch,) = temporary.glob("skerry-sandbox-*")
+            assert not (said := lab.shell(BOB, f"cd {group}; mv -T a {name}")), said
+            print(file=ann.stdin, flush=True)
+            assert ann.stdout.readline() == "over\n"
+            assert not (said := lab.shell(BOB, f"mv -T {temporary}/b {scratch}")), said
+            ann.communicate("\n")
+            for path in group / name / "x", scratch / "x", group / "old":
+                assert path.read_text() == "text\n", job
+
+
 @case("security", seconds=120)
 def link_in_a_common_store_learns_nothing_of_a_private_one():
     """Bob leaves links to the metadata of Ann's closed store, in a member of a group that she
@@ -959,6 +996,24 @@ def skerry_node_imports_nothing_from_the_current_folder():
         said = lab.python(ANN, "sk.Mesh(1, cluster='127.0.0.1'); print(int(sk.ones(3).sum()))")
         assert not Path("ann/marker").exists(), "Bob's file ran under the node's account"
         assert said == "3", last(said)
+
+
+@case("security", seconds=90)
+def sandbox_imports_nothing_from_the_current_folder():
+    """Ann's notebook has imported what it needs, and then goes to a folder where Bob has left
+    `ctypes.py`. A program that her explained job starts is confined, and his file does not run."""
+    with Lab() as lab:
+        code = f"""
+            explain = sk.explain
+            with sk.Mesh(1, dry_run=True):
+                sys.path.insert(0, ""), os.chdir("{plant(lab, "ctypes")}")
+                os.system("echo new > ~/new.txt")
+                explain(os.system, "rm ~/old.txt; ls ~", show=False)
+            """
+        lab.shell(ANN, "echo text > old.txt")
+        said = lab.python(ANN, code)
+        assert "marker" not in said and not Path("ann/marker").exists(), "Bob's file ran as Ann"
+        assert "new.txt" in said and Path("ann/old.txt").exists(), said
 
 
 @case("security", seconds=120)

@@ -298,10 +298,11 @@ class Analyst(Client):
 
         def work():
             if dry == "explain":
-                sk.explain(lambda: writes.perform(write), show=False)
+                sk.explain(writes.perform, write, network="://" in write["path"], show=False)
             elif dry == "command":
                 (script := self.place / "job.py").write_text(EXPLAINED.format(os.getcwd(), write))
                 words = *SKERRY, "explain", script, "--mesh=2x2"
+                words += ("--network",) * ("://" in write["path"])
                 done = subprocess.run(words, capture_output=True, text=True, start_new_session=True)
                 return {"status": done.returncode, "output": done.stderr[-600:]}
             else:

@@ -6,17 +6,20 @@ survives a fork, so a pool that is not told of that waits for ever.
 
 import contextlib
 import contextvars
+import copyreg
 import ctypes
 import fcntl
 import functools
+import inspect
 import mmap
+import operator
 import os
 import queue
 import stat
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from importlib import reload
+from importlib import import_module, reload
 from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from importlib.util import module_from_spec
 from pathlib import Path
@@ -139,10 +142,33 @@ def _renew_obstore() -> None:
     of its library has yet to start one."""
     copy = f"/proc/self/fd/{os.memfd_create('obstore')}"
     Path(copy).write_bytes(Path(str(sys.modules[_OBSTORE].__file__)).read_bytes())
-    loader = ExtensionFileLoader(_OBSTORE, copy)
+    loader, first = ExtensionFileLoader(_OBSTORE, copy), sys.modules["obstore"]
     for name in [name for name in sys.modules if name.partition(".")[0] == "obstore"]:
         del sys.modules[name]
     sys.modules[_OBSTORE] = module_from_spec(ModuleSpec(_OBSTORE, loader, origin=copy))
     loader.exec_module(sys.modules[_OBSTORE])
     if bucket := sys.modules.get("skerry.io.store.disks.bucket"):
         reload(bucket)
+    # The caller's stores and imports are the first copy's. Every request goes through these names.
+    second = import_module("obstore")
+    for name, function in list(vars(second).items()):
+        if inspect.isbuiltin(function):
+            either = functools.partial(_with_own_store, function, getattr(first, name))
+            vars(first)[name] = vars(second)[name] = either
+    for kind in vars(first.store).values():
+        if isinstance(kind, type) and hasattr(kind, "__getnewargs_ex__"):
+            copyreg.pickle(kind, lambda store: (operator.getitem, ([_second_copys(store)], 0)))
+
+
+def _with_own_store(new: Any, old: Any, /, store: Any, *args: Any, **kwargs: Any) -> Any:
+    """Each copy of obstore takes only its own stores. One that is in memory cannot be made anew."""
+    if type(store) is getattr(sys.modules["obstore.store"], type(store).__name__, type(store)):
+        return new(store, *args, **kwargs)
+    if hasattr(store, "__getnewargs_ex__"):
+        return new(_second_copys(store), *args, **kwargs)
+    return old(store, *args, **kwargs)
+
+
+def _second_copys(store: Any) -> Any:
+    args, kwargs = store.__getnewargs_ex__()
+    return getattr(sys.modules["obstore.store"], type(store).__name__)(*args, **kwargs)
