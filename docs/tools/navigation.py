@@ -6,14 +6,14 @@ from docutils import nodes
 
 # A page that is not named here is listed under "More", and a name with no page is passed over.
 SECTIONS = {
-    "Start here": "../README tutorial gallery from-dask from-dtensor limits",
+    "Start here": "../README tutorial gallery from-dask from-dtensor limits open-bugs",
     "How to": "open-an-archive slurm size-a-job regrid find-a-slow-line saving troubleshooting",
     "Analysing": "xarray packages data numpy-functions indexing-and-sorting your-own-rule "
     "local-map ../examples/README",
     "Seeing what it does": "pictures placements explain watching memory",
     "Running it": "deployment clusters own-disks transports security recovery",
     "The promises": "promises reliability accuracy failures scaling benchmarks suites",
-    "Reference": "api api-numpy commands array-api rules ../CHANGELOG",
+    "Reference": "api api-numpy commands array-api rules store-format ../CHANGELOG",
     "Contributing": (
         "../CONTRIBUTING architecture glossary adding-an-operation writing-docs journal"
     ),

@@ -92,11 +92,8 @@ def _portable(ufunc: np.ufunc) -> Any:
     """NumPy's own ufuncs travel as they are, so that rules and kernels know them."""
     if getattr(np, ufunc.__name__, None) is ufunc:
         return ufunc
-    # One of Numba's is made from Python code, which may refer to something else by now.
-    return _captured(ufunc) if type(ufunc) is np.ufunc else Captured.of(ufunc)
-
-
-_captured = functools.lru_cache(maxsize=256)(Captured.of)
+    # It is captured at each call, as its package's settings may have changed.
+    return Captured.of(ufunc, kind="ufunc in C" if type(ufunc) is np.ufunc else "user's")
 
 
 def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
@@ -107,7 +104,8 @@ def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
         return apply_gufunc(functools.partial(ufunc, **options), ufunc.signature, *inputs, **places)
     function = _portable(ufunc)
     if options:
-        function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__)
+        kind: Any = getattr(function, "kind", "ours")
+        function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__, kind)
     if ufunc.nout == 1:
         return by_element(function, *inputs)
     values = [x if np.isscalar(x) else operations.resolve(x) for x in operands_of(inputs)]
@@ -182,8 +180,10 @@ def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtyp
     """With no monoid to split the work by, each line is brought whole to one worker."""
     function = functools.partial(method, axis=-1, dtype=dtype)
     result = function(np.ones(1, x.dtype)).dtype
-    make = functools.partial(apply_gufunc, function, signature, x, axis=axis, output_dtypes=result)
-    may_raise = getattr(method, "__self__", None) is np.power and result.kind == "i"
+    ufunc = getattr(method, "__self__", None)
+    stated: Any = {"output_dtypes": result, "is_ours": any(ufunc is x for x in vars(np).values())}
+    make = functools.partial(apply_gufunc, function, signature, x, axis=axis, **stated)
+    may_raise = ufunc is np.power and result.kind == "i"
     return catching.checked(ValueError, make) if may_raise else make()
 
 
