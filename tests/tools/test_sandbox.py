@@ -322,3 +322,13 @@ def test_it_works_beside_a_thread_that_keeps_the_mesh_busy(means, unchanged):
 def test_it_says_that_another_processs_work_is_left_out(means, unchanged, capsys):
     explain(lambda: subprocess.run([sys.executable, "-c", WRITE], check=True))
     assert "leaves out the work of a process" in capsys.readouterr().err
+
+
+def test_a_write_beyond_the_overlays_is_refused_by_name(means, folder, monkeypatch, tmp_path):
+    (tmp_path / "other").mkdir()
+    monkeypatch.chdir(tmp_path / "other")
+    monkeypatch.setattr(tempfile, "tempdir", os.getcwd())
+    monkeypatch.setenv("HOME", os.getcwd())
+    with pytest.raises(PermissionError if means == "Landlock" else sk.PlanError, match="sandbox=F"):
+        explain(os.remove, folder / "old.txt")
+    assert (folder / "old.txt").exists()
