@@ -423,15 +423,14 @@ def a_mapping_that_a_look_has_made_swallows_no_later_write():
 
 @case("lost", seconds=60)
 def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
-    """The write is made or raises, though the look has dropped the file that it opened."""
+    """A block refuses to open it for writing, and a write after the block is made."""
     with h5py.File("old.h5", "w") as file:
         file["sst"] = np.zeros(4)
-    with sk.Mesh(1, dry_run=True):
-        sst = h5py.File("old.h5", "a")["sst"]
-    with contextlib.suppress(*REFUSALS, OSError, RuntimeError):
-        sst[:] = 7
-        sst.file.close()
-        assert h5py.File("old.h5")["sst"][0] == 7, "the write returned, but is not there"
+    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="after the block"):
+        h5py.File("old.h5", "a")
+    with h5py.File("old.h5", "a") as file:
+        file["sst"][:] = 7
+    assert h5py.File("old.h5")["sst"][0] == 7, "the write returned, but is not there"
 
 
 @case("lost", seconds=60)
