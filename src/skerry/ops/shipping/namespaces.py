@@ -6,6 +6,7 @@ for missing. Those that were not sent raise as soon as they are used.
 
 import sys
 from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
 from importlib.util import spec_from_file_location
 from types import ModuleType
 from typing import Any, NoReturn
@@ -18,6 +19,8 @@ _OTHER = (
     "eq ne lt le gt ge neg pos abs invert int float complex index round str repr format fspath "
     "instancecheck subclasscheck"
 )
+# Set while the audit runs a snapshot in a script that has other threads.
+is_beside_threads = ContextVar("is_beside_threads", default=False)
 
 
 class Unsent:
@@ -60,7 +63,8 @@ def stand_in(name: str, names: Iterable[str], basics: dict[str, Any]) -> ModuleT
     module = StandIn(name)
     vars(module).update({x: Unsent(f"{name}.{x}") for x in names} | basics)
     if name != "__main__":
-        sys.modules[name] = module
+        if not is_beside_threads.get():
+            sys.modules[name] = module
         if file := basics.get("__file__"):  # This is how a package's files of data are found.
             folders = basics.get("__path__")
             module.__spec__ = spec_from_file_location(

@@ -56,6 +56,16 @@ def put_in_place(name: str, options: Options, undo: contextlib.ExitStack) -> Non
         access.set(module, changes)
 
 
+def are_in_place(options: dict[str, Options]) -> bool:
+    """On the driver: whether it still has these, by module. Only simple values can be compared."""
+
+    def simple(own: Options) -> Options:
+        return {key: x for key, x in own.items() if is_simple(key) and is_simple(x)}
+
+    now = of_driver((), False)
+    return all(simple(then) == simple(now.get(name, {})) for name, then in options.items())
+
+
 def _differing(options: Options, others: Options) -> Options:
     return {
         key: x

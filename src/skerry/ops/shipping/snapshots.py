@@ -1,6 +1,7 @@
 """A function as a worker has it, with the driver's state, which is in place only while it runs."""
 
 import contextlib
+import decimal
 import functools
 import gc
 import importlib
@@ -23,13 +24,18 @@ from skerry.ops.shipping import options, refusals, transforms
 from skerry.ops.shipping.compiled import Attribute
 from skerry.ops.shipping.fingerprints import Digester, state_of
 from skerry.ops.shipping.importing import Importer, Imports
-from skerry.ops.shipping.option_table import Options
+from skerry.ops.shipping.namespaces import is_beside_threads
+from skerry.ops.shipping.option_table import Options, is_simple
 from skerry.ops.shipping.owners import attributes_of, is_ordinary, is_users
 from skerry.ops.shipping.surroundings import Surroundings
 
 _MISSING = object()
 # Every worker would print these. The script's filters and the function's own still come first.
 _FLOAT_WARNINGS = "ignore", re.compile(".* encountered in "), RuntimeWarning, None, 0
+
+
+class WouldDisturb(BaseException):
+    """The snapshot needs a change to the whole process, which its other threads would meet."""
 
 
 class Opening(NamedTuple):
@@ -55,6 +61,7 @@ class Closing(NamedTuple):
     float_errors: Any  # as `np.geterr` gives them. The user's code may catch the warning or error
     filters: list[Any]  # of warnings. An imported category is given by its module and its name
     backends: Any  # see `transforms`
+    imports_own: bool  # The function may import one of the user's modules as it runs.
 
 
 class _Unpickler(pickle.Unpickler):
@@ -90,6 +97,7 @@ class Snapshot:
         self._float_errors: dict[str, Any] = {}
         self._filters: list[Any] = []
         self._backends: Any = None
+        self._imports_own = False
         with self.entered():
             importlib.invalidate_caches()
             for name in imports.first:
@@ -101,7 +109,7 @@ class Snapshot:
             filters = list(_with_categories(closing.filters, imports))
         for name, more in closing.options.items():
             self._options[name] |= more
-        self._backends = closing.backends
+        self._backends, self._imports_own = closing.backends, closing.imports_own
         self._patches += closing.patches
         self._patches += (x for x in closing.additions if x[1] not in vars(x[0]))
         errors = closing.float_errors.items()
@@ -150,15 +158,20 @@ class Snapshot:
             raise PlanError(refusal)
 
     def _enter(self, undo: contextlib.ExitStack) -> None:
-        self._surroundings.enter(undo)
         _use_filters(self._filters, undo)
+        if is_beside_threads.get():
+            if not self._is_in_place():
+                raise WouldDisturb
+            undo.enter_context(decimal.localcontext(self._surroundings.decimals))
+            return
+        self._surroundings.enter(undo)
         # The worker may have imported some of the user's modules for other ends.
         hidden = {name: sys.modules[name] for name in self._by_value if name in sys.modules}
         undo.callback(self._put_modules_away, hidden)
         for name in hidden:
             del sys.modules[name]
         sys.modules.update(self._modules)
-        # The audit may run a copy in the script, beside its other threads.
+        # The audit may run a copy in the script.
         if skerry.booting.is_worker:
             self._importer.install(undo)
         for name in [x for x in self._options if x in sys.modules]:
@@ -169,6 +182,14 @@ class Snapshot:
             attributes = owner if owner is sys.modules else vars(owner)
             undo.callback(_put, owner, name, attributes.get(name, _MISSING))
             _put(owner, name, value)
+
+    def _is_in_place(self) -> bool:
+        return (
+            not (self._imports_own or self._backends)
+            and all(owner is sys.modules or _has(owner, *more) for owner, *more in self._patches)
+            and self._surroundings.are_in_place()
+            and options.are_in_place(self._options)
+        )
 
     def _put_modules_away(self, hidden: dict[str, ModuleType]) -> None:
         names = [name for name in self._by_value if name in sys.modules]
@@ -230,6 +251,11 @@ def _switch_to(snapshot: Snapshot | None) -> None:
     if snapshot:
         snapshot._enter(_undo)
     _current, _thread = snapshot, threading.get_ident()
+
+
+def _has(owner: Any, name: str, value: Any) -> bool:
+    own = vars(owner).get(name, _MISSING)
+    return own is value or (is_simple(own) and is_simple(value) and own == value)
 
 
 def _put(owner: Any, name: str, value: Any) -> None:

@@ -69,6 +69,13 @@ class Surroundings(NamedTuple):
             open_folders,
         )
 
+    def are_in_place(self) -> bool:
+        """On the driver: whether the process still has these."""
+        now = self.of_driver(self.variables)
+        shared = "folder", "argv", "unlisted", "umask", "tempdir"
+        are_set = all(os.environ.get(name) == x for name, x in self.variables.items())
+        return are_set and all(getattr(now, name) == getattr(self, name) for name in shared)
+
     def enter(self, undo: contextlib.ExitStack) -> None:
         """The folder and the path stay until the worker calls another function."""
         use_path(self.path, self.open_folders)
