@@ -11,6 +11,7 @@ import socket
 import struct
 import subprocess
 import sys
+import tempfile
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -730,6 +731,41 @@ def change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed
         y = sk.apply_gufunc(hue, "(n)->(n)", rows, output_dtypes=float, vectorize=True)
         found = y.persist()[:, 0].to_numpy()[12_345]
         assert found == hue(np.full(1, 12_345.0))[0], found
+
+
+@known_bug
+@case("wrong")
+def change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed():
+    """Cause: applying a function is lazy, so the audit meets the package as it is at the read."""
+    import colorsys
+
+    def hue(line):
+        return line + colorsys.hls_to_rgb(0.25, 0.5, 1)[0]
+
+    with sk.Mesh(2), contextlib.suppress(RuntimeError):
+        usual, colorsys.ONE_THIRD = colorsys.ONE_THIRD, 0.3
+        y = sk.apply_gufunc(hue, "(n)->(n)", sk.zeros((8, 6)), output_dtypes=float)
+        wanted, colorsys.ONE_THIRD = hue(0.0), usual
+        assert (found := y.to_numpy()[0, 0]) == wanted, found
+
+
+@known_bug
+@case("wrong")
+def functions_file_that_changes_between_reads_of_other_elements_is_noticed():
+    """Cause: the reads share no checksum, and the block that is audited again ignores the file."""
+    with tempfile.TemporaryDirectory() as folder, sk.Mesh(1), contextlib.suppress(RuntimeError):
+        (path := Path(folder, "offset")).write_text("1")
+        rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
+        sk.to_zarr(rows, f"{folder}/x", chunks=(100, 2000))
+        y = sk.apply_gufunc(
+            lambda line: line + float(path.read_text()) * (line[0] > 1000),
+            *("(n)->(n)", sk.open_zarr(f"{folder}/x")),
+            output_dtypes=float,
+            vectorize=True,
+        )
+        y[5].to_numpy()
+        path.write_text("2")
+        assert (found := y[1500].to_numpy()[0]) == 1501, found
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import threadpoolctl
 import xarray as xr
 import zarr
 
@@ -188,9 +189,114 @@ def test_no_false_alarm(mesh, hidden, name):
     np.testing.assert_array_equal(y.to_numpy(), y.to_numpy())
 
 
-def test_a_fill_value_does_not_hide_a_difference(mesh, hidden):
+def jittered(a):
+    return a * (1 + 1e-15 * np.random.default_rng().random(a.shape))
+
+
+DISGUISES = {
+    "some fill values": lambda a: np.where(a < 0.25, 1e36, scaled(a)),
+    "mostly fill values": lambda a: np.where(a < 0.75, 1e36, scaled(a)),
+    "a count on an edge": lambda a: scaled(np.digitize(a, [0.1, 0.3, 0.7])),
+    "a float on an edge": lambda a: scaled(a) * (a >= 0.3) * (a <= 0.7),
+    "last bits that vary": lambda a: jittered(scaled(a)),
+}
+
+
+@pytest.mark.parametrize("name", DISGUISES)
+def test_what_excuses_some_elements_does_not_excuse_the_rest(mesh, hidden, name):
+    data = np.random.default_rng(0).random((40, 50))
+    data[:, :3] = 0.1, 0.3, 0.7
     with pytest.raises(RuntimeError, match=REFUSED):
-        applied(lambda a: np.where(a % 4 == 0, 1e36, scaled(a)), rows()).to_numpy()
+        sk.apply_gufunc(DISGUISES[name], "(n)->(n)", sk.asarray(data)).to_numpy()
+
+
+def test_a_random_result_does_not_excuse_another(mesh, hidden):
+    def with_noise(a):
+        return scaled(a), np.random.default_rng().random(a.shape)
+
+    with pytest.raises(RuntimeError, match=REFUSED):
+        sk.apply_gufunc(with_noise, "(n)->(n),(n)", rows())[0].to_numpy()
+
+
+@pytest.mark.parametrize("dtype", ["i2", "f4"])
+def test_the_scripts_threads_in_blas_raise_no_alarm(mesh, dtype):
+    def modes(a):  # The last one is decided by rounding alone.
+        return np.linalg.svd(a - a.mean(0), full_matrices=False)[2]
+
+    data = np.random.default_rng(0).normal(0, 100, (2, 300, 500)).astype(dtype).astype(float)
+    with threadpoolctl.threadpool_limits(2):
+        y = sk.apply_gufunc(modes, "(m,n)->(m,n)", sk.asarray(data), vectorize=True).to_numpy()
+    np.testing.assert_allclose(abs(y[0, 0]), abs(modes(data[0])[0]), atol=1e-9)
+
+
+def test_each_function_that_one_line_applies_is_audited(mesh, hidden):
+    results = [applied(f, rows()) for f in (np.sin, np.cos, np.exp, np.sqrt, scaled)]
+    with pytest.raises(RuntimeError, match=REFUSED):
+        results[-1].to_numpy()
+
+
+def test_a_whole_audit_passes_nothing_that_it_could_not_compare():
+    def noise(seed):
+        return applied(lambda a: np.random.default_rng(seed).random(a.shape), rows())
+
+    with sk.Mesh(1, audit="all"):
+        with pytest.raises(RuntimeError, match=r"cannot be audited.*seed"):
+            noise(None).to_numpy()
+        assert noise(1).max() < 1
+
+
+@pytest.mark.parametrize("change", ["folder", "variable", "option"])
+def test_other_threads_never_meet_what_a_function_was_applied_with(
+    mesh, monkeypatch, tmp_path, change
+):
+    def state():
+        return os.getcwd(), os.environ["RUN"], xr.get_options()["keep_attrs"]
+
+    monkeypatch.setenv("RUN", "old")
+    y = applied(lambda a: time.sleep(0.05) or xr.DataArray(a).values, rows())
+    monkeypatch.chdir(tmp_path if change == "folder" else ".")
+    monkeypatch.setenv("RUN", "new" if change == "variable" else "old")
+    options = {"keep_attrs": False} if change == "option" else {}
+    with xr.set_options(**options), ThreadPoolExecutor(1) as pool:
+        seen, read = {state()}, pool.submit(y.to_numpy)
+        while not read.done():
+            seen.add(state())
+            time.sleep(0.005)
+    assert len(seen) == 1 and read.result().max() == 7
+
+
+def test_a_changed_function_is_audited_beside_other_threads(mesh, hidden):
+    table = np.ones(1)
+    y = applied(lambda a: scaled(xr.DataArray(a)).values * table, rows())
+    table[0] = 1 / 3
+    with ThreadPoolExecutor(1) as pool, pytest.raises(RuntimeError, match=REFUSED):
+        pool.submit(y.to_numpy).result()
+
+
+def test_a_module_that_has_changed_raises_no_alarm_beside_threads(mesh, monkeypatch, tmp_path):
+    def shifted(a):
+        import audited_settings
+
+        return a + audited_settings.SHIFT
+
+    (tmp_path / "audited_settings.py").write_text("SHIFT = 1")
+    monkeypatch.syspath_prepend(tmp_path)
+    shifted(0)
+    y = applied(shifted, rows())
+    sys.modules["audited_settings"].SHIFT = 2
+    with ThreadPoolExecutor(1) as pool:
+        assert pool.submit(y.to_numpy).result().max() == 8
+    assert sys.modules.pop("audited_settings").SHIFT == 2
+
+
+@pytest.mark.parametrize(
+    "options", [{"mode": "r+"}, {"region": {"y": slice(0, 8)}}, {"append_dim": "y"}], ids=str
+)
+def test_a_refused_write_to_a_part_leaves_every_element_old(mesh, hidden, tmp_path, options):
+    xr.Dataset({"v": (("y", "x"), np.ones((8, 6)))}).to_zarr(path := tmp_path / "out")
+    with pytest.raises(RuntimeError, match=REFUSED):
+        xr.Dataset({"v": (("y", "x"), applied(scaled, rows()))}).to_zarr(path, **options)
+    np.testing.assert_array_equal(zarr.open_array(path / "v"), np.ones((8, 6)))
 
 
 def test_an_error_that_only_the_script_would_meet_is_reported(mesh, hidden):

@@ -210,6 +210,28 @@ def test_a_function_reads_its_file_when_it_runs_and_persist_fixes_the_result(tmp
         assert (kept[5, 0], kept[1500, 0]) == (8, 1503)
 
 
+def test_a_changed_file_is_noticed_though_the_first_read_met_only_land(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2):
+        plus = plus_file(path := tmp_path / "offset")
+        y = applied(lambda line: plus(np.where(line < 100, np.nan, line)))
+        assert np.isnan(y[5, 0].item()) and y[500, 0] == 501
+        path.write_text("2")
+        with pytest.raises(RuntimeError, match=CHANGED):
+            y[1500].to_numpy()
+
+
+def test_a_recovery_holds_what_came_from_an_unstored_result(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2, on_failure="recover", memory_limit="12 MiB", spill=False) as mesh:
+        sums = applied(plus_file(path := tmp_path / "offset", 777)).sum(1)
+        assert sums.to_numpy()[777] == 778 * 2000
+        path.write_text("2")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        with pytest.raises(RuntimeError, match=f"{CHANGED}|another result"):
+            sums.to_numpy()
+
+
 def test_new_workers_are_held_to_what_the_old_ones_gave(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with sk.Mesh(2, on_failure="recover") as mesh:
