@@ -16,3 +16,5 @@ a C library through `ctypes`. `Mesh(setup=...)` makes the answer right, and `aud
 ## Tests
 
 Expected to fail, in `tests/api/cases_shipping.py`: `change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed`.
+So is `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`. There the change has gone before any block is audited, so `audit="all"` misses it too.
+`persist()` before the change is undone refuses it.

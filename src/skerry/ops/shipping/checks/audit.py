@@ -106,7 +106,7 @@ class _Comparison:
     def __init__(self, ours: np.ndarray, theirs: np.ndarray) -> None:
         self._has_shape = ours.shape == theirs.shape
         self._differs = _differing(ours, theirs, ours) if self._has_shape else np.ones((), bool)
-        self.count, self.is_random = np.count_nonzero(self._differs), False
+        self.count, self.is_random = int(self._differs.sum()), False
         # The function may return a buffer of its own, which its next call fills again.
         self._ours, self._theirs = ours.copy() if self.count else ours, theirs
 
@@ -118,7 +118,7 @@ class _Comparison:
             self.count, self.is_random = 0, True
         elif nudged.shape == again.shape:
             self._differs &= _differing(self._ours, self._theirs, nudged)
-            self.count = np.count_nonzero(self._differs)
+            self.count = int(self._differs.sum())
 
     def __str__(self) -> str:
         ours, theirs, k = self._ours, self._theirs, int(self._differs.argmax())
