@@ -1,4 +1,4 @@
-# A function's file changes between two reads that share no element
+# A file that a function opens in C changes between two reads that share no element
 
 Kind: wrong. State: open.
 
@@ -6,14 +6,15 @@ Found by the author of the checksums, and given its case in [the reading of the 
 
 ## How it showed
 
-A function added a number from a file to the rows above 1,000 of an array that was not stored. Row 5 was read, the file was changed, and row 1,500 came from the new file.
+A function added a number from a NetCDF file to the rows above 1,000 of an array that was not stored. Row 5 was read, the file was changed, and row 1,500 came from the new file.
 No element ever has two values, but the array mixes two versions of the file. 1df7273 refused the second read, as its workers watched a function's files.
 
 ## Cause
 
 Checksums compare only elements that are computed twice. One earlier block is audited again at each read, which notices only a change that matters to that block.
+Versions are kept only of the files that an audited block opens through Python, and netCDF4 opens its own in C.
 `persist()` on the result makes it right.
 
 ## Tests
 
-Expected to fail, in `tests/api/cases_shipping.py`: `functions_file_that_changes_between_reads_of_other_elements_is_noticed`.
+Expected to fail, in `tests/api/cases_shipping.py`: `file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed`.

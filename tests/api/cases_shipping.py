@@ -751,20 +751,26 @@ def change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_notice
 
 @known_bug
 @case("wrong")
-def functions_file_that_changes_between_reads_of_other_elements_is_noticed():
+def file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed():
     """Cause: the reads share no checksum, and the block that is audited again ignores the file."""
+    import netCDF4
+
+    def offset(new=None):
+        with netCDF4.Dataset(f"{folder}/offset.nc", "w" if new else "r") as file:
+            return file.setncattr("offset", new) if new else file.offset
+
     with tempfile.TemporaryDirectory() as folder, sk.Mesh(1), contextlib.suppress(RuntimeError):
-        (path := Path(folder, "offset")).write_text("1")
+        offset(1)
         rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
         sk.to_zarr(rows, f"{folder}/x", chunks=(100, 2000))
         y = sk.apply_gufunc(
-            lambda line: line + float(path.read_text()) * (line[0] > 1000),
+            lambda line: line + offset() * (line[0] > 1000),
             *("(n)->(n)", sk.open_zarr(f"{folder}/x")),
             output_dtypes=float,
             vectorize=True,
         )
         y[5].to_numpy()
-        path.write_text("2")
+        offset(2)
         assert (found := y[1500].to_numpy()[0]) == 1501, found
 
 

@@ -210,13 +210,36 @@ def test_a_function_reads_its_file_when_it_runs_and_persist_fixes_the_result(tmp
         assert (kept[5, 0], kept[1500, 0]) == (8, 1503)
 
 
-def test_a_changed_file_is_noticed_though_the_first_read_met_only_land(tmp_path, monkeypatch):
+def test_two_reads_of_other_elements_meet_one_version_of_a_file(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with sk.Mesh(2):
-        plus = plus_file(path := tmp_path / "offset")
-        y = applied(lambda line: plus(np.where(line < 100, np.nan, line)))
-        assert np.isnan(y[5, 0].item()) and y[500, 0] == 501
+        y = applied(function := plus_file(path := tmp_path / "offset", 1500))
+        assert y[5, 0] == 5
         path.write_text("2")
+        for _ in range(2):
+            with pytest.raises(RuntimeError, match=r"offset, which has changed.*Apply it again"):
+                y[1500].to_numpy()
+        assert sk.apply_gufunc(function, "()->()", sk.open_zarr("raw.zarr"))[1500, 0] == 1502
+
+
+def test_a_function_may_read_what_its_own_program_has_written(tmp_path, monkeypatch):
+    def modelled(line):
+        subprocess.run(f"echo {line[0]} > {os.getpid()}", shell=True, check=True)
+        return line + float(Path(str(os.getpid())).read_text())
+
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(1):
+        y = applied(modelled)
+        assert [y[k, 0].item() for k in (5, 1500, 7)] == [10, 3000, 14]
+
+
+def test_a_change_is_noticed_though_the_first_read_met_only_land(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2):
+        os.mkdir("folder")
+        y = applied(lambda line: np.where(line < 100, np.nan, line) + len(os.listdir("folder")))
+        assert np.isnan(y[5, 0].item()) and y[500, 0] == 500
+        Path("folder/new").touch()
         with pytest.raises(RuntimeError, match=CHANGED):
             y[1500].to_numpy()
 

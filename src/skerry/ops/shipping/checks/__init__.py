@@ -2,7 +2,8 @@
 
 - Every block passes an observer on its worker (`observing`), which keeps `evidence` of it.
 - In the `audit`, the script's own process computes some of those blocks again, and compares.
-- If a result is not stored whole, `checksums` hold each later computation to the first.
+- If a result is not stored whole, `checksums` hold each later computation to the first, and
+  `opened_files` notices a change to what the function reads.
 
 The driver judges the evidence before anyone sees a result; see `driver.verdicts`.
 """
