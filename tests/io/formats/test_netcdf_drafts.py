@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 
+import dask
 import netCDF4
 import pytest
 import xarray as xr
@@ -84,3 +85,32 @@ def test_an_append_is_refused_where_a_writer_could_be_hidden(
         with xr.open_dataset(path, chunks={}, chunked_array_type="skerry") as old:
             old.merge(added).to_netcdf(path, mode="w", **options)
     xr.testing.assert_equal(xr.load_dataset(path), dataset(OLD))
+
+
+@pytest.mark.parametrize("kind", FORMATS)
+def test_a_dataset_that_was_opened_on_a_template_sees_it_filled(mesh, tmp_path, kind):
+    """One that was opened on the file which the template replaced goes on reading that."""
+    path, options = tmp_path / "out.nc", FORMATS[kind]
+    dataset(-OLD).to_netcdf(path, **options)
+    with xr.open_dataset(path, engine=options.get("engine")) as old:
+        later = ours(OLD).to_netcdf(path, compute=False, **options)
+        with xr.open_dataset(path, engine=options.get("engine")) as new:
+            later.compute()
+            xr.testing.assert_equal(new, dataset(OLD))
+        xr.testing.assert_equal(old, dataset(-OLD))
+
+
+@pytest.mark.parametrize("kind", ["netcdf 4", "h5netcdf", "netcdf 3"])
+@pytest.mark.parametrize("order", [1, -1], ids=["ours first", "dask's first"])
+def test_a_template_may_be_shared_with_a_delayed_write_of_dasks(mesh, tmp_path, kind, order):
+    path, options = tmp_path / "out.nc", FORMATS[kind] | {"compute": False}
+    parts = [ours(OLD)[["sst"]], dataset(OLD)[["salt"]].chunk(chunked_array_type="dask")][::order]
+    dask.compute([x.to_netcdf(path, mode, **options) for x, mode in zip(parts, "wa")])
+    xr.testing.assert_equal(xr.load_dataset(path), dataset(OLD))
+
+
+def test_one_delayed_call_may_put_our_group_and_numpys_in_one_file(mesh, tmp_path):
+    path, parts = tmp_path / "out.nc", [ours(OLD), dataset(OLD)]
+    xr.save_mfdataset(parts, [path, path], "a", groups=["a", "b"], compute=False).compute()
+    for group in "ab":
+        xr.testing.assert_equal(xr.load_dataset(path, group=group), dataset(OLD))

@@ -5,9 +5,10 @@ as it closed, over whatever was in the file by then.
 """
 
 import contextlib
+import os
 import posixpath
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -23,6 +24,33 @@ def opener_of(target: Any) -> openers.Opener | None:
     manager = getattr(getattr(target, "datastore", None), "_manager", None)
     opener = getattr(manager, "_opener", None)
     return opener if isinstance(opener, openers.Opener) and opener.draft else None
+
+
+def close_writers(path: str) -> None:
+    """A delayed write of xarray's own keeps its template open, which would stop ours joining it."""
+    _close_handles(path, [key for key in _handles() if key[2] == "a"])
+
+
+def _handles() -> set[Any]:
+    """The keys of xarray's cache of open files."""
+    from xarray.backends.file_manager import FILE_CACHE
+
+    return set(FILE_CACHE)
+
+
+def _close_handles(path: str, keys: Iterable[Any]) -> None:
+    """Close those of these entries in xarray's cache that were opened on `path`. xarray opens a
+    file by its name again when it next needs it, and so finds the copy that has taken its place."""
+    from xarray.backends import file_manager, locks
+    from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
+
+    final = os.path.realpath(path)
+    for key in keys:
+        name = next(iter(key[1]), None)  # A key has the opener, its arguments and then the mode.
+        if isinstance(name, str) and os.path.realpath(name) == final:
+            with locks.combine_locks([NETCDF4_PYTHON_LOCK, locks.get_write_lock(name)]):
+                if (file := file_manager.FILE_CACHE.pop(key, None)) is not None:
+                    file_manager._close_unless_pinned(key, file)
 
 
 class PendingFill:
@@ -42,6 +70,7 @@ class PendingFill:
         self._store.close()
         self._lineage = file_drafts.Lineage(draft.own_path)
         self._digests = self._read(draft.own_path)
+        self._older = _handles()  # These cannot have the template open.
         _pending.add(self)
 
     def _blank_scipys(self, file: Any) -> None:
@@ -62,6 +91,7 @@ class PendingFill:
         template replaced."""
         with self.template.filled() if self.template else contextlib.nullcontext():
             self._check_is_in_place()
+            self._close_handles()
             with file_drafts.draft_of_file(self.path, copy=True, is_fill=True) as copy:
                 if not (draft := file_drafts.drafts.get(copy)):
                     raise StoreError(f"the template at {self.path} has been made read-only")
@@ -72,8 +102,12 @@ class PendingFill:
                 draft.closers.append(self._store.close)
                 yield
         self._lineage.let_go()
+        self._close_handles()
         for other in [x for x in list(_pending) if x.path == self.path]:  # The change is our own.
             other._digests = {k: x for k, x in other._digests.items() if k not in self._names}
+
+    def _close_handles(self) -> None:
+        _close_handles(self.path, _handles() - self._older)
 
     def _check_is_in_place(self) -> None:
         if not self._lineage.is_at(self.path):

@@ -20,6 +20,7 @@ from xarray.backends.zarr import _choose_default_mode
 from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_dry_run
+from skerry.api.adapters.pending_fills import close_writers
 from skerry.api.adapters.without_dask import even_without_dask
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, wraps
 from skerry.api.adapters.writing import as_errand, writing_from
@@ -309,7 +310,8 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
     def write() -> Any:
         if not call["compute"]:
             _check_templates(arrays, [data], [path], call["mode"])
-            is_copy = _adds_to_a_file(call["mode"])
+            if is_copy := _adds_to_a_file(call["mode"]):
+                close_writers(path)
             with openers.guarding([path]), file_drafts.template_at(path, is_copy) as draft:
                 made = original(**call | {name: draft})
                 return (_Delayed(*made),) * 2 if call.get("multifile") else made
