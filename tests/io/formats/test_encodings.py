@@ -8,12 +8,16 @@ pytestmark = [pytest.mark.usefixtures("mesh"), pytest.mark.filterwarnings("ignor
 HOURS = np.array([1, 2, 3, 10**6], "m8[h]").astype("m8[ns]")
 DATES = np.datetime64("2000") + HOURS
 FILL, WIDE = {"_FillValue": -1}, {"dtype": "i4"}
+HALVES = {"dtype": "i1", "scale_factor": 0.5}
 # Values, an encoding that cannot hold them, and a change to it that can.
 ENCODINGS = {
     "integers": ([1, 2, 3, 2**15], {"dtype": "i2"}, WIDE),
     "negative": ([1, 2, 3, -1], {"dtype": "u1"}, WIDE),
     "rounded up": ([1, 2, 3, 127.9999], {"dtype": "i1"} | FILL, WIDE),
     "packed": ([1, 2, np.nan, 400], {"dtype": "i2", "scale_factor": 0.01} | FILL, WIDE),
+    "packed as a gap": ([1, 2, 3, -0.5], HALVES | FILL, {"_FillValue": -128}),
+    "rounded to a gap": ([1, 2, 3, -1.000001], WIDE | FILL, {"_FillValue": -128}),
+    "unsigned gap": ([1, 2, 3, 127.5], HALVES | {"_Unsigned": "true"} | FILL, WIDE),
     "gaps": ([1, 2, np.nan, 4], {"dtype": "i2"}, FILL),
     "unsigned": ([1, 200, np.nan, 300], {"dtype": "i1", "_Unsigned": "true"} | FILL, WIDE),
     "durations": (HOURS, {"dtype": "i4", "units": "seconds"}, {"units": "hours"}),
@@ -73,3 +77,26 @@ def test_unsigned_values_may_be_stored_in_a_signed_type_that_says_so(tmp_path, i
     data = ours(values, **attributes)
     data.to_netcdf(tmp_path / "out.nc", encoding={"v": {"dtype": "i1"} | encoding})
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "out.nc"), plain(values))
+
+
+@pytest.mark.parametrize(
+    ("values", "encoding"),
+    [
+        ([-64.2, np.nan, 1, 63.7], HALVES | FILL),
+        ([-1, 2, 3, 4], WIDE | FILL),
+        ([0.0, 2, 3, 4], HALVES | {"_FillValue": 0}),
+        ([np.nan, 2, 3, 4], HALVES | {"missing_value": -128}),
+        ([True, False], {"dtype": "u1"}),
+        (np.array([1, "NaT"], "m8[s]"), {"dtype": "i2", "units": "seconds"} | FILL),
+    ],
+    ids=["on the limits", "marked gap", "marked and packed", "missing value", "booleans", "NaT"],
+)
+def test_what_fits_is_stored_as_xarray_stores_it(tmp_path, values, encoding):
+    for name, data in ("ours", ours(values)), ("plain", plain(values)):
+        data.to_netcdf(tmp_path / name, encoding={"v": dict(encoding)})
+    xr.testing.assert_identical(*(xr.load_dataset(x, decode_cf=False) for x in tmp_path.iterdir()))
+
+
+def test_encoded_times_have_the_type_that_was_asked_for():
+    hours, _ = xr.coding.times.encode_cf_timedelta(ours(HOURS).v.data, "hours", np.dtype("i4"))
+    np.testing.assert_array_equal(hours.to_numpy(), np.array([1, 2, 3, 10**6], "i4"), strict=True)

@@ -26,6 +26,7 @@ from skerry.api.adapters import (
     xarray_ufuncs,
 )
 from skerry.api.adapters.wrapping import is_dasks, sk
+from skerry.api.adapters.xarray_encoding import narrowed_if_exact
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
@@ -154,13 +155,14 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return func(*(np.asarray(x) if isinstance(x, Array) else x for x in args), **kwargs)
         arrays = [x for x in args if isinstance(x, Array)]
         encodes = dtype is not None and np.dtype(dtype).kind in "iu" and times.time_dtype(args[0])
-        if encodes:  # Times are encoded in 64 bits, and only later masked and cast to `dtype`.
-            dtype = np.int64
         constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
         if dtype is not None and np.dtype(dtype).kind in "mM":
             func = functools.partial(packing.decode_times_exactly, func, np.dtype(dtype))
         call = times.WithConstants(functools.partial(func, **kwargs), constants)
         signature = ",".join(["()"] * len(arrays)) + "->()"
+        if encodes:  # Whatever is stated, xarray may encode times in 64 bits.
+            counts = times.apply_gufunc(call, signature, *arrays, output_dtypes=np.int64)
+            return narrowed_if_exact(counts, dtype)
         return times.apply_gufunc(call, signature, *arrays, output_dtypes=dtype)
 
     def blockwise(self, func: Any, out_ind: Any, *args: Any, **kwargs: Any) -> Any:
