@@ -127,7 +127,6 @@ class Binary(BackendArray):
         return np.fromfile(self.path)[1:][key.tuple]
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_file_replaced_as_another_engine_opens_it_is_not_mixed_with_the_old():
     """Cause: we first hear of the file once the engine has described it, and cannot ask again."""
@@ -154,7 +153,6 @@ def scalars_that_are_chunked_alone_do_not_become_zeros_with_their_store_gone():
         assert (rho := int(ds.rho)) == 1025, f"it gave {rho}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def nor_do_they_if_xarray_has_so_far_chunked_only_for_dask():
     """Cause: xarray has already loaded our manager, and none of our patches is in place yet."""
@@ -267,7 +265,6 @@ def a_file_that_is_copied_over_as_it_is_opened_does_not_keep_its_old_dates():
         assert (seen := (int(first), int(ds.sst.mean()))) in VERSIONS, f"it gave {seen}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_file_can_be_opened_between_an_append_and_its_note_in_the_attributes():
     """Cause: xarray has seen it grow already, so the new attribute looks like a copy's."""
@@ -313,6 +310,19 @@ def a_link_that_is_set_back_is_not_read_with_the_other_files_scale():
             seen = float(ds.chunk(**SKERRY).sst.mean())
             assert seen in (10, 20), f"it gave {seen}"
         assert xr.open_dataset("latest.nc", chunks={}, **SKERRY).sst.mean() == 10
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_store_opened_before_any_mesh_does_not_keep_its_old_coordinates():
+    """Cause: none of our code ran as xarray read them, and the script may have set its own."""
+    for first, sst in VERSIONS:
+        new = xr.Dataset({"sst": ("t", np.full(4, float(sst)))}, {"t": first + np.arange(4)})
+        new.to_zarr("ocean.zarr", mode="w")
+        if not first:
+            ds = xr.open_zarr("ocean.zarr", chunks=None)
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        assert_is_one_version(ds.chunk(**SKERRY))
 
 
 if __name__ == "__main__":
