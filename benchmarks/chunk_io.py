@@ -15,7 +15,7 @@ import numpy as np
 import tensorstore
 import zarr
 
-from skerry.io.formats.zarrs import ZarrFile
+from skerry.io.formats.zarr_files import ZarrFile
 
 _ZARRS = {"codec_pipeline.path": "zarrs.ZarrsCodecPipeline"}
 

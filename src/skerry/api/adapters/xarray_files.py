@@ -28,7 +28,7 @@ from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, span
 from skerry.io.formats.netcdf import NetcdfFile
 from skerry.io.formats.sliced import Sliced, numbers_of
 from skerry.io.formats.versions import NoVersion
-from skerry.io.formats.zarrs import ZarrFile
+from skerry.io.formats.zarr_files import ZarrFile
 from skerry.layout.tiles import tiles
 from skerry.units import MiB
 

@@ -5,13 +5,10 @@ import atexit
 import base64
 import contextlib
 import copy
-import functools
 import itertools
 import json
-import math
 import os
 import posixpath
-import re
 import struct
 import sys
 import threading
@@ -29,10 +26,10 @@ import numpy as np
 from skerry.errors import StoreError
 from skerry.io import nfs
 from skerry.io.formats import versions
-from skerry.io.formats.base import File, Key, NoSuchVariable, opening
+from skerry.io.formats.base import File, NoSuchVariable, opening
 from skerry.io.formats.folders import NEW, OLD, PATIENCE, now
 from skerry.io.formats.packing import ATTRIBUTES, unpacking
-from skerry.io.formats.versions import REPLACED, Changed, NoVersion
+from skerry.io.formats.versions import REPLACED, Changed
 from skerry.net.threads import in_parallel
 from skerry.net.watchdog import Watchdog
 
@@ -41,99 +38,8 @@ METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
 DECODING = *ATTRIBUTES, "units", "calendar"
 _AT_EXIT = 5.0  # seconds
 _AT_ONCE = 32  # requests for the stamps of remote files
-_MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one
 _STALE_CACHE = "the cache of {} has an old version of it. Clear the cache, or open it without one"
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
-
-
-class ZarrFile(File):
-    """It keeps the metadata that it was opened with, so only the chunks can change under it."""
-
-    def __init__(self, array: Any) -> None:
-        self.array = portable(array)
-        self.name = str(array.store_path).removeprefix("file://")
-        self.shape, self.dtype, self.grain = array.shape, array.dtype, array.chunks
-        self.locations = (location(array.store_path),)
-        self.is_relative = _is_relative(self.array.store)
-        self.is_local = local_root(array.store) is not None
-        self._missed: set[str] = set()  # the keys that reads have not found, until they are checked
-        if _kind(array.store) == "ZipStore":
-            self.path = str(_unwrapped(array.store).path)
-
-    @functools.cached_property
-    def _revalidated(self) -> set[str]:
-        """Folders that this process sees as they were when the array was surveyed, or later."""
-        return set()
-
-    def __getstate__(self) -> dict[str, Any]:
-        return {name: x for name, x in vars(self).items() if name != "_revalidated"}
-
-    @property
-    def part_shape(self) -> tuple[int, ...]:
-        return tuple(self.array.shards or self.array.chunks)
-
-    def read(self, key: Key) -> np.ndarray:
-        return np.asarray(self.guarded[key])
-
-    @functools.cached_property
-    def guarded(self) -> Any:
-        """Made by each worker, since it would not survive pickling."""
-        import zarr
-
-        from skerry.io.formats.guards import NotingMisses, guarded
-        from skerry.io.formats.revalidating import RevalidatingStore
-
-        array = self.array
-        metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
-        store = RevalidatingStore(array.store, self._revalidated)
-        place = zarr.storage.StorePath(NotingMisses(store, self._missed), array.path)
-        return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
-
-    def stamp(self, part: tuple[int, ...]) -> int:
-        if not self.is_checked:
-            return 0
-        place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
-        if place.path in self._missed:  # it was read as the fill value, even if it is back by now
-            self._missed.discard(place.path)
-            return 0
-        try:
-            return Stamps(place.store).of(place.path, self._revalidated)
-        except FileNotFoundError:
-            return 0
-
-    def survey(self) -> np.ndarray:
-        """It reads no chunk, and takes one listing if the store allows that."""
-        grid = [-(-size // part) for size, part in zip(self.shape, self.part_shape, strict=True)]
-        stamps, store = np.zeros(grid, np.uint32), Stamps(self.array.store)
-        if not store.has_versions:
-            raise NoVersion(f"{self.name} is in a kind of store that tells no versions")
-        if not grid:
-            return super().survey()
-        if store.is_on_the_web:
-            return self._ask_for_each(stamps)
-        try:
-            for key, stamp in store.under(self.array.path):
-                part = tuple(map(int, re.findall(r"\d+", key)))
-                inside = len(part) == len(grid) and all(k < n for k, n in zip(part, grid))
-                if inside and self.array.metadata.encode_chunk_key(part) == key:
-                    stamps[part] = stamp
-        except Exception:  # Each client has its own error for a listing that is not allowed.
-            if self.is_local:
-                raise
-            return self._ask_for_each(stamps)
-        return stamps
-
-    def _ask_for_each(self, stamps: np.ndarray) -> np.ndarray:
-        first = (0,) * stamps.ndim
-        if self.stamp(first) != self.stamp(first):
-            raise NoVersion(f"the server of {self.name} tells another version each time")
-        if stamps.size > _MOST_UNLISTED:
-            raise NoVersion(f"{self.name} cannot be listed, and has too many chunks to ask about")
-        stamps.flat[:] = ask_together(self.stamp, np.ndindex(stamps.shape))
-        return stamps
-
-    def check_is_current(self) -> None:
-        check_is_current(self.array)
 
 
 class Stamps:
@@ -233,9 +139,9 @@ def open_zarr(
     variable: str | None,
     decode: bool,
     options: Options,
-    file_of: Callable[[Any], ZarrFile] = ZarrFile,
+    file_of: Callable[[Any], File],
 ) -> File | dict[str, File]:
-    """`file_of` may choose a quicker reader for each array."""
+    """`file_of` chooses the reader for each array."""
     import zarr
 
     def describe(array: Any) -> File:
@@ -625,7 +531,7 @@ def _attributes(array: Any) -> dict[str, Any]:
     return found
 
 
-def _is_relative(store: Any) -> bool:
+def is_relative(store: Any) -> bool:
     inner, kind = _unwrapped(store), _kind(store)
     if kind == "FsspecStore":
         protocols = set(np.ravel(inner.fs.protocol))
