@@ -108,13 +108,18 @@ def test_a_store_can_be_read_again_once_it_is_filled(path, writer):
     assert_array_equal(read(path), VALUES)
 
 
-@pytest.mark.parametrize("kind", ["zarr", "netcdf"])
+@pytest.mark.parametrize(
+    ("kind", "engine"),
+    [("zarr", None), ("zarr", "zarr"), *(("netcdf", x) for x in (None, "netcdf4", "h5netcdf"))],
+)
 @pytest.mark.parametrize("change", ["made", "renamed", "folder renamed", "linked", "rewritten"])
-def test_what_another_machine_has_put_there_is_read(path, kind, change):
+def test_what_another_machine_has_put_there_is_read(path, kind, engine, change):
     def write(values, place):
         getattr(dataset(values), f"to_{kind}")(place, **CHUNKS if kind == "zarr" else {})
 
     def values():
+        if engine:
+            return read(path, engine)
         return getattr(sk, f"open_{kind}")(path, "sst").to_numpy()
 
     theirs = elsewhere(path)

@@ -55,8 +55,7 @@ class Wrapped(Sliced):
         if not (source or unchanging or isinstance(innermost(array), xarray_layers.Guarded)):
             raise NoVersion(f"{self.name} has no version")
         if source and source.locations:
-            self.locations = source.locations
-        self.path = source.path if source else None
+            self.locations, self.paths = source.locations, source.paths
         self._source = source and Watched(source, unchanging)
         self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
 

@@ -5,6 +5,7 @@ but only those for a mesh are checked, or changed in any way.
 """
 
 import contextlib
+import os
 import warnings
 from collections.abc import Iterator, Mapping
 from contextvars import ContextVar
@@ -22,6 +23,7 @@ from skerry.api.adapters.wrapping import Function, wraps
 from skerry.api.adapters.xarray_on_driver import keep_scalars
 from skerry.api.array import Array
 from skerry.driver import hooks
+from skerry.io import nfs
 from skerry.io.formats import netcdf, versions
 from skerry.io.formats.silence import unless_silent
 
@@ -78,6 +80,8 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
 
 def _noted(source: Any, tries_coordinates: bool = False) -> dict[str, int]:
     """The version that xarray is about to describe, by its path, if it is a local file's."""
+    if isinstance(source, (str, os.PathLike)):  # A folder of Zarr's needs this too.
+        nfs.revalidate(os.path.expanduser(os.fsdecode(source)))
     if not (path := layers.local_file(source)):
         return {}
     try:

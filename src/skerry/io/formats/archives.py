@@ -73,7 +73,7 @@ class Watched(Archive):
             file.check()
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
-        self._path = file.path and os.path.abspath(file.path)
+        self._paths = list(map(os.path.abspath, file.paths))
         self._is_checked = file.is_checked = file.is_local or not unchanging
         self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
         try:
@@ -88,8 +88,8 @@ class Watched(Archive):
     @functools.cached_property
     def file(self) -> File:
         """A worker unpickles only those of many joined files that it comes to."""
-        if self._path:  # Or it could read an old file, and then see the stamp of the new one.
-            nfs.revalidate(self._path)
+        for path in self._paths:  # Or it could read an old file, and then see the new version.
+            nfs.revalidate(path)
         file: File = pickle.loads(self._pickled)
         return file
 

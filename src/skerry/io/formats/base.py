@@ -33,7 +33,7 @@ class File(ABC):
     grain: tuple[int, ...]  # the shape of the least that can be decoded
     decoders: Sequence[Decoder] = ()
     locations: tuple[str, ...] = ()  # of the arrays or files that it reads; see `zarrs.location`
-    path: str | None = None  # of the one local file that holds all of it, if there is one
+    paths: tuple[str, ...] = ()  # of the local files that it reads, unless each part has its own
     is_relative = False  # it may name a file by a path that depends on the working folder
     is_local = False  # Its version costs no request, so it is checked even if it is `unchanging`.
     is_checked = True  # If not, a read need not ask for the version of what it has fetched.

@@ -27,7 +27,7 @@ class ZarrFile(File):
         self.is_local = zarrs.local_root(array.store) is not None
         self._missed: set[str] = set()  # the keys that reads have not found, until they are checked
         if (inner := Stamps(array.store)).kind == "ZipStore":
-            self.path = str(inner.store.path)
+            self.paths = (str(inner.store.path),)
 
     @functools.cached_property
     def _revalidated(self) -> set[str]:
