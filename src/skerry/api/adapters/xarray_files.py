@@ -28,7 +28,7 @@ from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, span
 from skerry.io.formats.netcdf import NetcdfFile
 from skerry.io.formats.sliced import Sliced, numbers_of
 from skerry.io.formats.versions import NoVersion
-from skerry.io.formats.zarrs import ZarrFile
+from skerry.io.formats.zarr_files import ZarrFile
 from skerry.layout.tiles import tiles
 from skerry.units import MiB
 
@@ -55,8 +55,7 @@ class Wrapped(Sliced):
         if not (source or unchanging or isinstance(innermost(array), xarray_layers.Guarded)):
             raise NoVersion(f"{self.name} has no version")
         if source and source.locations:
-            self.locations = source.locations
-        self.path = source.path if source else None
+            self.locations, self.paths = source.locations, source.paths
         self._source = source and Watched(source, unchanging)
         self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
 
