@@ -23,7 +23,7 @@ A float that is stored in a narrower float is rounded, as its user has asked. A 
 
 ## Cost
 
-To pack 80 MB into `int16` in NetCDF took 0.15 s against 0.11, as the best of three on a busy machine. Times that are stored in fewer than 64 bits no longer need a pass to look for NaT.
+To pack 80 MB into `int16` in NetCDF took 0.15 s against 0.11, as the best of three on a busy machine. Times that are stored in fewer than 64 bits no longer need a pass to look for NaT. [A second reading](reading-writers.md) brought that pass back, and also refused a value that becomes the fill value.
 
 ## Tests
 
