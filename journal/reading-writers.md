@@ -4,7 +4,7 @@ A model read the changes to NFS, copies in S3, fencing, NetCDF templates and enc
 
 ## What was tried
 
-- 53 encodings, each through seven writers, beside plain xarray and 1df7273. They had packing with gaps, extremes on the limits, booleans, unsigned bytes, NaT and NetCDF 3's coercions. Each one that the check refuses is one that xarray stores wrongly.
+- 54 encodings, each through seven writers, beside plain xarray and 1df7273. They had packing with gaps, extremes on the limits, booleans, unsigned bytes, NaT and NetCDF 3's coercions. Each one that the check refuses is one that xarray stores wrongly.
 - 19 programs with delayed NetCDF writes, through up to four engines and formats, beside 1df7273.
 - xarray's suite as `make suites` runs it, and 1,263 of its tests of backends, which that leaves out. Of those, the same 96 failed as at 1df7273, most on Dask's chunks, pickling or masks. That run came before the fixes below.
 - A script that ended abruptly after each of the nine steps of replacing a store in moto's S3. The store was then absent or whole, and the next write needed no help.
@@ -31,3 +31,8 @@ Approved. The two tests of dead writers' leases are stricter, and follow the ref
 `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises`. A deadline on the sync alone would pass the case, but a dead server of data also hangs the library's own writes. It would also give up sound writes on a busy disk, where a small file's sync can wait for other files' data.
 
 Not tried: real S3, Lustre, a pause within a fenced deletion, and a Dask `Client` with the shared templates. A float that overflows a narrower float is not checked.
+
+## Afterwards
+
+`make nfs` passed 48 tests of 48 on the merged code. The 33 outside cases on files passed.
+`test_a_template_may_write_a_coordinate_again_as_it_is` failed after the merge, since a Dask array is now read as it moves to the mesh, and so no template can overwrite its source. It now says `unchanging=True` to stay lazy, and asserts what it did.

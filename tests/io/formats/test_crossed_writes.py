@@ -83,7 +83,8 @@ def test_a_template_may_write_a_coordinate_again_as_it_is(mesh, tmp_path):
     names = np.array(["a", "bc"], object)
     whole = dataset(OLD).assign_coords(depth=0.5, lat=("x", [np.nan, 60]), sea=("x", names))
     whole[["sst"]].to_zarr(target := tmp_path / "out")
-    added = Partly(whole.assign(salt=whole.salt.variable.chunk())[["salt"]], "salt").chunk()
+    lazily = SKERRY | {"from_array_kwargs": {"unchanging": True}}  # Or it is read at once.
+    added = whole.assign(salt=whole.salt.variable.chunk().chunk(**lazily))[["salt"]]
     with pytest.raises(ValueError, match="compute=False would overwrite"):
         added.assign_coords(depth=1.5).to_zarr(target, mode="a", compute=False)
     added.to_zarr(target, mode="a", compute=False).compute()
