@@ -390,11 +390,7 @@ def ctrl_c_stops_a_function_that_waits_to_enter_a_with_block():
     ctrl_c_stops_a_function_that_does(wait)
 
 
-@known_bug
-@case("promise", seconds=90)
-def ctrl_c_stops_a_function_that_keeps_trying_an_import():
-    """P15. Cause: nothing is raised within an import, and no signal lands between two of them."""
-
+def keeps_trying(load):
     def wait(reached):
         class SlowFileSystem:
             """Without it, a signal would now and then land between two tries."""
@@ -407,11 +403,24 @@ def ctrl_c_stops_a_function_that_keeps_trying_an_import():
         sys.meta_path.append(SlowFileSystem())
         while True:
             try:
-                importlib.import_module("not_installed")
+                load("not_installed")
             except ImportError:
                 continue
 
-    ctrl_c_stops_a_function_that_does(wait)
+    return wait
+
+
+@case("promise", seconds=90)
+def ctrl_c_stops_a_function_that_keeps_trying_an_import_statement():
+    """P15."""
+    ctrl_c_stops_a_function_that_does(keeps_trying(lambda name: __import__(name)))
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_stops_a_function_that_keeps_trying_an_import():
+    """P15. Cause: nothing is raised within an import, and no signal lands between two of them."""
+    ctrl_c_stops_a_function_that_does(keeps_trying(importlib.import_module))
 
 
 if __name__ == "__main__":
