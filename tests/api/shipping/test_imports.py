@@ -1,16 +1,20 @@
 """Workers import only what is listed or declared, however a function reaches them."""
 
 import contextlib
+import copyreg
+import ctypes
 import importlib
 import importlib.util
 import os
 import pkgutil
+import shutil
 import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from importlib import metadata
 
+import dask.array
 import numpy as np
 import pytest
 import xarray as xr
@@ -145,8 +149,49 @@ def test_a_package_keeps_its_optional_imports_but_a_function_may_not_share_them(
     host = module(text, "host", "site-packages")
     with sk.Mesh(1, imports=["host"], audit=0):
         assert answer_of(host.gain) == 2
-        with refused('host", "speedups'):
-            answer_of(directly)
+        for function in directly, lambda: importlib.import_module("speedups").N:
+            with refused('host", "speedups'):
+                answer_of(function)
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
+def test_a_shared_library_must_be_opened_by_setup(tmp_path):
+    def setup():
+        ctypes.CDLL(path).put(2)
+
+    path = str(tmp_path / "gain.so")
+    source = "int gain = 1; void put(int k) { gain = k; } int get(void) { return gain; }"
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", path]
+    subprocess.run(command, input=source, text=True, check=True)
+    ways = lambda: ctypes.CDLL(path).get(), lambda: np.ctypeslib.load_library("gain", path).get()
+    setup()
+    with sk.Mesh(1, audit=0):
+        for gain in ways:
+            with pytest.raises(sk.PlanError, match=r"gain\.so.* setup="):
+                answer_of(gain)
+    with sk.Mesh(1, setup=setup):
+        assert list(map(answer_of, ways)) == [2, 2]
+
+
+def test_a_dask_graph_is_sent_as_a_function_is(mesh, set_up, sea, module):
+    def moved(function, device):
+        lazy = dask.array.ones(6, chunks=2).map_blocks(function)
+        return sk.asarray(lazy, unchanging=True, device=device)
+
+    with refused():
+        moved(sea.scale, mesh)
+    assert float(moved(sea.scale, set_up).min()) == 2
+    (physics := module(SEA)).GAIN = 3
+    y, physics.GAIN = moved(physics.scale, mesh), 4
+    assert float(y.min()) == 3
+
+
+def test_what_is_registered_for_an_unused_class_imports_nothing(module, monkeypatch):
+    """Importing Dask's `distributed` has every class of errors registered so."""
+    physics = module("import pandas\nclass BadCast(Exception): pass")
+    monkeypatch.setitem(copyreg.dispatch_table, physics.BadCast, repr)
+    with sk.Mesh(1, audit=0):
+        assert answer_of(lambda: "PANDAS".lower() in sys.modules) == 0
 
 
 def test_a_listed_package_loads_its_plug_ins(module, tmp_path):

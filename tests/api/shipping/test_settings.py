@@ -67,6 +67,7 @@ ARRAYS = [
     ("dask", "p.config.set({'sea.depth': {3}})", "p.config.get('sea.depth', 0)"),
     ("zarr", "p.config.set({'array.order': 'F'})", "p.zeros((2, 2))[:].flags.f_contiguous"),
     ("h5py", "p.get_config().track_order = True", "p.get_config().track_order"),
+    ("netCDF4", "p.default_fillvals['f8'] = -999.0", "p.default_fillvals['f8']"),
     ("fsspec", "p.config.conf['file'] = {'auto_mkdir': True}", "p.filesystem('file').auto_mkdir"),
     ("flox", "p.set_options(rechunk_blockwise_num_chunks_threshold=0.5)", "p.options.OPTIONS"),
     ("numba", "p.config.DISABLE_JIT = 1", "type(p.njit(lambda: 1)).__name__"),

@@ -1,6 +1,7 @@
 """Workers run the code that the driver has, or refuse."""
 
 import asyncio
+import contextlib
 import decimal
 import functools
 import importlib
@@ -405,7 +406,9 @@ def test_a_function_finds_the_data_of_its_package(mesh, module, tmp_path, statem
     assert mapped(model.scale) == 3
 
 
-@pytest.mark.parametrize("step", ["T.append(2)", "add()", "global T; T = T + [2]"])
+@pytest.mark.parametrize(
+    "step", ["T.append(2)", "add()", "global T; T = T + [2]", "import heapq; heapq.heappush(T, 2)"]
+)
 def test_a_cached_call_whose_effect_has_been_sent_is_not_made_again(mesh, module, step):
     text = (
         f"import functools\nT = []\ndef add(): T.append(2)\n@functools.cache\ndef ready(): {step}"
@@ -432,3 +435,28 @@ def test_the_driver_calls_no_cached_function_to_read_it(mesh, monkeypatch):
     monkeypatch.setattr(xarray, "fetch", functools.cache(os.getcwd), raising=False)
     assert mapped(lambda a: a if a.size else xarray.fetch()) == 1
     assert xarray.fetch.cache_info().misses == 0
+
+
+UNAUDITED = {
+    "a constructor": "class K(float):\n def __new__(c, x): return super().__new__(c, 2 * x)\n"
+    "k = K(1)\ndef scale(a): return a * k",
+    "an item's setter": "class D(dict):\n def __setitem__(s, k, x): super().__setitem__(k, 2 * x)\n"
+    "d = D(x=2)\ndef scale(a): return a * d['x']",
+    "a cached method": "import functools\nclass M:\n n = 1\n @functools.cache\n"
+    " def ready(s): s.n += 1\nm = M()\ndef scale(a): return m.ready() or a * m.n",
+    "a formula": "import numpy as np, patsy\nt = np.full(1, 4.0)\n"
+    "def scale(a): return a * patsy.dmatrix('~ np.sqrt(t) - 1')[0, 0]",
+}
+
+
+@pytest.fixture(scope="module")
+def unaudited():
+    with contextlib.closing(sk.Mesh(1, audit=0)) as mesh:
+        yield mesh
+
+
+@pytest.mark.parametrize("name", UNAUDITED)
+def test_it_is_right_with_no_audit(unaudited, module, name):
+    physics = module(UNAUDITED[name])
+    with unaudited.as_default():
+        assert physics.scale(1) == mapped(physics.scale) == 2

@@ -1,7 +1,8 @@
 """A worker's imports while a user's function is in place. Undeclared ones are refused.
 
-Python has two hooks, and both are needed. `__import__` is told which module asks, and is called
-even for what is already loaded. A finder sees whatever is loaded in any other way.
+`__import__` is told which module asks. It and `importlib` are called even for what is already
+loaded. A finder sees whatever is loaded in any other way. A shared library is like an unlisted
+package, as the script may have changed its state, so `setup` must have opened it.
 
 What a listed or declared package imports for itself is allowed. Were it kept from an optional
 import, it would carry on in another way than in the script.
@@ -9,7 +10,10 @@ import, it would carry on in another way than in the script.
 
 import builtins
 import contextlib
+import ctypes
+import functools
 import importlib
+import os
 import sys
 from collections.abc import Callable, Collection, Mapping
 from contextvars import ContextVar
@@ -37,6 +41,7 @@ class Imports(NamedTuple):
     first: list[str]  # the modules that change others as they are imported, in the script's order
     versions: dict[str, str | None]  # of each package that it has imported
     accelerators: dict[str, bool]  # whether each is installed
+    uses_ctypes: bool = False  # in the function's own code
 
 
 class Importer:
@@ -58,6 +63,9 @@ class Importer:
         builtins.__import__ = self._on_import
         sys.meta_path.insert(0, self)
         undo.callback(sys.meta_path.remove, self)
+        _wrap(sys.modules["importlib._bootstrap"], "_gcd_import", self._on_import_module, undo)
+        if self._imports.uses_ctypes:
+            _wrap(ctypes, "_dlopen", _open_library, undo)
 
     def load(self, module: str) -> None:
         """Import it if it is there. A function that needs a missing one raises by itself."""
@@ -103,6 +111,16 @@ class Importer:
         self.require_version(package_of(name))
         return module
 
+    def _on_import_module(self, run: Callable[..., ModuleType], *arguments: Any) -> ModuleType:
+        """Whether it is allowed must not depend on whether some package has loaded it already."""
+        module = run(*arguments)
+        name = arguments[1] if any(arguments[2:]) else arguments[0]  # It may be relative.
+        is_allowed = is_importing() or package_of(name) in self._own or self._declared.allows(name)
+        is_scripts = package_of(name) in self._imports.versions  # Or it has changed nothing there.
+        if is_scripts and not (is_allowed or self._is_plug_in(package_of(name))):
+            self._refuse(name)
+        return module
+
     def _as_a_package(self, run: Callable[..., ModuleType], *arguments: Any) -> ModuleType:
         token = _is_importing.set(True)
         try:
@@ -139,11 +157,14 @@ class Importer:
 
     def _is_plug_in(self, package: str) -> bool:
         """A package loads its entry points by name, as xarray does every `xarray.backends`."""
+        groups = (x.group for x in self._entry_points if package_of(x.module) == package)
+        return any(self._declared.allows(x.removesuffix("_extensions")) for x in groups)
+
+    @functools.cached_property
+    def _entry_points(self) -> list[Any]:
         from importlib import metadata  # It is slow to import, and is seldom needed.
 
-        points = (x for y in metadata.distributions() for x in y.entry_points)
-        groups = (x.group for x in points if package_of(x.module) == package)
-        return any(self._declared.allows(x.removesuffix("_extensions")) for x in groups)
+        return [x for y in metadata.distributions() for x in y.entry_points]
 
     def _refuse(self, module: str) -> NoReturn:
         if module in self._imports.by_value:
@@ -159,6 +180,22 @@ class Importer:
             f"{package} is not installed both for the script and for this worker, so a function "
             f"could compute in another way there. Install the same packages everywhere"
         )
+
+
+def _wrap(owner: Any, name: str, hook: Callable[..., Any], undo: contextlib.ExitStack) -> None:
+    undo.callback(setattr, owner, name, original := getattr(owner, name))
+    setattr(owner, name, functools.partial(hook, original))
+
+
+def _open_library(run: Callable[[Any, int], int], name: Any, mode: int) -> int:
+    if is_importing():
+        return run(name, mode)
+    with contextlib.suppress(OSError):
+        return run(name, mode | os.RTLD_NOLOAD)
+    refuse(
+        f"this function opens the shared library {name}, whose state in the script cannot be "
+        f"sent. Open it, and make any settings, in a function that you pass as sk.Mesh(..., setup=)"
+    )
 
 
 class _Refusing(SourceFileLoader):

@@ -1,31 +1,29 @@
 """What `functools.lru_cache` remembers, which may no longer be what its function would give."""
 
-import dis
 import functools
 import gc
 import io
 from collections.abc import Iterator
-from types import FunctionType, ModuleType
+from pathlib import PurePath
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
-from skerry.ops.shipping.owners import mentions_of, package_of
+from skerry.ops.shipping.fingerprints import closure_of, is_plain
+from skerry.ops.shipping.owners import is_users, mentions_of, package_of
 from skerry.ops.shipping.packages import Declared
+from skerry.ops.shipping.patches import home_of
 
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]  # arguments, keywords and the result
 _MAKING_ITS_OWN = {
     *("mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile"),
     *("getpid", "gethostname", "fileno"),
 }
-_CHANGING = {
-    *("append", "appendleft", "extend", "insert", "add", "update", "setdefault"),
-    *("pop", "popitem", "remove", "discard", "clear"),
-}
 
 
 def entries_of(cached: Any, declared: Declared) -> Iterator[Entry]:
     """A function is also cached so that each process calls it once, to set a library up or to make
     a folder or a handle of its own. A worker must make such a call for itself, but not one that
-    changes the user's own globals, as those are sent with the change made."""
+    could have changed something of the user's, as that is sent with the change made."""
     function = cached.__wrapped__
     names = mentions_of(function.__code__).names if type(function) is FunctionType else frozenset()
     if not cached.cache_info().currsize or names & _MAKING_ITS_OWN:
@@ -33,11 +31,12 @@ def entries_of(cached: Any, declared: Declared) -> Iterator[Entry]:
     packages = {package for x in _called_by(function) for package in _packages_of(x)}
     if packages & {"ctypes", "cffi"} or any(map(declared.covers, packages)):
         return
-    is_carried = any(map(_changes_globals, _called_by(function)))
+    is_carried = any(map(_holds_state, _called_by(function)))
     for arguments, keywords, result in _all_entries_of(cached):
         is_handle = isinstance(result, ModuleType | io.IOBase)
         is_descriptor = type(result) is int and names >= {"os", "open"}
-        is_set_up = (result is None or result is True) and not is_carried
+        can_repeat = not (is_carried or any(map(_is_state, (*arguments, *keywords.values()))))
+        is_set_up = (result is None or result is True) and can_repeat
         if not (is_set_up or is_handle or is_descriptor):
             yield arguments, keywords, result
 
@@ -49,12 +48,18 @@ def _packages_of(function: FunctionType) -> set[str]:
     return set(map(package_of, (*homes, *mentions.imports)))
 
 
-def _changes_globals(function: FunctionType) -> bool:
-    mentions, steps = mentions_of(function.__code__), dis.get_instructions(function)
-    stores = any(x.opname in ("STORE_SUBSCR", "STORE_ATTR") for x in steps)
-    held = (function.__globals__[x] for x in mentions.globals & function.__globals__.keys())
-    has_data = any(not isinstance(x, ModuleType | FunctionType) for x in held)
-    return bool(mentions.assigned or (has_data and (stores or mentions.names & _CHANGING)))
+def _holds_state(function: FunctionType) -> bool:
+    mentions, names = mentions_of(function.__code__), function.__globals__
+    held = [names[x] for x in mentions.globals & names.keys()]
+    held = [x for x in held if type(x) is not FunctionType or x.__globals__ is not names]
+    return bool(mentions.assigned) or any(map(_is_state, (*held, *closure_of(function).values())))
+
+
+def _is_state(x: Any) -> bool:
+    """Whether it goes by value, and can be changed."""
+    if issubclass(type(x), ModuleType | type | FunctionType | BuiltinFunctionType):
+        return home_of(x) == "__main__" or is_users(home_of(x))
+    return not (is_plain(x, mutable=False) or issubclass(type(x), PurePath))
 
 
 def _called_by(function: Any) -> list[FunctionType]:

@@ -31,6 +31,7 @@ HOLDERS = (
     *(f"{x}.options:OPTIONS" for x in ("xarray.core", "xclim.core", "flox", "cf_xarray")),
     *("pint:application_registry", "cf_xarray.units:units", "xclim.core.units:units"),
     *("climpred.options:OPTIONS", "pandas:options", "statsmodels.formula:options"),
+    "netCDF4:default_fillvals",
 )
 UNSET = object()
 _libc = ctypes.CDLL(None)
@@ -413,6 +414,7 @@ TABLE = {
     "matplotlib.dates": _Access(_epoch, _set_epoch),
     "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),
     "h5py": _attributes(lambda x: x.get_config(), "complex_names", "bool_names", "track_order"),
+    "netCDF4": _entries(lambda x: x.default_fillvals),
     "calendar": _pair("firstweekday", "setfirstweekday"),
     "csv": _together(
         limit=_pair("field_size_limit", "field_size_limit"),

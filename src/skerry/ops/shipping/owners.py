@@ -82,20 +82,23 @@ class Mentions(NamedTuple):
     words: frozenset[str]  # in its strings
     imports: frozenset[str]  # as its `import` statements spell them
     compared: frozenset[str]  # the globals that it compares something with, as by `is` or `in`
+    terms: frozenset[str]  # the words of formulas such as "y ~ np.sin(t)", which may be globals
 
 
 @functools.lru_cache(maxsize=4096)
 def mentions_of(code: CodeType) -> Mentions:
     inner = [mentions_of(x) for x in code.co_consts if isinstance(x, CodeType)]
     constants = [x for c in code.co_consts for x in (c if isinstance(c, tuple) else [c])]
+    strings = [x for x in constants if isinstance(x, str)]
     steps = list(dis.get_instructions(code))
     own = Mentions(
         frozenset(part for name in code.co_names for part in name.split(".")),
         frozenset(x.argval for x in steps if x.opname == "LOAD_GLOBAL"),
         frozenset(x.argval for x in steps if x.opname == "STORE_GLOBAL"),
-        frozenset(w for x in constants if isinstance(x, str) for w in re.findall(r"\w+", x)),
+        frozenset(w for x in strings for w in re.findall(r"\w+", x)),
         frozenset(x.argval for x in steps if x.opname == "IMPORT_NAME"),
         frozenset(_compared_in(steps)),
+        frozenset(w for x in strings if "~" in x for w in re.findall(r"\w+", x)),
     )
     return Mentions(*(frozenset[str]().union(*sets) for sets in zip(own, *inner)))
 

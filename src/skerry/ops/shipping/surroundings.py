@@ -142,7 +142,8 @@ def _unlisted() -> dict[str, str]:
     table: Any = ctypes.POINTER(ctypes.c_char_p).in_dll(_libc, "environ")
     # It is read in one step, as another thread's change could move it.
     entries = list(itertools.takewhile(bool, table)) if table else []
-    variables = dict(os.fsdecode(x).partition("=")[::2] for x in entries)
+    listed = set(map(b"=".join, os.environb.items()))
+    variables = dict(os.fsdecode(x).partition("=")[::2] for x in entries if x not in listed)
     differing = (x for x in variables if x and variables[x] != os.environ.get(x))
     own = _PINNED.fullmatch, _MACHINES_OWN.fullmatch, _OF_A_RUNTIME.match
     return {x: variables[x] for x in differing if not any(matches(x) for matches in own)}
