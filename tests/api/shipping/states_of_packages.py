@@ -486,6 +486,14 @@ add(
     "p.set_mode([5, 6, 7])",
     "p.current() + 10 * len(p.AUTO) + 100 * p.count()",
 )
+for body in "return AUTO is how[0]", "return AUTO is max(how)", "a = AUTO; return how[0] is a":
+    add(body, f"{LIST}def is_auto(*how): {body}", "p.AUTO.append(2)", "p.is_auto(held)", "p.AUTO")
+add(
+    "object's option that has left its default",
+    LIST + "class Model: pass\nmodel = Model()\nmodel.options = AUTO",
+    "p.model.options = [5]",
+    "10 * p.AUTO[0] + p.model.options[0]",
+)
 
 # A package that opens something when first needed.
 FILTER = """
@@ -597,6 +605,36 @@ add_filter(
     "p.filter.gain(); p.filter.plan.gain = 7",
     more="self.plan = Plan()",
     use="return self.plan.gain",
+)
+SETUPS = {
+    "a constant of the caller": ("pass", "if self.order is None: self.setup(1)", 2),
+    "a constant of the setter": ("assert order <= 4", "if not self.order: self.setup()", 4),
+    "a default that is not used": ("pass", "if self.order is None: self.setup(1)", 3),
+    "a call that is not made": ("if self.order: return", "if wanted: self.setup()", 3),
+    "a second condition": ("pass", "if self.order is None and wanted: self.setup()", 3),
+}
+for name, (check, guard, order) in SETUPS.items():
+    lines = {"parameters": "order=3", "use": "return 2 * (self.order or 0)"}
+    add_filter(name, f"p.filter.setup({order})", check=check, guard=guard, **lines)
+add_filter(
+    "counting",
+    "p.filter.gain()",
+    "(p.filter.order is None and p.filter.gain()) or len(p.filter.locks)",
+    start="self.locks = []",
+    more="self.locks = [self.lock]",
+    use="pass",
+)
+add_filter(
+    "emptied cache",
+    "p.filter.gain(8)",
+    "p.filter.gain(9)",
+    guard="if self.order is None: self.setup(); self.known = {}",
+    use="with self.lock: return self.known.setdefault(wanted, self.order)",
+)
+add_filter(
+    "reset by the guard",
+    "p.filter.gain(); p.filter.scale = 5",
+    guard="if self.order is None: self.setup(); self.scale = wanted or DEFAULT",
 )
 
 # Values that the script replaces.
@@ -729,6 +767,23 @@ FROZEN = "import numba\nparams = Pair(9, 0)\n@numba.njit\ndef answer(): return p
 MORE = {
     "another database": (DATABASE, "p.connect(''); p.file.execute('create table heights (h)')"),
     "the default database": (DATABASE, "p.answer()"),
+    "a constant of another package's class": (
+        "class Mode(str): pass\nMode.__module__ = 'attrs'\nA, B = Mode('a'), Mode('b')\nmode = A",
+        "p.mode = p.B",
+        "p.mode is p.B",
+    ),
+    "a connection in a tuple": (
+        OPENED + "state = Pair(1, opened(1))\ndef get(n):\n global state\n"
+        " if state.a != n: state = Pair(n, opened(n))\n return read(state.b)",
+        "p.get(2)",
+        "p.get(2)",
+    ),
+    "a constant that says what is open": (
+        OPENED + "state, OPEN = Text('a'), Text('b')\ndef get(n):\n global state, db\n"
+        " if state is not OPEN: db = opened(n); state = OPEN\n return read(db)",
+        "p.get(2)",
+        "p.get(2)",
+    ),
     "a connection": ("db = None", "p.db = p.sqlite3.connect(':memory:')", "bool(p.db)"),
     "a getter that has loaded": (LOADING, "p.answer()"),
     "a getter that is not called": (LOADING, "p.answer()", "p.answer(False)"),
@@ -798,3 +853,16 @@ def answer(): return TABLE["scheme"]() if TABLE else context.digits
 add("a property", PRECISE, "p.context.digits = 50")
 add("a call", PRECISE, "p.precision(50)")
 add("a decorator", PRECISE, "@p.register\ndef scheme(): return N\nN = 50")
+DEPENDING = {
+    "another name": "c = p.context\nc.digits = 50",
+    "filled": "D = {'n': 1}\nalias = D\nalias.update(n=50)\np.precision(D['n'])",
+    "global": "N = 1\ndef load():\n global N\n N = 50\nload()\np.precision(N)",
+    "rebound": "N = 20\nfor k in range(3): N += 10\np.precision(N)\nN = 1\ndel k",
+    "twice": "def f(n): p.precision(n)\nf(20)\nf(50)",
+    "unlike a setter": "OLD = p.precision(50)\np.TABLE.clear()",
+    "dropped": "D = {}\nD['n'] = 50\np.precision(D['n'])\nD = None",
+    "exec": "exec('N = 50')\np.precision(N)",
+    "class": "class C: n = 1\nC.n = 50\np.precision(C.n)",
+}
+for name, lines in DEPENDING.items():
+    add(f"an option: {name}", PRECISE, lines)
