@@ -11,7 +11,7 @@ A script set `colorsys.ONE_THIRD`, and a function used `colorsys` on one line in
 ## Cause
 
 [Workers get only the documented settings](declared-imports.md) of a listed package, and the audit computes only a sample of the blocks again. The same holds for what a script sets in
-a C library through `ctypes`. `Mesh(setup=...)` makes the answer right, and `audit="all"` refuses it.
+the C library, or a listed package's, through `ctypes`. `Mesh(setup=...)` makes the answer right, and `audit="all"` refuses it.
 
 ## Tests
 
