@@ -149,8 +149,10 @@ def test_a_group_by_of_all_dimensions_repeats_its_labels_on_the_mesh(statistic):
 
 @pytest.mark.parametrize("func", ["any", "all"])
 @pytest.mark.parametrize("engine", [None, "numpy", "flox", "numbagg"])
-def test_a_gap_is_as_true_as_the_callers_engine_has_it(mesh, func, engine):
+@pytest.mark.parametrize("dtype", [float, complex])
+def test_a_gap_is_as_true_as_the_callers_engine_has_it(mesh, func, engine, dtype):
     ice = xr.DataArray([0, np.nan, 1, np.nan, np.nan], {"month": ("t", [1, 1, 2, 2, 3])}, "t")
+    ice = ice.astype(dtype)
     ours = ice.copy(data=sk.asarray(ice.values))
     found, expected = (getattr(x.groupby("month"), func)(engine=engine) for x in (ours, ice))
     xr.testing.assert_identical(found.compute(), expected)

@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.api.adapters import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
-MOST_PATCHES = 60
+MOST_PATCHES = 62
 
 SNAPSHOT = """
 import pickle, sys, warnings
@@ -95,9 +95,10 @@ def test_a_mesh_changes_only_these_functions_of_pandas_or_none_if_it_is_interrup
         with sk.Mesh(1):
             assert packages(changed()) == {"pandas"}
             assert sorted(x.__name__ for x in set(changed().values())) == [
-                "apply", "comparison_op", "construct_1d_arraylike_from_scalar",
-                "infer_dtype_from_scalar", "insert", "is_bool_indexer", "isin", "isin", "map_infer",
-                "map_infer_mask", "maybe_coerce_values", "maybe_convert_objects", "maybe_promote",
+                "apply", "comparison_op", "construct_1d_arraylike_from_scalar", "format_array",
+                "infer_dtype_from_scalar", "insert", "is_bool_indexer", "isin", "isin",
+                "isnaobj", "map_infer", "map_infer_mask", "maybe_coerce_values",
+                "maybe_convert_objects", "maybe_promote",
                 "np_can_hold_element", "replace", "replace_list", "sanitize_array",
             ]
         """,

@@ -130,3 +130,22 @@ def test_a_table_is_the_one_that_numpys_scalars_make(mesh, entrance, kind):
     assert not any(isinstance(x, sk.Array) for x in found.to_numpy(object).flat)
     pd.testing.assert_frame_equal(found, expected)
     pd.testing.assert_frame_equal(found.isna(), expected.isna())
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("entrance", ENTRANCES)
+def test_an_array_of_no_dimensions_counts_as_a_scalar(mesh, entrance):
+    ours = sk.asarray(VALUES["floats"])
+    found = table(entrance, [ours[k, ...] for k in range(4)])
+    expected = table(entrance, VALUES["floats"])
+    pd.testing.assert_frame_equal(found, expected)
+    pd.testing.assert_frame_equal(found.isna(), expected.isna())
+
+
+@pytest.mark.parametrize("question", ["isna", "count", "dropna", "to_csv"])
+def test_a_dry_runs_table_can_be_made_and_printed_but_not_asked_for_its_gaps(question):
+    with sk.Mesh(2, dry_run=True):
+        means = pd.DataFrame({"sst": [sk.full(4, np.nan).mean()] * 2, "sea": ["Kara", "Ross"]})
+        assert "Kara" in str(means) and "Kara" in means.to_html() and str(means.sst)
+        with pytest.raises(sk.PlanError, match="no values to read"):
+            getattr(means, question)()

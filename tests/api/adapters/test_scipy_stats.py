@@ -69,6 +69,9 @@ def main():
     compare(stats.skew, A, axis=None, nan_policy="omit")
     compare(stats.gmean, A, weights=B, nan_policy="omit")
     compare(stats.ttest_rel, A, B[:, :1], nan_policy="omit")
+    single = A.astype("f4"), (A + B / 1000).astype("f4")
+    trend = compare(stats.linregress, *single, axis=0, nan_policy="omit")
+    assert 0 < trend.pvalue[0] < 1e-50
     with pytest.raises(ValueError, match="must be one of"):
         stats.skew(sk.asarray(A), nan_policy="skip")
 

@@ -6,15 +6,20 @@ wrappers only convert arguments and results, so they do not depend on the versio
 
 import functools
 import itertools
+import threading
 from collections.abc import Collection, Set
+from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
 import pandas  # If another thread is importing it, that must end before it is patched.
 
 from skerry.api.adapters.patching import Function
-from skerry.api.adapters.wrapping import wraps
+from skerry.api.adapters.wrapping import setting, wraps
 from skerry.api.array import Array
+
+_has_left_one = threading.Event()  # Some table may hold a scalar of a dry run's.
+_is_printing = ContextVar("is_printing", default=False)
 
 
 def _has_ours(items: Any, within: tuple[type, ...] = (tuple,)) -> bool:
@@ -76,9 +81,14 @@ def _is_mask(original: Function, key: Any) -> Any:
     return original(key) or (isinstance(key, list) and bool(key) and all(map(_is_truth, key)))
 
 
-def _is_readable_scalar(x: Any) -> bool:
-    """A dry run's are left as they are, so that it does not end at a table that it never uses."""
-    return issubclass(type(x), Array) and x._is_scalar and not x.mesh.dry_run
+def _read_if_scalar(x: Any) -> Any:
+    """An array of no dimensions counts as one, since pandas often unpacks NumPy's."""
+    if not issubclass(type(x), Array) or x.ndim:
+        return x
+    if x.mesh.dry_run:  # It must not end at a table that it never uses.
+        _has_left_one.set()
+        return x
+    return np.array(x)[()]
 
 
 def _with_scalars_read(x: Any) -> Any:
@@ -86,14 +96,13 @@ def _with_scalars_read(x: Any) -> Any:
     if type(x) in (list, tuple):
         return type(x)(map(_with_scalars_read, x)) if _has_ours(x, (list, tuple)) else x
     if type(x) is not np.ndarray:
-        return _read(x) if _is_readable_scalar(x) else x
+        return _read_if_scalar(x)
     if x.dtype != object:
         return x
     kind = pandas.api.types.infer_dtype(x, skipna=True)  # This is quicker than our search.
     if not (kind.startswith(("mixed", "unknown")) and _has_ours(x.flat, ())):
         return x
-    read = (_read(item) if _is_readable_scalar(item) else item for item in x.flat)
-    return np.fromiter(read, object, x.size).reshape(x.shape)
+    return np.fromiter(map(_read_if_scalar, x.flat), object, x.size).reshape(x.shape)
 
 
 @wraps(
@@ -129,3 +138,14 @@ def _mapped(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     read = _with_scalars_read(result := original(*args, **kwargs))
     is_typed = read is not result and kwargs.get("convert", True)
     return pandas._libs.lib.maybe_convert_objects(read) if is_typed else read
+
+
+@wraps("pandas._libs.missing:isnaobj", always=True)
+def _finding_gaps(original: Function, objects: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Nobody can tell whether a dry run's scalar is a gap, so this raises as a read does."""
+    if _has_left_one.is_set() and not _is_printing.get():
+        objects = _as_numpys(objects)
+    return original(objects, *args, **kwargs)
+
+
+wraps("pandas.io.formats.format:format_array", always=True)(setting(_is_printing))

@@ -58,14 +58,13 @@ class _OnOneLine:
     keywords: tuple[str, ...]  # the names of the last samples
     options: dict[str, Any]
     count: int
-    dtype: np.dtype
 
     def __call__(self, *samples: np.ndarray) -> np.ndarray:
         public, to_tuple = _found(self.place)
         split = len(samples) - len(self.keywords)
         named = dict(zip(self.keywords, samples[split:]))
         result = public(*samples[:split], **named, **self.options)
-        return np.array(to_tuple(result, self.count), self.dtype)
+        return np.array(to_tuple(result, self.count))
 
 
 def _obeying(decorated: Function, policy: str, /, *args: Any, **kwargs: Any) -> Any:
@@ -90,7 +89,11 @@ def _obeying(decorated: Function, policy: str, /, *args: Any, **kwargs: Any) -> 
     dtype = np.result_type(*(x.dtype for x in samples), 1.0)
     options = {name: x for name, x in kwargs.items() if name not in keywords}
     place = f"{bare.__module__}:{bare.__qualname__}"
-    call = _OnOneLine(place, keywords, options | {"nan_policy": policy}, count, dtype)
+    call = _OnOneLine(place, keywords, options | {"nan_policy": policy}, count)
+    if dtype != np.float64 and gaps.size and not gaps.mesh.dry_run:
+        # Some tests widen their results, as a p-value may be far too small for single precision.
+        # SciPy too takes the dtype from the first line.
+        dtype = call(*(x[(0,) * (x.ndim - 1)].to_numpy() for x in samples)).dtype
     signature = ",".join(f"(n{k})" for k in range(len(samples))) + "->(results)"
     count_import(gaps, "scipy.stats")
     stated: Any = {"output_dtypes": dtype, "output_sizes": {"results": count}, "vectorize": True}
