@@ -80,7 +80,8 @@ class Ledger:
         if self._is_capped:
             advice.append(
                 f"raise the workers' `ulimit -d` and let their machines overcommit memory, as each "
-                f"can now check only {format_bytes(self.disk or 0)} of spill for damage"
+                f"can check only {format_bytes(self.disk or 0)} of spill for damage, which is what "
+                f"those caps leave beside its memory_limit"
             )
         elif self.disk is not None and needed - limit > self.disk // 2:
             advice.append(f"spill to a disk with more than {format_bytes(self.disk)} for each")

@@ -31,10 +31,11 @@ def twins(shape: tuple[int, ...], fuses_across: bool = True) -> Iterator[tuple[s
     """Two meshes that differ in all that must not change a bit. One of them spans two machines."""
     first, second = (1, min(2, max(shape)))[:: 1 if fuses_across else -1]
     options = {"machines": second, "on_failure": "recover"}
+    mesh = partial(sk.Mesh, shape, memory_limit="1 GiB")  # The campaign's cap must fit spill too.
     with (
         tempfile.TemporaryDirectory() as folder,
-        sk.Mesh(shape, machines=first, fuse=False, store=f"file://{folder}/first") as plain,
-        sk.Mesh(shape, store=f"file://{folder}/second", **options) as fused,
+        mesh(machines=first, fuse=False, store=f"file://{folder}/first") as plain,
+        mesh(store=f"file://{folder}/second", **options) as fused,
     ):
         # New workers would each import this after every kill.
         fused._launcher.preload += (loops.__name__,)
