@@ -43,6 +43,7 @@ def conserving(sort: Call) -> Call:
                 spill.check_again(x)
         with _unchanged(x) if task.positions else contextlib.nullcontext():
             (out,) = results = sort(task, worker, shards)
+        spill.seal_now(out)
         _check(group, out, before)
         return results
 
@@ -59,6 +60,7 @@ def accounting(distinct: Call) -> Call:
             return distinct(task, worker, shards)
         with _keeping_balance() as balance, _unchanged(shards[0]):
             out, counts = distinct(task, worker, shards)
+        spill.seal_now(out)  # Its unused end has been written to as well.
         _check(group, out[: counts[group.member]], balance[0])
         return [out, counts]
 
@@ -96,7 +98,6 @@ def _any(group: Group, is_spilled: bool) -> bool:
 
 
 def _check(group: Group, out: np.ndarray, expected: int) -> None:
-    spill.seal_now(out)
     own = np.array([(_bits_in(out) - expected) % 2**64, bool(spill.error)], np.uint64)
     change, errors = group.all_reduce(own, np.add)
     # A rank whose disk was full has sent zeros. Its own error spoils the result, and says why.

@@ -58,7 +58,7 @@ class ScaledProduct(Kernel):
     """Gives the mantissas and the exponents of a shard's products along `axis`."""
 
     axis: int
-    may_raise, trims = False, True
+    may_raise = False
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x,), (mantissas, exponents) = shards, [memory.empty(*result) for result in wanted]

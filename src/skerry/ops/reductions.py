@@ -49,7 +49,7 @@ class Reduce(Filling):
     monoid: str
     axes: tuple[int, ...]
     neutral: bool = False  # start from -0.0, as a scan's totals must, and not from `np.sum`'s 0.0
-    in_order = reduces = trims = True
+    in_order = reduces = True
     costly = may_raise = False
 
     def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:

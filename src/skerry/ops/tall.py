@@ -158,7 +158,7 @@ class Triangulate(Kernel):
     each one's scale in place of its leading 1."""
 
     scratch: int = 0
-    spills_buffers = trims = True
+    spills_buffers = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x,), outs = shards, [memory.empty(*result) for result in wanted]
@@ -178,7 +178,7 @@ class Project(Kernel):
     """Gives the blocks' triangles, and each one's Q* times its rows of the second operand."""
 
     scratch: int = 0
-    spills_buffers = trims = True
+    spills_buffers = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x, b), (triangles, out) = shards, [memory.empty(*result) for result in wanted]
@@ -201,7 +201,7 @@ class Project(Kernel):
 class Reflect(Kernel):
     """Multiplies each block's Q by its rows of the first operand, over its Householder vectors."""
 
-    accumulates = trims = True
+    accumulates = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         above, out = stored(shards[0]), writable(shards[1])

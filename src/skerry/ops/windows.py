@@ -173,7 +173,6 @@ class OverWindows(Filling):
     windows: Windows
     cell: int = field(default=_CELL, kw_only=True)  # see `_blocks`
     scratch: int = field(default=0, kw_only=True)
-    trims = True
     may_raise = False
 
     @abstractmethod
@@ -262,7 +261,7 @@ class Overlapped(Filling):
     # For each dimension: 0 if the operands are padded; else its length, where the blocks stop.
     ends: tuple[int, ...]
     scratch: int = 0
-    foreign = trims = True
+    foreign = True
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         function: Any = operands.pop()

@@ -71,7 +71,10 @@ class Typed(NamedTuple):
 
 
 class Kernel(ABC):
-    """Local work. It must be picklable, and may write only to an operand that is writable."""
+    """Local work. It must be picklable, and may write only to an operand that is writable.
+
+    What it writes to spill is shielded, and waits in memory until it calls `read` or `spill.trim`.
+    """
 
     view: ClassVar[bool] = False  # its result can share its operand's memory
     in_order: ClassVar[bool] = False  # it goes through its operands once, in C order
@@ -79,7 +82,6 @@ class Kernel(ABC):
     moves_any: ClassVar[bool] = False  # and unlike a product, may move its largest operand
     reduces: ClassVar[bool] = False  # it can take a label that its result lacks a tile at a time
     overwrites: ClassVar[bool] = False  # its result can take the place of its first operand
-    trims: ClassVar[bool] = False  # it writes little between calls of `read` or `spill.trim`
     spills_buffers: ClassVar[bool] = False  # if its results are on disk, so is a large scratch
 
     # These may depend on a kernel's fields.

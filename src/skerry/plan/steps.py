@@ -130,7 +130,7 @@ class Compute(Step):
         kernel = self.kernel
         self.costly, self.scratch = kernel.costly, kernel.scratch
         self.spills_buffers = kernel.spills_buffers
-        self.view, self.foreign, self.trims = kernel.view, kernel.foreign, kernel.trims
+        self.view, self.foreign, self.trims = kernel.view, kernel.foreign, not kernel.view
         if not kernel.view:
             self.reading = Reading.IN_ORDER if kernel.in_order else Reading.BOXES
         self.may_raise = kernel.may_raise and not kernel.view

@@ -15,7 +15,7 @@ import skerry as sk
 from skerry.api.grouping import reduce_groups
 from skerry.ops import masks, rows
 from skerry.plan.steps import Task
-from skerry.worker import shields, spill
+from skerry.worker import memory, shields, spill
 from skerry.worker.spill import Spill
 from skerry.worker.stages.running import _Run
 from skerry.worker.tree import Tree
@@ -191,6 +191,7 @@ WRITTEN_ONCE = {
     "move": moved,
     "diagonal": WORK["diagonal"],
     "unique": WORK["unique"],
+    "unique of repeats": lambda x, _: sk.unique(x.round(6)),
     "sort": lambda x, _: sk.sort(x[77:]),
     "large chunks": lambda _, folder: sk.open_zarr(folder / "large.zarr"),
     "zarr": WORK["zarr"],
@@ -240,6 +241,17 @@ def test_damage_just_before_a_checksum_is_taken_never_becomes_a_value(crowded, n
             with contextlib.suppress(sk.StoreError):
                 is_right = np.array_equal(attempt(moment)[0].to_numpy(), want)
                 assert is_right, f"damage {moment} of {readings} went unnoticed"
+
+
+def test_a_step_that_writes_to_spill_with_no_check_gives_no_value(crowded):
+    def careless(worker, shards):
+        (out := memory.empty(shards[0].shape, shards[0].dtype))[:] = 1
+        return [out]
+
+    mesh, x, _ = crowded
+    (result,) = mesh._program.emit(Task(careless, (x._get().spec,)), [x._get()])
+    with pytest.raises(sk.StoreError, match="fails its checksum"):
+        sk.Array(result).to_numpy()
 
 
 def test_nor_does_damage_to_an_operand_just_before_its_tile_is_written_over_it(tmp_path):
