@@ -1,6 +1,6 @@
 # An explanation makes a lost roster again
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by the tester who wrote [this review](reading-store-surroundings.md).
 
@@ -26,3 +26,7 @@ A look could also refuse and name `skerry store repair`. That would stop explana
 ## Since the sandbox
 
 An explanation [cannot change the folder](sandbox.md), so that case passes. A dry run's block still reads the catalog as a load does.
+
+## How it was closed
+
+A dry run reads the only disk's record without a roster, and makes none. The cases above are no longer expected to fail.

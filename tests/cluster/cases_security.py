@@ -22,7 +22,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 STORE, ANN, BOB, LAB = 62100, 62101, 62102, 62110  # three accounts, and Ann's and Bob's group
 NAMES = {STORE: "store", ANN: "ann", BOB: "bob"}
@@ -155,6 +155,7 @@ class Lab(contextlib.ExitStack):
             options = f"--disks {DISKS} --name 127.0.0.1:{port} --data {self.top}/scratch/{port}"
             self.servers[port] = self.start(STORE, [*SKERRY, "store", "serve", *options.split()])
             assert until(lambda port=port: listens(port), 30), "a server did not start"
+        assert "began" in (said := self.skerry(STORE, "store", "init", URL)), said
         for user in ANN, BOB:
             paper = self.skerry(STORE, "store", "admit", NAMES[user])
             self.skerry(user, "store", "join", given=paper)
@@ -798,7 +799,6 @@ def no_part_of_an_entry_can_be_padded():
         assert max(path.stat().st_size for path in Path("scratch").glob("*/re*/*")) < 10**5
 
 
-@known_bug
 @case("security", seconds=180)
 def one_persons_dicts_of_many_arrays_cost_the_others_nothing():
     """Bob commits what three saves of 600 arrays from 512 workers would. Ann's listing, like every
@@ -1005,7 +1005,7 @@ def workers_import_nothing_from_the_folder_above_that_the_script_would_not():
             os.chdir("{common}/work")
             sys.path[:0] = "..", ""
             import model
-            with sk.Mesh(2):
+            with sk.Mesh(2, imports=["model"]):
                 sk.to_zarr(sk.ones(4), path)
                 x = sk.map_blocks(lambda a: a * model.gain(), sk.open_zarr(path), dtype=float)
                 print(float(x.sum()))
@@ -1031,7 +1031,7 @@ def workers_import_a_colleagues_module_that_the_user_asks_for():
             def scaled(a):
                 import late
                 return a * late.N * model.gain()
-            with sk.Mesh(1):
+            with sk.Mesh(1, imports=["model", "late", "inner"]):
                 print(float(sk.map_blocks(scaled, sk.ones(4), dtype=float).max()))
             """
         assert (said := lab.python(ANN, code, cwd=group)) == "6.0", said
@@ -1048,7 +1048,7 @@ def workers_find_a_colleagues_class_of_stores_and_data_of_a_package():
         assert not lab.shell(BOB, f"cd {group}; {line}")
         start = """
             sys.path.insert(0, "")
-            sk.Mesh(1)
+            sk.Mesh(1, imports=["tides"])
             import pkgutil, stores
             store = stores.Store(os.environ["HOME"] + "/a.zarr")
             """
