@@ -385,3 +385,12 @@ def test_an_empty_array_is_persisted_though_the_drivers_memory_has_its_fill(tmp_
         shutil.rmtree(tmp_path / "x")
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert empty.sum() == 0 and days[2].max() == 2
+
+
+def test_dates_that_stay_on_the_driver_outlast_their_file_too(mesh, tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.api.adapters.xarray_persisting._MOST_ON_DRIVER", 0)
+    dates, path = np.arange(2**16 + 1).astype("M8[ns]"), tmp_path / "floats"
+    xr.Dataset({"time": ("n", dates), "sst": ("x", [1.0])}).to_zarr(path, consolidated=False)
+    kept = xr.open_zarr(path, consolidated=False, chunked_array_type="skerry").persist()
+    shutil.rmtree(path)
+    assert_array_equal(kept.time, dates)

@@ -40,8 +40,8 @@ def take_unchunked_variables(whole: Dataset | DataTree) -> None:
 
 
 def _take(variable: Variable, mesh: Any, fits_driver: bool) -> None:
-    if fits_driver or variable.dtype.kind not in "biufcmM":  # A mesh cannot hold text or objects.
-        variable._data = variable.copy(data=unscrambled(variable._data)).load()._data
-    else:
+    if not fits_driver and variable.dtype.kind in "biufcmM":  # A mesh cannot hold text or objects.
         options: Any = {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": mesh}}
         variable._data = variable.chunk("auto", **options)._data
+    if isinstance(innermost(variable._data), BackendArray):  # Nor does it take a few dates.
+        variable._data = variable.copy(data=unscrambled(variable._data)).load()._data
