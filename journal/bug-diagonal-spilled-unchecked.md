@@ -16,7 +16,7 @@ Only a step that says that it `trims` is shielded, and `Diagonal` did not. Its c
 
 It trims. So do the other steps that a search of the source found to write on disk without saying so: `Take`, `LongQuantiles`, and the three tasks that reuse their operand. None of those was seen to give a wrong value.
 
-A new step can still forget to say it. The executor could refuse a result that reaches it unprotected, which was not built.
+A new step can still forget to say it. The executor could refuse a result that reaches it unprotected, which [its reader built](reading-keeping.md).
 
 ## Cost
 

@@ -22,3 +22,5 @@ Three of the seven were a kind that nobody had seen: `where` and `clip` call `np
 More of pandas's warnings [name our wrapper](bug-pandas-warnings-name-our-wrapper.md).
 
 **Left.** `case_when`, and `t[["a", "b"]] = [date, date]`, raise. The functions are private, so `tests/api/adapters/test_pandas.py` keeps the matrix.
+
+[Its reader](reading-keeping.md) added arrays of no dimensions, and a refusal to find gaps in a dry run's table.
