@@ -126,7 +126,7 @@ class Compute(Step):
         self.spills_buffers = kernel.spills_buffers
         if kernel.foreign and not self.grid:
             self.grid = kernel.grid(self.results[0])
-        self.view, self.foreign, self.trims = kernel.view, kernel.foreign, kernel.trims
+        self.view, self.foreign, self.trims = kernel.view, kernel.foreign, not kernel.view
         if not kernel.view:
             self.reading = Reading.IN_ORDER if kernel.in_order else Reading.BOXES
         self.may_raise = kernel.may_raise and not kernel.view
