@@ -1,6 +1,8 @@
 """Another library's lazy array, such as one of Dask's, which workers read by slicing it."""
 
 import sys
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any
 
 import numpy as np
@@ -8,6 +10,9 @@ import numpy as np
 from skerry.io.formats import packing, zarrs
 from skerry.io.formats.base import ANYWHERE, File, Key
 from skerry.io.formats.versions import NoVersion
+
+# An adapter adds a context here, in which its library's reads are checked during `read_whole`.
+checks: list[Callable[[], AbstractContextManager[None]]] = []
 
 
 class Sliced(File):
