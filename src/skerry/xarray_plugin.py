@@ -35,7 +35,9 @@ class Bystander:
 
 @functools.cache
 def _manager() -> Any:
-    from skerry.api.adapters import for_xarray, xarray_manager
+    from skerry.api.adapters import for_xarray, xarray_manager, xarray_opening
 
+    if not for_xarray.is_on:
+        xarray_opening.notice_call(is_opening=False)
     for_xarray.turn_on(for_good=True)
     return xarray_manager.SkerryManager()

@@ -18,7 +18,7 @@ from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 VERSIONS = (0, 10), (100, 20)  # the first time, and the temperature
@@ -312,7 +312,6 @@ def a_link_that_is_set_back_is_not_read_with_the_other_files_scale():
         assert xr.open_dataset("latest.nc", chunks={}, **SKERRY).sst.mean() == 10
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_store_opened_before_any_mesh_does_not_keep_its_old_coordinates():
     """Cause: none of our code ran as xarray read them, and the script may have set its own."""

@@ -119,3 +119,36 @@ def test_a_store_that_went_before_the_move_is_not_read_as_gaps(mesh, store, way)
     for move in lambda: opened.chunk(**SKERRY), lambda: sk.asarray(opened.v.data):
         with pytest.raises(sk.StoreError, match="since it was opened"):
             move()
+
+
+@pytest.mark.parametrize("way", OPENERS)
+def test_nor_is_one_that_was_replaced_read_by_its_old_metadata(mesh, store, way):
+    opened = OPENERS[way](store)
+    dataset(VALUES.astype(int)).to_zarr(store, mode="w", encoding={"v": {"chunks": (2, 6)}})
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        opened.chunk(**SKERRY)
+
+
+@pytest.mark.parametrize("way", OPENERS)
+def test_a_store_that_is_rewritten_during_the_move_is_refused(mesh, store, way):
+    def rewrite(block):
+        if block.size and block[0, 0] == 0:
+            zarr.open_array(store / "v")[...] = -VALUES
+        return block
+
+    opened = OPENERS[way](store).v.data.map_blocks(rewrite, meta=VALUES[:0, :0], dtype=float)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        dataset(opened).chunk(**SKERRY)
+
+
+@pytest.mark.parametrize("way", ["xarray", "from_zarr", "inlined from_zarr"])
+def test_stale_chunks_in_a_cache_are_not_mixed_with_new_ones(mesh, store, tmp_path_factory, way):
+    url = f"simplecache::file://{store}"
+    options = {"simplecache": {"cache_storage": str(tmp_path_factory.mktemp("cache"))}}
+    if way == "xarray":
+        opened = xr.open_zarr(url, storage_options=options)
+    else:
+        opened = dataset(dask.array.from_zarr(url, "v", options, inline_array=way != "from_zarr"))
+    assert_array_equal(opened.v[:2], VALUES[:2])
+    zarr.open_array(store / "v")[...] = -VALUES
+    assert_array_equal(opened.chunk(**SKERRY).v, -VALUES)

@@ -12,6 +12,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
+from xarray import DataArray, Dataset, DataTree
 from xarray.backends import BackendArray, ScipyDataStore
 from xarray.core import indexing
 
@@ -69,8 +70,11 @@ class Reducer:
         self._stack = stack
         self._watched: dict[int, Any] = {}  # xarray's own arrays, which something already checks
         self._taken = 0  # bytes
+        self._proofs: dict[int, str] = {}  # by backend: why its dataset is refused, or else ""
 
     def __call__(self, x: Any) -> Any:
+        if issubclass(type(x), (DataArray, Dataset, DataTree)):
+            self._prove(x._to_temp_dataset() if isinstance(x, DataArray) else x)
         if issubclass(type(x), xarray_files.Wrapped):
             backend = xarray_layers.innermost(x.array)
             self._watched[id(backend)] = backend
@@ -89,12 +93,28 @@ class Reducer:
                 return _Read, (np.array(x.get_duck_array()), x.dtype)
         if not _is_xarrays_backend(x) or id(x) in self._watched or _is_in_memory(x):
             return None
+        return self._reduce(x)
+
+    def _prove(self, dataset: Any) -> None:
+        """A dataset is pickled before its arrays, and only it has their coordinates."""
+        scope, reason = xarray_records.Scope(holders=[dataset]), ""
+        try:
+            with scope.checked():
+                xarray_records.use_all(dataset)
+        except (OSError, KeyError) as error:
+            reason = _reason_for(error)
+        self._proofs |= dict.fromkeys(scope.selected, reason)
+
+    def _reduce(self, x: Any) -> Any:
         self._stack.enter_context(xarray_layers.closed_again(x))
         twin = copy.copy(x)
         xarray_records.attach(xarray_layers.handle_of(twin), xarray_records.record_of(x))
         self._watched[id(twin)] = twin
+        if reason := self._proofs.get(id(x)):
+            return _Checked, (twin, reason)
         try:
-            return self._stand_in_for(twin)
+            with xarray_records.checking(is_proved=id(x) in self._proofs):
+                return self._stand_in_for(twin)
         except (OSError, KeyError) as error:  # Another file may have its name, and lack it.
             return _Checked, (twin, _reason_for(error))
 

@@ -19,7 +19,6 @@ from skerry.api.adapters.xarray_layers import (
     innermost,
     layers_of,
     path_behind,
-    positions_below,
     unscrambled,
 )
 from skerry.io.formats import plain, sandbox, zarrs
@@ -89,8 +88,7 @@ class Wrapped(Sliced):
 
     def verify(self, positions: list[np.ndarray]) -> None:
         if self._source:
-            for layer, below in itertools.pairwise(layers_of(self.array)):
-                positions = positions_below(layer, below.shape, positions)
+            positions = xarray_layers.positions_in_backend(self.array, positions)
             self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
 
     def stamp(self, part: tuple[int, ...]) -> int:

@@ -215,7 +215,15 @@ def unscrambled(data: Any) -> Any:
     return layers_over(_Unscrambled(backend), data)
 
 
-def positions_below(layer: Any, shape: tuple[int, ...], read: list[np.ndarray]) -> list[np.ndarray]:
+def positions_in_backend(data: Any, read: list[np.ndarray]) -> list[np.ndarray]:
+    for layer, below in itertools.pairwise(layers_of(data)):
+        read = _positions_below(layer, below.shape, read)
+    return read
+
+
+def _positions_below(
+    layer: Any, shape: tuple[int, ...], read: list[np.ndarray]
+) -> list[np.ndarray]:
     """For each dimension of the array that a layer wraps, the positions that a read may reach."""
     if type(layer).__name__ == "LazilyIndexedArray":
         sides = iter(read)

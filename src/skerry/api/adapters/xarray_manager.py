@@ -59,7 +59,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         dtype: Any = None,
         previous_chunks: Any = None,
     ) -> Any:
-        xarray_opening.notice_opening()  # Nothing else of xarray's calls this method.
+        xarray_opening.notice_call(is_opening=True)  # Nothing else of xarray's calls this method.
         labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
         return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
 

@@ -6,21 +6,19 @@ but only those for a mesh are checked, or changed in any way.
 
 import contextlib
 import os
-import warnings
 from collections.abc import Iterator, Mapping
 from contextvars import ContextVar
 from functools import partial
 from typing import Any
 
-from xarray import Dataset, DataTree, Variable, coders, conventions
+from xarray import Dataset, DataTree
 from xarray.backends import BackendArray
-from xarray.backends.common import AbstractWritableDataStore
 from xarray.core.options import OPTIONS
 
 from skerry.api.adapters import xarray_layers as layers
 from skerry.api.adapters import xarray_records as records
 from skerry.api.adapters.wrapping import Function, wraps
-from skerry.api.adapters.xarray_on_driver import keep_scalars
+from skerry.api.adapters.xarray_on_driver import keep_scalars, with_scalars_kept
 from skerry.api.array import Array
 from skerry.driver import hooks
 from skerry.io import nfs
@@ -29,7 +27,7 @@ from skerry.io.formats.silence import unless_silent
 
 _BACKENDS = "xarray.backends"
 _vouched: ContextVar[bool] = ContextVar("vouched", default=False)
-# The opening that first loads Skerry begins before its wrapper is on. This gathers what it uses.
+# The call that first loads Skerry begins before its wrapper is on. This gathers what it uses.
 _unwrapped: ContextVar[records.Scope | None] = ContextVar("unwrapped", default=None)
 
 
@@ -119,58 +117,39 @@ def _read(original: Function, self: Any, key: Any) -> Any:
 
 
 @wraps(
-    "xarray.core.common:DataWithCoords.set_close",
-    "xarray:DataTree.set_close",
+    "xarray:Dataset._replace",
+    "xarray.core.datatree:DatasetView._replace",
     applies=lambda *_: _unwrapped.get() is not None,
 )
-def _end_opening(original: Function, self: Any, close: Any) -> None:
-    """Each of xarray's openers ends with this call, for a dataset or for each node of a tree."""
-    original(self, close)
+def _end_call(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
+    """xarray calls this once it has chunked the variables of a dataset, or of a tree's node."""
     scope = _unwrapped.get()
     assert scope
     _unwrapped.set(None)
+    chunked = original(self, *args, **kwargs)
+    if not (scope.is_opening or scope.uses):
+        return chunked
+    scope.holders = [self]
     with scope.checked():
-        store = getattr(close, "__self__", None)
-        if isinstance(store, AbstractWritableDataStore) and not scope.unchanging:
-            _check_against(store, self)
-        keep_scalars(self)
-    if isinstance(self, DataTree) and self is not _groups_of(self.root)[-1]:
-        notice_opening()
+        if scope.is_opening:  # On a worker of Dask's, its variables have not reached a mesh yet.
+            records.use_all(self)
+        return with_scalars_kept(chunked)
 
 
-def notice_opening() -> None:
-    """xarray is opening a dataset for a mesh. One that no wrapper saw is checked as it ends."""
-    if not records.current.get() and not _unwrapped.get():
-        _unwrapped.set(records.Scope(is_opening=True))
+def notice_call(is_opening: bool) -> None:
+    """xarray is chunking a dataset for a mesh. A call that no wrapper saw is checked as it ends."""
+    if not records.current.get():
+        _unwrapped.set(scope := _unwrapped.get() or records.Scope())
+        scope.is_opening |= is_opening
 
 
 @contextlib.contextmanager
 def chunking(unchanging: bool) -> Iterator[None]:
     """For a block that puts one variable on a mesh. An error ends any opening around it."""
-    opening = _unwrapped.get()
+    call = _unwrapped.get()
     _unwrapped.set(None)
-    with records.checking(unchanging):
+    if call:
+        call.unchanging = unchanging
+    with hooks.setting(records.current, call) if call else records.checking(unchanging):
         yield
-        if opening and (scope := records.current.get()):
-            opening.uses |= {id(use): use for use in scope.uses.values()}
-            opening.unchanging = unchanging
-    _unwrapped.set(opening)
-
-
-def _check_against(store: Any, group: Any) -> None:
-    """No record was made as xarray read a group's indexes, so they are decoded once more."""
-    variables, _ = store.load()
-    for name in variables.keys() & group.xindexes.keys():
-        held, stored = group.variables[name], variables[name]
-        stored = stored[: held.size]  # It may have been appended to.
-        applied = {key: x for key, x in stored.attrs.items() if key not in held.attrs}
-        times = coders.CFDatetimeCoder(use_cftime=held.dtype.kind == "O")
-        with warnings.catch_warnings(action="ignore"):
-            now = conventions.decode_cf_variable(
-                name,
-                Variable(stored.dims, stored.values, applied),
-                decode_times=times,
-                decode_timedelta=held.dtype.kind == "m",
-            )
-            if not held.to_base_variable().equals(now.load().astype(held.dtype)):
-                raise versions.Changed(versions.REPLACED.format("this file"))
+    _unwrapped.set(call)

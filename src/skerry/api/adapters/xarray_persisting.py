@@ -18,7 +18,7 @@ _MOST_ON_DRIVER = 256 * MiB  # of one dataset
 
 def take_unchunked_variables(whole: Dataset | DataTree) -> None:
     """Read the smaller ones on the driver. Move the rest to the mesh, to be persisted there."""
-    nodes = whole.subtree if isinstance(whole, DataTree) else [whole]
+    nodes: list[Any] = list(whole.subtree) if isinstance(whole, DataTree) else [whole]
     named = [item for node in nodes for item in node.variables.items()]
     backends = [innermost(variable._data) for _, variable in named]
     mesh, room = mesh_of(backends), _MOST_ON_DRIVER
@@ -28,7 +28,7 @@ def take_unchunked_variables(whole: Dataset | DataTree) -> None:
         if isinstance(innermost(variable._data), BackendArray) and (is_ours or not variable.ndim):
             room -= variable.nbytes
             try:
-                with loading() if is_ours else nullcontext():
+                with loading(nodes) if is_ours else nullcontext():
                     _take(variable, mesh, fits_driver=room >= 0)
             except MeshError:
                 raise

@@ -12,9 +12,10 @@ import hashlib
 import itertools
 import os
 import pickle
+import threading
 import warnings
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from functools import partial
@@ -23,11 +24,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.api.adapters import xarray_layers as layers
+from skerry.api.adapters import xarray_unrecorded as unrecorded
 from skerry.driver import hooks
 from skerry.errors import MeshError, StoreError
 from skerry.io.formats import hdf5_sources, netcdf, sandbox, versions, zarrs
 from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.versions import REPLACED, Changed, NoVersion
+from skerry.io.formats.zarr_files import Snapshot
 from skerry.ops.shipping import current_folder
 
 _TOO_EARLY = (
@@ -79,6 +82,12 @@ class Scope:
     noted: dict[str, int] = field(default_factory=dict)  # versions from before the call, by path
     uses: dict[int, _Use] = field(default_factory=dict)
     loading_since: int = 0  # by `_clock`, while a source with no version is being read whole
+    snapshots: dict[int, Snapshot] = field(default_factory=dict)  # of the Zarr arrays so read
+    holders: list[Any] = field(default_factory=list)  # the datasets that its arrays belong to
+    unproved: dict[Any, unrecorded.Group] = field(default_factory=dict)
+    is_proved: bool = False  # whether another scope has just compared those datasets
+    selected: set[int] = field(default_factory=set)  # backends whose positions are known in order
+    lock: threading.Lock = field(default_factory=threading.Lock)  # Dask reads in many threads.
 
     def describe(self, store: Any, variables: Mapping[Any, Any], attributes: Any) -> None:
         """Record the variables and attributes that one of xarray's stores has just given."""
@@ -92,10 +101,7 @@ class Scope:
                 attach(layers.handle_of(backend), record)
         elif hasattr(store, "_manager"):
             record.path = layers.path_of(store)
-            record.version = self.noted.get(record.path or "")
-            if remote := layers.remote_file_of(store):
-                with contextlib.suppress(NoVersion):
-                    record.version = versions.of_entry(remote._details or {})
+            record.version = self.noted.get(record.path or "", _version_as_opened(store))
             record = _records.get(id(store._manager), record)  # The groups of a tree share one.
             attach(store._manager, record)
             record.nodes |= _outlines(getattr(store, "_group", None), variables, attributes)
@@ -114,12 +120,38 @@ class Scope:
         use.backends[layers.place_of(backend)] = backend
         return use
 
+    def take(self, backend: Any, positions: list[np.ndarray], in_order: bool = True) -> None:
+        """Note which elements are used of a source that has no record from its opening."""
+        path, name = unrecorded.group_and_name(backend)
+        handle = layers.handle_of(backend)
+        owner = handle.store if layers.is_zarrs(backend) else handle
+        with self.lock:
+            group = self.unproved.setdefault((id(owner), path), unrecorded.Group())
+            group.backends[name] = backend
+            for axis, more in enumerate(positions):
+                both = np.append(group.taken.get((name, axis), more[:0]), more)
+                group.taken[name, axis] = both if in_order else np.unique(both)
+
+    def _load(self, backend: Any, key: Any, getitem: Any) -> Any:
+        with self.lock:
+            record = record_of(backend)
+        # A file that a task of Dask's opens for itself is that task's own affair.
+        if record.made_at >= self.loading_since or record.unchanging or self.unchanging:
+            return getitem(key)
+        self.use(backend)
+        if _needs_proof(backend) and id(backend) not in self.selected:
+            self.take(backend, list(map(layers.positions_of, backend.shape, key.tuple)), False)
+        if not layers.is_zarrs(backend):
+            return getitem(key)
+        with self.lock:
+            if id(array := backend.get_array()) not in self.snapshots:
+                self.snapshots[id(array)] = Snapshot(array)
+        with hooks.setting(current, None):
+            return type(backend)(self.snapshots[id(array)].array)[key]
+
     def read(self, backend: Any, key: Any, getitem: Any) -> Any:
         if self.loading_since:
-            # A file that a task of Dask's opens for itself is that task's own affair.
-            if record_of(backend).made_at < self.loading_since:
-                self.use(backend)
-            return getitem(key)
+            return self._load(backend, key, getitem)
         reads, elements = self.use(backend).reads, getitem(key)
         reads.append(
             _Read(layers.place_of(backend), _bounded(key, backend.shape), _digest(elements))
@@ -141,6 +173,23 @@ class Scope:
                     check = _check_store if layers.is_zarrs(backend) else _check_file
                     call = partial(check, use, backend, self.is_opening)
                     unless_silent(layers.name_of(backend), call, lambda: None)
+            for snapshot in self.snapshots.values():
+                snapshot.check()
+            if self.unproved and not self.is_proved:
+                unless_silent("a file that xarray has opened", self._prove, lambda: None)
+
+    def _prove(self) -> None:
+        """What has been read to prove a whole opening serves as its record from now on."""
+        with hooks.setting(current, again := Scope()):
+            left = unrecorded.without_proof(self.unproved.values(), self.holders, self.is_opening)
+        if left:
+            raise StoreError(_TOO_EARLY.format(layers.name_of(left[0].backend)))
+        for group in self.unproved.values() if self.is_opening else ():
+            for backend in group.backends.values():
+                (record := record_of(backend)).made_at = next(_clock)
+                for use in again.uses.values() if layers.is_zarrs(backend) else ():
+                    record.nodes |= use.record.nodes
+                    record.reads += use.reads
 
     @contextlib.contextmanager
     def checked(self) -> Iterator[None]:
@@ -159,15 +208,15 @@ class Scope:
 current: ContextVar[Scope | None] = layers.recorder
 
 
-def checking(unchanging: bool = False) -> contextlib.AbstractContextManager[None]:
+def checking(unchanging: bool = False, **known: Any) -> contextlib.AbstractContextManager[None]:
     """For a block that takes data from xarray's sources. It joins any such block around it."""
-    return contextlib.nullcontext() if current.get() else Scope(unchanging).checked()
+    return contextlib.nullcontext() if current.get() else Scope(unchanging, **known).checked()
 
 
 @contextlib.contextmanager
-def loading() -> Iterator[None]:
+def loading(holders: Iterable[Any] = ()) -> Iterator[None]:
     """For a block that reads a source whole. Those reads are too large to be made twice."""
-    with checking():
+    with checking(holders=list(holders)):
         scope = copy.copy(current.get())
         assert scope
         scope.loading_since = next(_clock)
@@ -181,12 +230,34 @@ def use(data: Any) -> bool:
     assert scope, "only inside `checking`"
     if (record := scope.use(backend).record).unchanging or scope.unchanging:
         return True
-    if not record.made_at:
-        if layers.is_zarrs(backend):
-            zarrs.check_cached_labels(backend.get_array())
-        elif record.path and _is_decoded_otherwise(data, record.path):
+    if _needs_proof(backend):
+        if record.path and _is_decoded_otherwise(data, record.path):
             raise Changed(REPLACED.format(record.path))
+        scope.take(backend, layers.positions_in_backend(data, list(map(np.arange, data.shape))))
+        scope.selected.add(id(backend))
     return False
+
+
+def use_all(dataset: Any) -> None:
+    """The same for each of a dataset's lazy variables, if its opening was not recorded."""
+    for variable in dataset.variables.values():
+        if layers.is_known(backend := layers.backend_of(variable)) and _needs_proof(backend):
+            use(variable._data)
+
+
+def _needs_proof(backend: Any) -> bool:
+    """A remote file object tells the version that it was opened at, and bytes cannot change."""
+    if (record := record_of(backend)).made_at or not layers.is_known(backend):
+        return False
+    has_own_version = record.version is not None and not record.path
+    return layers.is_zarrs(backend) or (layers.can_reopen(backend) and not has_own_version)
+
+
+def _version_as_opened(store: Any) -> int | None:
+    if remote := layers.remote_file_of(store):
+        with contextlib.suppress(NoVersion):
+            return versions.of_entry(remote._details or {})
+    return None
 
 
 def attach(handle: Any, record: Record) -> None:
@@ -207,6 +278,8 @@ def record_of(backend: Any) -> Record:
         version, is_open = versions.of_path(path), layers.is_open(backend)
         if versions.is_older_than_process(path) or (is_open and versions.is_held_open(path)):
             record.version = version
+    elif layers.is_known(backend):
+        record.version = _version_as_opened(getattr(backend, "datastore", None))
     attach(handle, record)
     return record
 
@@ -236,7 +309,7 @@ def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:
 
     is_alike = all(zarrs.ask_together(is_repeated, use.reads))
     if is_alike and not all(zarrs.ask_together(partial(stored.has, exactly=True), used)):
-        may_differ = not use.record.made_at or (not is_opening and stored.has_grown(nodes))
+        may_differ = not (is_opening and use.record.made_at) and stored.has_grown(nodes)
         is_alike = may_differ and all(map(stored.has, used))
     if not is_alike:
         raise stored.refusal()

@@ -1,5 +1,7 @@
 """Another library's lazy array, such as one of Dask's, which workers read by slicing it."""
 
+import io
+import pickle
 import sys
 from collections.abc import Callable
 from contextlib import AbstractContextManager
@@ -10,7 +12,9 @@ import numpy as np
 from skerry.io.formats import packing, zarrs
 from skerry.io.formats.base import ANYWHERE, File, Key
 from skerry.io.formats.versions import NoVersion
+from skerry.io.formats.zarr_files import Snapshot
 
+_GRAPHS = "dask._task_spec", "dask.blockwise", "dask.highlevelgraph"  # modules
 # An adapter adds a context here, in which its library's reads are checked during `read_whole`.
 checks: list[Callable[[], AbstractContextManager[None]]] = []
 
@@ -45,12 +49,39 @@ def read_whole(array: Any) -> np.ndarray:
     if not (dask and isinstance(array, dask.Array)):
         return _as_numbers(np.asarray(array), array.dtype)
     is_kept_here = distributed and not distributed.futures_of(array)
+    snapshots: dict[int, Snapshot] = {}
+    if "zarr" in sys.modules:
+        graph = array.dask
+        layers = {name: _with_snapshots(x, snapshots) for name, x in graph.layers.items()}
+        graph = type(graph)(layers, graph.dependencies)
+        array = dask.Array(graph, array.name, array.chunks, meta=array._meta)
     elements = np.asarray(array.compute(scheduler="threads") if is_kept_here else array)
-    if zarr := sys.modules.get("zarr"):  # Dask decodes such an array as it was when it was opened.
-        layers = (x for x in array.dask.layers.values() if x.is_materialized())
-        for held in (x for layer in layers for x in layer.values() if isinstance(x, zarr.Array)):
-            zarrs.check_is_current(held)
+    for snapshot in snapshots.values():
+        zarrs.check_is_current(snapshot.opened)  # Dask decodes it as it was when it was opened.
+        snapshot.check()
     return _as_numbers(elements, array.dtype)
+
+
+def _with_snapshots(layer: Any, snapshots: dict[int, Snapshot]) -> Any:
+    """A layer of a graph, with zarr's own arrays read beneath their caches. Pickling finds them
+    wherever Dask has put them. It copies only Dask's structure, and shares functions and data."""
+    held: list[Any] = []
+
+    class Pickler(pickle.Pickler):
+        def persistent_id(self, x: Any) -> int | None:
+            if type(x) in (tuple, list, dict, str, int) or str(type(x).__module__) in _GRAPHS:
+                return None
+            held.append(x)
+            return len(held) - 1
+
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, number: int) -> Any:
+            return snapshots[id(x)].array if id(x := held[number]) in snapshots else x
+
+    Pickler(pickled := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(layer)
+    found = {id(x): x for x in held if type(x) is sys.modules["zarr"].Array}
+    snapshots.update({key: Snapshot(x) for key, x in found.items() if key not in snapshots})
+    return Unpickler(io.BytesIO(pickled.getvalue())).load() if found else layer
 
 
 def _as_numbers(elements: np.ndarray, dtype: np.dtype) -> np.ndarray:

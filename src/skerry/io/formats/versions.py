@@ -9,7 +9,9 @@ import os
 import time
 import zlib
 from collections.abc import Callable, Iterator, Mapping
+from datetime import datetime
 from pathlib import Path
+from stat import S_ISLNK
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
@@ -28,6 +30,8 @@ _MARKS = (
     *("ETag", "etag", "e_tag", "mtime", "Last-Modified", "CRC", "modify", "modificationTime"),
     *("LastModified", "last_modified", "Content-MD5", "Digest"),
 )
+_DATES = "LastModified", "last_modified", "Last-Modified", "mtime"
+_MOST_SKEW = 900  # seconds by which a server's clock may lag. S3 refuses a signature beyond that.
 _has_inodes: dict[int, bool] = {}  # by device
 _first_opened: dict[tuple[int, int], int] = {}  # versions, by device and inode
 
@@ -123,7 +127,21 @@ def _open_files() -> Iterator[tuple[str, os.stat_result]]:
 def is_older_than_process(path: str) -> bool:
     """Whether the file, and each link on the way to it, was last changed before this process began.
     Its version is then the one that it had whenever this process opened it."""
+    began = _start_of_process()
+    above = [x.lstat() for own in (path, os.path.realpath(path)) for x in Path(own).parents]
+    # A folder's two times are the same after a change to its entries, and differ after a rename.
+    moved = (x for x in above if S_ISLNK(x.st_mode) or x.st_ctime_ns != x.st_mtime_ns)
+    return all(x.st_ctime <= began for x in (nfs.stat(path), os.lstat(path), *moved))
+
+
+def is_entry_older_than_process(entry: Mapping[str, Any]) -> bool:
+    """The same for a remote file, by the date that its server gives."""
+    date = next(filter(None, map(entry.get, _DATES)), None)
+    if isinstance(date, str) and email.utils.parsedate_tz(date):
+        date = email.utils.parsedate_to_datetime(date)
+    return isinstance(date, datetime) and 0 < date.timestamp() < _start_of_process() - _MOST_SKEW
+
+
+def _start_of_process() -> float:
     ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
-    age = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
-    links = (x.lstat() for x in (Path(path), *Path(path).parents) if x.is_symlink())
-    return all(x.st_ctime <= time.time() - age for x in (nfs.stat(path), *links))
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")

@@ -9,7 +9,7 @@ import numpy as np
 
 from skerry.io.formats import zarrs
 from skerry.io.formats.base import File, Key
-from skerry.io.formats.versions import NoVersion
+from skerry.io.formats.versions import Changed, NoVersion
 from skerry.io.formats.zarrs import Stamps
 
 _MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one
@@ -103,3 +103,22 @@ class ZarrFile(File):
 
     def check_is_current(self) -> None:
         zarrs.check_is_current(self.array)
+
+
+class Snapshot:
+    """An array that this process is about to read in parts, beneath any cache."""
+
+    def __init__(self, opened: Any) -> None:
+        self.opened, self.array = opened, zarrs.Stored(opened.store).array(opened)
+        self._versions = self._list()
+
+    def _list(self) -> np.ndarray:
+        try:
+            return ZarrFile(self.array).survey()
+        except NoVersion:
+            return np.zeros(0)
+
+    def check(self) -> None:
+        """Raise if the parts that have been read may be of different versions."""
+        if not np.array_equal(self._list(), self._versions):
+            raise Changed(f"{self.array.store_path} has changed since it was opened; open it again")

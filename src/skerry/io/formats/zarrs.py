@@ -86,6 +86,34 @@ class Stamps:
             return versions.of_path(store.path) if sync(store.exists(key)) else 0
         return 0
 
+    def is_older_than_process(self, key: str) -> bool:
+        """Whether a key has had its value, or has had none, since before this process began."""
+        store = self.store
+        if root := local_root(store):  # A folder's time tells of a deletion or a rename.
+            paths = (os.path.join(root, x) for x in (key, *Path(key).parents))
+            return all(map(versions.is_older_than_process, filter(os.path.exists, paths)))
+        if self.kind == "ZipStore":
+            return versions.is_older_than_process(os.path.abspath(store.path))
+        try:
+            if self.kind == "ObjectStore":
+                return versions.is_entry_older_than_process(store.store.head(key))
+            if self.kind == "FsspecStore":
+                return self._is_old(posixpath.join(store.path.rstrip("/"), key))
+        except FileNotFoundError:
+            return True
+        return not self.kind and self.has_versions and store.read_only  # Icechunk's snapshot
+
+    def _is_old(self, url: str) -> bool:
+        from fsspec.core import split_protocol
+
+        if "reference" in np.ravel((fs := self.store.fs).protocol):
+            if not (url := self._target_of(url)):
+                return True
+            fs = fs.fss[split_protocol(url)[0]]
+        if "file" in np.ravel((fs := getattr(fs, "sync_fs", fs)).protocol):
+            return versions.is_older_than_process(fs._strip_protocol(url))
+        return versions.is_entry_older_than_process(_entry_of(fs, url))
+
     def under(self, prefix: str) -> Iterator[tuple[str, int]]:
         store, skip = self.store, len(prefix) + bool(prefix)
         if self._root:
@@ -581,11 +609,14 @@ def version_of_url(fs: Any, url: str) -> int:
     if "file" in np.ravel(fs.protocol):
         return versions.of_path(fs._strip_protocol(url))
     try:
-        fs.invalidate_cache(url)
-        is_asynchronous = fs.async_impl and fs.asynchronous
-        return versions.of_entry(sync(fs._info(url)) if is_asynchronous else fs.info(url))
+        return versions.of_entry(_entry_of(fs, url))
     except FileNotFoundError:
         return 0
+
+
+def _entry_of(fs: Any, url: str) -> Any:
+    fs.invalidate_cache(url)
+    return sync(fs._info(url)) if fs.async_impl and fs.asynchronous else fs.info(url)
 
 
 def sync(coroutine: Any) -> Any:
