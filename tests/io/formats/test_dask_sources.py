@@ -152,3 +152,14 @@ def test_stale_chunks_in_a_cache_are_not_mixed_with_new_ones(mesh, store, tmp_pa
     assert_array_equal(opened.v[:2], VALUES[:2])
     zarr.open_array(store / "v")[...] = -VALUES
     assert_array_equal(opened.chunk(**SKERRY).v, -VALUES)
+
+
+def test_its_reads_are_checked_whichever_scheduler_dask_has(mesh, store):
+    from distributed import Client
+
+    with Client(n_workers=1, processes=False, protocol="inproc", dashboard_address=None):
+        opened = xr.open_zarr(store) + dataset(dask.array.ones((8, 6), chunks=3).persist())
+        assert_array_equal(opened.chunk(**SKERRY).v, VALUES + 1)
+        dataset(VALUES.astype(int)).to_zarr(store, mode="w", encoding={"v": {"chunks": (2, 6)}})
+        with pytest.raises(sk.StoreError, match="since it was opened"):
+            opened.chunk(**SKERRY)

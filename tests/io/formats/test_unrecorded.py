@@ -12,7 +12,7 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.api import adapters
 from skerry.io.formats import versions
-from tests.io.formats.test_versions import run, web_server
+from tests.io.formats.test_versions import SIZE, by_another_engine, run, web_server
 from tests.support.servers import Server
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata", "ignore:The data type")
@@ -232,3 +232,38 @@ def test_so_is_the_opening_that_does(tmp_path, engine, change):
             xr.open_dataset("a", engine="{engine}", **SKERRY)
     """
     run(tmp_path, script)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+@pytest.mark.parametrize("way", ["lazy", "decoded later", "formula"])
+@pytest.mark.parametrize("scales", [(0.5, 0.25), (None, 0.5), (0.5, None)], ids=str)
+def test_a_closed_file_is_not_read_with_an_old_scale(early, tmp_path, engine, way, scales):
+    def publish(scale):
+        attributes = {"scale_factor": scale} if scale else {}
+        write(xr.Dataset({"sst": ("x", np.ones(4, "i2"), attributes)}), tmp_path / "a", engine)
+
+    def opened():
+        options = {"chunks": {}} if way == "formula" else {"mask_and_scale": way == "lazy"}
+        with early(xr.open_dataset, tmp_path / "a", engine=engine, **options) as ds:
+            return ds + 0 if way == "formula" else xr.decode_cf(ds)
+
+    publish(scales[0])
+    with opened() as ds:
+        assert ds.chunk(**SKERRY).sst.mean() == (scales[0] or 1)
+    (tmp_path / "a").unlink()
+    publish(scales[0])
+    ds = opened()
+    publish(scales[1])
+    with pytest.raises(sk.StoreError, match=REFUSED):
+        ds.chunk(**SKERRY)
+
+
+def test_another_engines_file_must_be_older_than_the_process(early, restart, tmp_path):
+    np.ones(SIZE).tofile(path := tmp_path / "a.bin")
+    restart()
+    sst = early(by_another_engine, path, cache=False)
+    sst.encoding["source"] = str(path)
+    assert sst.chunk(**SKERRY).mean() == 1
+    np.zeros(SIZE).tofile(path)
+    with pytest.raises(sk.StoreError, match=REFUSED):
+        sst.chunk(**SKERRY)

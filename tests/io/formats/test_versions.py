@@ -246,9 +246,9 @@ def test_a_file_that_was_opened_before_any_mesh_is_right_or_refused(tmp_path):
         ds = {x: xr.open_dataset(x + ".nc") for x in ("old", "open", "closed", "replaced")}
         ds["old"].close(), ds["closed"].close(), os.replace("new.nc", "replaced.nc")
         with sk.Mesh(1):
-            for name in "old", "open":
+            for name in "old", "open", "closed":
                 assert ds[name].chunk(**SKERRY).sst.mean() == 1
-            for name in "closed", "replaced":
+            for name in ["replaced"]:
                 with pytest.raises(sk.StoreError, match="unchanging"):
                     ds[name].chunk(**SKERRY)
                 said = {"unchanging": True}

@@ -35,6 +35,10 @@ class Guarded(BackendArray):
     """A backend array of our own, which holds its elements or checks each read of them."""
 
 
+def is_unguarded(backend: Any) -> bool:
+    return isinstance(backend, BackendArray) and not isinstance(backend, Guarded)
+
+
 def reported_read(backend: Any, key: Any, read: Callable[[Any], Any]) -> Any:
     """`read(key)`, by way of the `recorder` if there is one."""
     scope = recorder.get()
@@ -62,6 +66,10 @@ def layers_over(below: Any, data: Any) -> Any:
 def lazy_array_of(variable: Variable) -> Any:
     """In the form in which xarray gives one to a chunk manager."""
     return indexing.ImplicitToExplicitIndexingAdapter(variable._data, indexing.OuterIndexer)
+
+
+def is_lazy_array(x: Any) -> bool:
+    return type(x) is indexing.ImplicitToExplicitIndexingAdapter
 
 
 def backend_of(variable: Variable) -> Any:
@@ -271,14 +279,22 @@ def decoders_of(layer: Any) -> list[Decoder] | None:
     return None
 
 
-def decodes_by(data: Any, attributes: Mapping[str, Any]) -> bool:
-    """Whether the decoding that xarray set up as it opened a variable is by these attributes."""
-    backend, *above = reversed(layers_of(data))
+def decoding_of(data: Any) -> dict[str, Any]:
+    """The arguments of the decoders that xarray set up as it opened a variable."""
+    _, *above = reversed(layers_of(data))
     opened = itertools.takewhile(lambda x: not isinstance(x, indexing.CopyOnWriteArray), above)
     functions = (getattr(layer, "func", None) for layer in opened)
-    used = {name: x for own in functions for name, x in getattr(own, "keywords", {}).items()}
+    return {name: x for own in functions for name, x in getattr(own, "keywords", {}).items()}
+
+
+def unpacks(data: Any) -> bool:
+    return bool(decoding_of(data).keys() & {"encoded_fill_values", "scale_factor"})
+
+
+def decodes_by(data: Any, attributes: Mapping[str, Any]) -> bool:
+    backend, used = innermost(data), decoding_of(data)
     names = [name for name in ("units", "calendar") if used.get(name) and name in attributes]
-    if used.keys() & {"encoded_fill_values", "scale_factor"}:
+    if unpacks(data):
         names += "scale_factor", "add_offset"
         given = (np.ravel(attributes.get(name, [])) for name in ("_FillValue", "missing_value"))
         fills = itertools.chain(*given), used.get("encoded_fill_values", ())

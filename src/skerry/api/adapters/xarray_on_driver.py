@@ -5,7 +5,6 @@ import math
 from typing import Any
 
 import numpy as np
-from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from skerry.api import files
@@ -14,6 +13,7 @@ from skerry.api.adapters.xarray_layers import (
     Guarded,
     backend_of,
     innermost,
+    is_unguarded,
     lazy_array_of,
     name_of,
     unscrambled,
@@ -75,20 +75,16 @@ class OnDriver(Guarded):
 
 def left_on_driver(data: Any) -> Any:
     """What xarray is to keep in place of a lazy array that does not go to the mesh."""
-    if not _is_unguarded(innermost(data)):
+    if not is_unguarded(innermost(data)):
         return data.array
     lazy: Any = indexing.LazilyIndexedArray(OnDriver(data))
     return indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
 
 
-def _is_unguarded(backend: Any) -> bool:
-    return isinstance(backend, BackendArray) and not isinstance(backend, Guarded)
-
-
 def keep_scalars(group: Any) -> None:
     """Read the scalars of a dataset or a tree's node, as xarray hands none to a chunk manager."""
     for variable in group.variables.values():
-        if not variable.dims and _is_unguarded(backend_of(variable)):
+        if not variable.dims and is_unguarded(backend_of(variable)):
             variable._data = left_on_driver(lazy_array_of(variable))
 
 

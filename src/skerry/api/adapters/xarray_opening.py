@@ -79,7 +79,8 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
 def _noted(source: Any, tries_coordinates: bool = False) -> dict[str, int]:
     """The version that xarray is about to describe, by its path, if it is a local file's."""
     if isinstance(source, (str, os.PathLike)):  # A folder of Zarr's needs this too.
-        nfs.revalidate(os.path.expanduser(os.fsdecode(source)))
+        with contextlib.suppress(ValueError, RecursionError):  # The text need not be a path.
+            nfs.revalidate(os.path.expanduser(os.fsdecode(source)))
     if not (path := layers.local_file(source)):
         return {}
     try:

@@ -85,6 +85,7 @@ class Scope:
     snapshots: dict[int, Snapshot] = field(default_factory=dict)  # of the Zarr arrays so read
     holders: list[Any] = field(default_factory=list)  # the datasets that its arrays belong to
     unproved: dict[Any, unrecorded.Group] = field(default_factory=dict)
+    in_graph: dict[int, Any] = field(default_factory=dict)  # Dask's lazy arrays, by their backends
     is_proved: bool = False  # whether another scope has just compared those datasets
     selected: set[int] = field(default_factory=set)  # backends whose positions are known in order
     lock: threading.Lock = field(default_factory=threading.Lock)  # Dask reads in many threads.
@@ -120,17 +121,15 @@ class Scope:
         use.backends[layers.place_of(backend)] = backend
         return use
 
-    def take(self, backend: Any, positions: list[np.ndarray], in_order: bool = True) -> None:
-        """Note which elements are used of a source that has no record from its opening."""
-        path, name = unrecorded.group_and_name(backend)
+    def take(self, data: Any, key: Any = None) -> None:
+        """Note the use of a lazy array whose source has no record from its opening. With a `key`,
+        only those elements of its backend are used."""
+        path, name = unrecorded.group_and_name(backend := layers.innermost(data))
         handle = layers.handle_of(backend)
         owner = handle.store if layers.is_zarrs(backend) else handle
-        with self.lock:
-            group = self.unproved.setdefault((id(owner), path), unrecorded.Group())
-            group.backends[name] = backend
-            for axis, more in enumerate(positions):
-                both = np.append(group.taken.get((name, axis), more[:0]), more)
-                group.taken[name, axis] = both if in_order else np.unique(both)
+        group = self.unproved.setdefault((id(owner), path), unrecorded.Group())
+        group.arrays[name] = data
+        group.taken.append((name, data, key))
 
     def _load(self, backend: Any, key: Any, getitem: Any) -> Any:
         with self.lock:
@@ -140,7 +139,7 @@ class Scope:
             return getitem(key)
         self.use(backend)
         if _needs_proof(backend) and id(backend) not in self.selected:
-            self.take(backend, list(map(layers.positions_of, backend.shape, key.tuple)), False)
+            self.take(self.in_graph.get(id(backend), backend), key)
         if not layers.is_zarrs(backend):
             return getitem(key)
         with self.lock:
@@ -173,6 +172,9 @@ class Scope:
                     check = _check_store if layers.is_zarrs(backend) else _check_file
                     call = partial(check, use, backend, self.is_opening)
                     unless_silent(layers.name_of(backend), call, lambda: None)
+            if any(_is_foreign_and_unrecorded(x) for x in self.uses.values()):
+                for path in unrecorded.new_files_of(self.holders):
+                    raise StoreError(_TOO_EARLY.format(path))
             for snapshot in self.snapshots.values():
                 snapshot.check()
             if self.unproved and not self.is_proved:
@@ -185,7 +187,7 @@ class Scope:
         if left:
             raise StoreError(_TOO_EARLY.format(layers.name_of(left[0].backend)))
         for group in self.unproved.values() if self.is_opening else ():
-            for backend in group.backends.values():
+            for backend in map(layers.innermost, group.arrays.values()):
                 (record := record_of(backend)).made_at = next(_clock)
                 for use in again.uses.values() if layers.is_zarrs(backend) else ():
                     record.nodes |= use.record.nodes
@@ -214,12 +216,13 @@ def checking(unchanging: bool = False, **known: Any) -> contextlib.AbstractConte
 
 
 @contextlib.contextmanager
-def loading(holders: Iterable[Any] = ()) -> Iterator[None]:
+def loading(holders: Iterable[Any] = (), in_graph: Iterable[Any] = ()) -> Iterator[None]:
     """For a block that reads a source whole. Those reads are too large to be made twice."""
     with checking(holders=list(holders)):
         scope = copy.copy(current.get())
         assert scope
         scope.loading_since = next(_clock)
+        scope.in_graph = {id(layers.innermost(x)): x for x in in_graph if layers.is_lazy_array(x)}
         with hooks.setting(current, scope):
             yield
 
@@ -228,12 +231,10 @@ def use(data: Any) -> bool:
     """Have the source of a lazy array checked. Returns whether the user has vouched for it."""
     scope, backend = current.get(), layers.innermost(data)
     assert scope, "only inside `checking`"
-    if (record := scope.use(backend).record).unchanging or scope.unchanging:
+    if scope.use(backend).record.unchanging or scope.unchanging:
         return True
     if _needs_proof(backend):
-        if record.path and _is_decoded_otherwise(data, record.path):
-            raise Changed(REPLACED.format(record.path))
-        scope.take(backend, layers.positions_in_backend(data, list(map(np.arange, data.shape))))
+        scope.take(data)
         scope.selected.add(id(backend))
     return False
 
@@ -270,13 +271,13 @@ def attach(handle: Any, record: Record) -> None:
 
 def record_of(backend: Any) -> Record:
     """A file that was opened before our wrappers were on gets its record now. Its present version
-    counts only if it is older than the process, or if xarray still has that very file open."""
+    does not count if xarray has another file open, which had its name."""
     if record := _records.get(id(handle := layers.handle_of(backend))):
         return record
     record = Record(path=layers.path_behind(backend) if layers.is_known(backend) else None)
     if path := record.path:
         version, is_open = versions.of_path(path), layers.is_open(backend)
-        if versions.is_older_than_process(path) or (is_open and versions.is_held_open(path)):
+        if versions.is_older_than_process(path) or not is_open or versions.is_held_open(path):
             record.version = version
     elif layers.is_known(backend):
         record.version = _version_as_opened(getattr(backend, "datastore", None))
@@ -284,15 +285,9 @@ def record_of(backend: Any) -> Record:
     return record
 
 
-def _is_decoded_otherwise(data: Any, path: str) -> bool:
-    """With no record of a variable's attributes, its layers still have those that they apply."""
-    backend = layers.innermost(data)
-    now = netcdf.described_now(path, layers.path_within(backend))
-    if not now or {backend.dtype.kind, now[2].kind} - set("iuf"):
-        return False
-    _, shape, dtype, _, attributes = now
-    is_alike = dtype.name == backend.dtype.name and layers.decodes_by(data, attributes)
-    return not is_alike or netcdf.has_shrunk(backend.shape, shape)
+def _is_foreign_and_unrecorded(use: _Use) -> bool:
+    foreign = (x for x in use.backends.values() if not layers.is_known(x))
+    return not use.record.made_at and any(map(layers.is_unguarded, foreign))
 
 
 def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:

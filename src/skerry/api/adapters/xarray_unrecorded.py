@@ -22,28 +22,49 @@ from xarray import Dataset, Variable, coders, conventions
 from xarray.backends import ZarrStore
 
 from skerry.api.adapters import xarray_layers as layers
-from skerry.io.formats import sandbox, versions, zarrs
+from skerry.io.formats import netcdf, sandbox, versions, zarrs
 from skerry.ops.shipping import current_folder
 
 
 @dataclass
 class Group:
-    """A group of a file or store. `taken` has the positions used along each axis of its arrays."""
+    """A group of a file or store, with the lazy arrays that are used of it."""
 
-    backends: dict[str, Any] = field(default_factory=dict)
-    taken: dict[tuple[str, int], np.ndarray] = field(default_factory=dict)
+    arrays: dict[str, Any] = field(default_factory=dict)
+    taken: list[tuple[str, Any, Any]] = field(default_factory=list)  # see `Scope.take`
 
     @property
     def backend(self) -> Any:
-        return next(iter(self.backends.values()))
+        return layers.innermost(next(iter(self.arrays.values())))
+
+    def positions(self, most: int) -> dict[tuple[str, int], np.ndarray]:
+        """The first `most` that are used along each axis of each array. Dask reads in any order."""
+        found: dict[tuple[str, int], np.ndarray] = {}
+        for name, data, key in self.taken:
+            if key is None:
+                sides = [np.arange(min(size, most)) for size in data.shape]
+                sides = layers.positions_in_backend(data, sides)
+            else:
+                sides = [
+                    np.array(range(size)[x][:most], int)
+                    if isinstance(x, slice)
+                    else layers.positions_of(size, x)
+                    for size, x in zip(layers.innermost(data).shape, key.tuple, strict=True)
+                ]
+            for axis, more in enumerate(sides):
+                both = np.append(found.get((name, axis), more), more)
+                found[name, axis] = (pd.unique(both) if key is None else np.unique(both))[:most]
+        return found
 
 
 class _Stored(NamedTuple):
     """What a group has now, as plain data that the reader process can send."""
 
     attributes: dict[Any, Any]  # of each variable, and of the group under None
+    forms: dict[str, tuple[tuple[int, ...], str]]  # each variable's shape and type
     selected: dict[str, Any]  # dimensions and undecoded elements, at the positions that were taken
     labels: list[str]  # its own coordinates for the dimensions of the arrays that were taken
+    raw: Sequence[str] = ()  # the NetCDF variables that xarray did not unpack as it opened them
 
 
 def group_and_name(backend: Any) -> tuple[str, str]:
@@ -56,15 +77,23 @@ def without_proof(groups: Iterable[Group], holders: Sequence[Any], is_whole: boo
     groups, holders = list(groups), holders or [Dataset()]
     if all(_is_local(x) and _is_old(x) for x in groups):
         return []
-    wanted = {name for ds in holders for name, x in ds.variables.items() if x._in_memory}
+    held = [(name, x) for ds in holders for name, x in ds.variables.items() if _is_held(x)]
+    wanted, most = {name for name, _ in held}, 1 + max((x.size for _, x in held), default=0)
     with warnings.catch_warnings(action="ignore"), contextlib.suppress(Exception):
         # A successor may be half written, or impossible to decode as the dataset was.
-        stored = [_stored(x, wanted) for x in groups]
+        stored = [_stored(x, wanted, most) for x in groups]
         if any(_holds(ds, stored, is_whole) for ds in holders):
             return []
         pairs = zip(groups, stored, strict=True)
         groups = [x for x, now in pairs if not any(_holds(ds, [now], is_whole) for ds in holders)]
     return [x for x in groups if not _is_old(x)]
+
+
+def new_files_of(holders: Sequence[Any]) -> list[str]:
+    """Of another engine's source we know only the file that xarray names in an encoding."""
+    owners = (x for ds in holders for x in (ds, *ds.variables.values()))
+    paths = filter(None, (layers.local_file(x.encoding.get("source")) for x in owners))
+    return [path for path in paths if not versions.is_older_than_process(path)]
 
 
 def _is_local(group: Group) -> bool:
@@ -77,7 +106,7 @@ def _is_old(group: Group) -> bool:
     if not layers.is_zarrs(group.backend):
         path = layers.path_behind(group.backend)
         return bool(path and versions.is_older_than_process(path))
-    arrays = [x.get_array() for x in group.backends.values()]
+    arrays = [layers.innermost(x).get_array() for x in group.arrays.values()]
     for array in arrays:
         zarrs.check_cached_labels(array)
     dimensions = {name for x in arrays for name in zarrs.dimensions_of(x)}
@@ -107,15 +136,24 @@ def _zarr_stores(backend: Any) -> list[Any]:
     ]
 
 
-def _stored(group: Group, wanted: set[Any]) -> _Stored:
+def _stored(group: Group, wanted: set[Any], most: int) -> _Stored:
     """A path is opened by the reader process, since HDF5 here would answer from its cache."""
     if layers.is_zarrs(backend := group.backend):
-        return _read(_zarr_stores(backend), group.taken, wanted)
+        return _read(_zarr_stores(backend), group.positions(most), wanted)
     store = backend.datastore
-    asked = current_folder.pickled(store), group_and_name(backend)[0], group.taken, wanted
+    asked = current_folder.pickled(store), group_and_name(backend)[0], group.positions(most), wanted
     if isinstance(layers.opened_by(store), str):
-        return _Stored(*sandbox.call(_read_file_in, os.getcwd(), *asked))
-    return _read_file(*asked)
+        now = _Stored(*sandbox.call(_read_file_in, os.getcwd(), *asked))
+    else:
+        now = _read_file(*asked)
+    for name, data in group.arrays.items():
+        opened, (shape, dtype) = layers.innermost(data), now.forms[name]
+        is_alike = opened.dtype.kind not in "iuf" or (
+            opened.dtype.name == dtype and layers.decodes_by(data, now.attributes[name])
+        )
+        if not is_alike or netcdf.has_shrunk(opened.shape, shape):
+            raise versions.Changed(name)
+    return now._replace(raw=[name for name, x in group.arrays.items() if not layers.unpacks(x)])
 
 
 def _read_file_in(folder: str, *asked: Any) -> tuple[Any, ...]:
@@ -144,11 +182,20 @@ def _read(stores: list[Any], taken: Mapping[Any, np.ndarray], wanted: set[Any]) 
         positions[dimension] = pd.unique(np.append(positions.get(dimension, more), more))
     selected = {}
     for name in variables.keys() & (wanted | positions.keys()):
-        x = variables[name]
-        values = Variable(x.dims, x.values).isel(positions, missing_dims="ignore").values
+        x = variables[name].to_base_variable()
+        values = x.isel(positions, missing_dims="ignore").values
         selected[name] = x.dims, values.tolist() if values.dtype.kind in "OT" else values
     described = {name: dict(x.attrs) for name, x in variables.items()} | {None: dict(attributes)}
-    return _Stored(described, selected, list(positions.keys() & own.keys()))
+    forms = {name: (x.shape, x.dtype.name) for name, x in own.items()}
+    return _Stored(described, forms, selected, list(positions.keys() & own.keys()))
+
+
+def _is_held(x: Variable) -> bool:
+    """A NetCDF file's scalars come by xarray's own handle, which may answer from its cache."""
+    backend = layers.backend_of(x)
+    return x._in_memory or (
+        layers.is_known(backend) and not layers.is_zarrs(backend) and not backend.shape
+    )
 
 
 def _holds(ds: Any, sources: list[_Stored], is_whole: bool) -> bool:
@@ -157,10 +204,12 @@ def _holds(ds: Any, sources: list[_Stored], is_whole: bool) -> bool:
         found = [x.attributes[name] for x in sources if name in x.attributes]
         if found and not any(_has_attributes(held, x) for x in found):
             return False
+    if not all(_has_packing(ds.variables.get(k), x.attributes[k]) for x in sources for k in x.raw):
+        return False
     for name in {name for x in sources for name in x.selected}:
         parts = [(x.selected[name], x.attributes[name]) for x in sources if name in x.selected]
         if name in ds.variables:
-            if ds.variables[name]._in_memory and not _is_made_of(ds.variables[name], parts):
+            if _is_held(ds.variables[name]) and not _is_made_of(ds.variables[name], parts):
                 return False
         # A coordinate may have been renamed. If it is gone, it may first have been selected by.
         elif not is_whole and any(name in x.labels for x in sources):
@@ -171,22 +220,31 @@ def _holds(ds: Any, sources: list[_Stored], is_whole: bool) -> bool:
 
 
 def _has_attributes(held: Any, stored: Mapping[str, Any]) -> bool:
-    """A script may have added or dropped some, but a lazy variable keeps its packing."""
+    """A script may have added or dropped some."""
 
     def text(value: Any) -> str:
         return json.dumps(value, sort_keys=True, default=lambda x: repr(np.asarray(x).tolist()))
 
-    if isinstance(held, Variable) and layers.is_known(backend := layers.backend_of(held)):
-        if layers.is_zarrs(backend):
-            return True  # Its metadata is kept as it was read, and is checked as any record is.
-        if stored.keys() & {"scale_factor", "add_offset"} - {*held.attrs, *held.encoding}:
-            return False
+    if isinstance(held, Variable) and layers.is_zarrs(layers.backend_of(held)):
+        return True  # Its metadata is kept as it was read, and is checked as any record is.
     shared = held.attrs.keys() & stored.keys()
     return all(text(held.attrs[key]) == text(stored[key]) for key in shared)
 
 
+def _has_packing(held: Variable | None, stored: Mapping[str, Any]) -> bool:
+    """For a variable that either had no packing, or was opened with `mask_and_scale=False`."""
+
+    def numbers(found: Mapping[Any, Any], name: str) -> list[Any]:
+        return [x for x in np.ravel(found.get(name, [])).tolist() if x == x and x is not None]
+
+    own = {} if held is None else held.encoding | held.attrs
+    names = {"scale_factor", "add_offset"} | (stored.keys() & {"_FillValue", "missing_value"})
+    return all(numbers(own, name) == numbers(stored, name) for name in names)
+
+
 def _is_made_of(held: Variable, parts: list[tuple[Any, Mapping[str, Any]]]) -> bool:
-    whole = Variable("n", np.ravel(held.values))
+    order = [d for d in parts[0][0][0] if d in held.dims]  # The script may have transposed it.
+    whole = Variable("n", np.ravel(held.to_base_variable().transpose(..., *order).values))
     runs = [Variable("n", np.ravel(_decoded_like(held, *part))) for part in parts]
     runs = [run for run in runs if run.size]
     start, unused = 0, set(range(len(runs)))

@@ -4,7 +4,7 @@ import io
 import pickle
 import sys
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from typing import Any
 
 import numpy as np
@@ -16,7 +16,8 @@ from skerry.io.formats.zarr_files import Snapshot
 
 _GRAPHS = "dask._task_spec", "dask.blockwise", "dask.highlevelgraph"  # modules
 # An adapter adds a context here, in which its library's reads are checked during `read_whole`.
-checks: list[Callable[[], AbstractContextManager[None]]] = []
+# It is given the objects in Dask's graph.
+checks: list[Callable[[list[Any]], AbstractContextManager[None]]] = []
 
 
 class Sliced(File):
@@ -43,29 +44,31 @@ def numbers_of(array: Any, key: Key) -> np.ndarray:
 
 
 def read_whole(array: Any) -> np.ndarray:
-    """A Dask graph runs in this process, where its reads of files can be seen, unless a Dask
-    `Client` already holds parts of it."""
+    """A Dask graph runs in this process, where its reads of files can be seen. Any parts that a
+    Dask `Client` already holds are fetched from it."""
     dask, distributed = sys.modules.get("dask.array"), sys.modules.get("distributed")
-    if not (dask and isinstance(array, dask.Array)):
-        return _as_numbers(np.asarray(array), array.dtype)
-    is_kept_here = distributed and not distributed.futures_of(array)
-    snapshots: dict[int, Snapshot] = {}
-    if "zarr" in sys.modules:
+    held, snapshots = list[Any](), dict[int, Snapshot]()
+    if is_dasks := dask and isinstance(array, dask.Array):
         graph = array.dask
-        layers = {name: _with_snapshots(x, snapshots) for name, x in graph.layers.items()}
+        layers = {name: _with_snapshots(x, held, snapshots) for name, x in graph.layers.items()}
         graph = type(graph)(layers, graph.dependencies)
-        array = dask.Array(graph, array.name, array.chunks, meta=array._meta)
-    elements = np.asarray(array.compute(scheduler="threads") if is_kept_here else array)
+        if futures := distributed and distributed.futures_of(array):
+            graph = dict(graph) | {x.key: (x.result,) for x in futures}
+        array = type(array)(graph, array.name, array.chunks, meta=array._meta)
+    with ExitStack() as stack:
+        for check in checks:
+            stack.enter_context(check(held))
+        elements = np.asarray(array.compute(scheduler="threads") if is_dasks else array)
     for snapshot in snapshots.values():
         zarrs.check_is_current(snapshot.opened)  # Dask decodes it as it was when it was opened.
         snapshot.check()
     return _as_numbers(elements, array.dtype)
 
 
-def _with_snapshots(layer: Any, snapshots: dict[int, Snapshot]) -> Any:
-    """A layer of a graph, with zarr's own arrays read beneath their caches. Pickling finds them
-    wherever Dask has put them. It copies only Dask's structure, and shares functions and data."""
-    held: list[Any] = []
+def _with_snapshots(layer: Any, held: list[Any], snapshots: dict[int, Snapshot]) -> Any:
+    """A layer of a graph, with zarr's own arrays read beneath their caches. Its objects go into
+    `held`. Pickling finds them wherever Dask has put them, and copies only Dask's structure."""
+    start, zarr = len(held), sys.modules.get("zarr")
 
     class Pickler(pickle.Pickler):
         def persistent_id(self, x: Any) -> int | None:
@@ -79,7 +82,7 @@ def _with_snapshots(layer: Any, snapshots: dict[int, Snapshot]) -> Any:
             return snapshots[id(x)].array if id(x := held[number]) in snapshots else x
 
     Pickler(pickled := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(layer)
-    found = {id(x): x for x in held if type(x) is sys.modules["zarr"].Array}
+    found = {id(x): x for x in held[start:] if zarr and type(x) is zarr.Array}
     snapshots.update({key: Snapshot(x) for key, x in found.items() if key not in snapshots})
     return Unpickler(io.BytesIO(pickled.getvalue())).load() if found else layer
 

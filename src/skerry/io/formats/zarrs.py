@@ -90,7 +90,7 @@ class Stamps:
         """Whether a key has had its value, or has had none, since before this process began."""
         store = self.store
         if root := local_root(store):  # A folder's time tells of a deletion or a rename.
-            paths = (os.path.join(root, x) for x in (key, *Path(key).parents))
+            paths = (os.path.join(root, x) for x in (Path(key), *Path(key).parents))
             return all(map(versions.is_older_than_process, filter(os.path.exists, paths)))
         if self.kind == "ZipStore":
             return versions.is_older_than_process(os.path.abspath(store.path))
