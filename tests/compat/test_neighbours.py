@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.api.adapters import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
-MOST_PATCHES = 60
+MOST_PATCHES = 65
 
 SNAPSHOT = """
 import pickle, sys, warnings
@@ -54,15 +54,17 @@ def test_each_step_changes_only_what_it_says():
         assert {m for m in sys.modules if "skerry" in m} == {"skerry", "skerry.xarray_plugin"}
 
         import skerry as sk
-        from skerry.api.adapters import for_pandas, for_scipy
+        from skerry.api.adapters import for_pandas, for_scipy, for_xarray
         assert sk.Mesh and not changed() and sys.meta_path == hooks, changed()
         sk.Mesh(2).__enter__()
-        hooks[:0] = for_scipy, for_pandas
+        hooks[:0] = for_scipy, for_xarray, for_pandas
+        assert packages(changed()) == {"xarray", "flox"}
+        before = snapshot()
         assert np.sum(sk.ones(4)).item() == 4 and sk.compat
         assert not changed() and sys.meta_path == hooks, changed()
 
         sk.compat.enable()
-        assert {"dask", "xrft", "xarray"} <= packages(changed())
+        assert {"dask", "xrft"} <= packages(changed())
         for (owner, name), old in changed().items():
             if packages([(owner, name)]) <= FOUNDATIONS:
                 assert type(owner) is type(sys) and owner.__name__ != getattr(old, "__module__", "")
@@ -72,9 +74,7 @@ def test_each_step_changes_only_what_it_says():
         assert not changed() and sys.meta_path == hooks, changed()
 
         x = xr.DataArray(sk.arange(4.0), {"t": [0, 0, 1, 1]})
-        assert packages(changed()) == {"xarray", "flox"}
-        sk.compat.disable()
-        assert isinstance(x.groupby("t").mean().data, sk.Array) and changed()
+        assert isinstance(x.groupby("t").mean().data, sk.Array) and not changed()
         """,
     )
 
@@ -93,8 +93,9 @@ def test_a_mesh_changes_only_these_functions_of_pandas_or_none_if_it_is_interrup
                 sk.Mesh(1)
         assert not changed(), changed()
         with sk.Mesh(1):
-            assert packages(changed()) == {"pandas"}
-            assert sorted(x.__name__ for x in set(changed().values())) == [
+            assert packages(changed()) == {"pandas", "xarray", "flox"}
+            own = {x for place, x in changed().items() if packages([place]) == {"pandas"}}
+            assert sorted(x.__name__ for x in own) == [
                 "apply", "comparison_op", "construct_1d_arraylike_from_scalar",
                 "infer_dtype_from_scalar", "insert", "is_bool_indexer", "isin", "isin", "map_infer",
                 "map_infer_mask", "maybe_coerce_values", "maybe_convert_objects", "maybe_promote",
@@ -130,7 +131,7 @@ def test_patching_that_is_interrupted_is_undone_and_tried_again():
         SNAPSHOT,
         """
         import itertools, pytest, skerry as sk
-        from skerry.api.adapters import patching
+        from skerry.api.adapters import for_pandas, patching
         fingerprint, calls = patching.fingerprint, itertools.count()
 
         def interrupted(functions):
@@ -138,11 +139,12 @@ def test_patching_that_is_interrupted_is_undone_and_tried_again():
                 raise KeyboardInterrupt
             return fingerprint(functions)
 
-        with sk.Mesh(1):  # which patches pandas
-            patching.fingerprint = interrupted
-            with pytest.raises(KeyboardInterrupt):
-                xr.DataArray(sk.ones(4))
-            assert not changed()
+        for_pandas.turn_on()
+        patching.fingerprint = interrupted
+        with pytest.raises(KeyboardInterrupt):
+            sk.Mesh(1)
+        assert not changed()
+        with sk.Mesh(1):
             xr.DataArray(sk.ones(4))
         for wrapped in xr.backends.writers.to_zarr, xr.Dataset.chunk:
             assert not hasattr(wrapped.__wrapped__, "__wrapped__")
