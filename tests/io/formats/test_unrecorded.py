@@ -11,7 +11,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.api import adapters
-from skerry.io.formats import versions
+from skerry.io.formats import versions, zarrs
 from tests.io.formats.test_versions import SIZE, by_another_engine, run, web_server
 from tests.support.servers import Server
 
@@ -267,3 +267,16 @@ def test_another_engines_file_must_be_older_than_the_process(early, restart, tmp
     np.zeros(SIZE).tofile(path)
     with pytest.raises(sk.StoreError, match=REFUSED):
         sst.chunk(**SKERRY)
+
+
+def test_a_store_in_s3_is_compared_or_is_old(early, s3, monkeypatch):
+    for name, value in s3.items():
+        monkeypatch.setenv(name, value)
+    store = zarrs.store_at("s3://ocean/unrecorded", None, read_only=False)
+    write(forecast(), store, "zarr")
+    ds = early(xr.open_zarr, store)
+    assert ds.chunk(**SKERRY).sst.mean() == 13.5
+    with pytest.raises(sk.StoreError, match=REFUSED):
+        DERIVED["shifted"](ds).chunk(**SKERRY)
+    monkeypatch.setattr(versions, "_start_of_process", lambda: time.time() + 3600)
+    assert DERIVED["shifted"](ds).chunk(**SKERRY).sst.mean() == 13.5

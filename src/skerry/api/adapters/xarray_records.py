@@ -181,17 +181,31 @@ class Scope:
                 unless_silent("a file that xarray has opened", self._prove, lambda: None)
 
     def _prove(self) -> None:
-        """What has been read to prove a whole opening serves as its record from now on."""
         with hooks.setting(current, again := Scope()):
             left = unrecorded.without_proof(self.unproved.values(), self.holders, self.is_opening)
         if left:
             raise StoreError(_TOO_EARLY.format(layers.name_of(left[0].backend)))
-        for group in self.unproved.values() if self.is_opening else ():
-            for backend in map(layers.innermost, group.arrays.values()):
-                (record := record_of(backend)).made_at = next(_clock)
-                for use in again.uses.values() if layers.is_zarrs(backend) else ():
-                    record.nodes |= use.record.nodes
-                    record.reads += use.reads
+        if self.is_opening:
+            self._record_opening(again)
+
+    def _record_opening(self, again: "Scope") -> None:
+        """What has been read `again`, to prove a whole opening, is its record from now on."""
+        uses = *self.uses.values(), *again.uses.values()
+        nodes = {place: x for use in uses for place, x in use.record.nodes.items()}
+        reads = [read for use in uses for read in use.reads]
+        for use in self.uses.values():
+            backend = next(iter(use.backends.values()))
+            if not _needs_proof(backend):
+                continue
+            use.record.made_at, use.record.reads = next(_clock), use.reads
+            if layers.is_zarrs(backend):
+                use.record.nodes, use.record.reads = nodes, reads
+                continue
+            with hooks.setting(current, Scope()):  # A file's proof was read by another process.
+                variables, _ = backend.datastore.load()
+                for name, _ in unrecorded.held_by(self.holders):
+                    if name in variables:
+                        variables[name].load()
 
     @contextlib.contextmanager
     def checked(self) -> Iterator[None]:

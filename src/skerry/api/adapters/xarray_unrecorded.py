@@ -77,7 +77,7 @@ def without_proof(groups: Iterable[Group], holders: Sequence[Any], is_whole: boo
     groups, holders = list(groups), holders or [Dataset()]
     if all(_is_local(x) and _is_old(x) for x in groups):
         return []
-    held = [(name, x) for ds in holders for name, x in ds.variables.items() if _is_held(x)]
+    held = held_by(holders)
     wanted, most = {name for name, _ in held}, 1 + max((x.size for _, x in held), default=0)
     with warnings.catch_warnings(action="ignore"), contextlib.suppress(Exception):
         # A successor may be half written, or impossible to decode as the dataset was.
@@ -188,6 +188,10 @@ def _read(stores: list[Any], taken: Mapping[Any, np.ndarray], wanted: set[Any]) 
     described = {name: dict(x.attrs) for name, x in variables.items()} | {None: dict(attributes)}
     forms = {name: (x.shape, x.dtype.name) for name, x in own.items()}
     return _Stored(described, forms, selected, list(positions.keys() & own.keys()))
+
+
+def held_by(holders: Sequence[Any]) -> list[tuple[Any, Variable]]:
+    return [(name, x) for ds in holders for name, x in ds.variables.items() if _is_held(x)]
 
 
 def _is_held(x: Variable) -> bool:
