@@ -26,7 +26,7 @@ Either its metadata and coordinates are older than the process, or all that the 
 Those positions come from xarray's layers, or from the reads that Dask makes. It is not enough that the labels are among the stored ones: a forecast that has rolled on by a day has most of them, at other positions.
 
 The call that first loads Skerry has begun before its wrapper is on. It is checked at `Dataset._replace`, which ends both `chunk` and an opening. That patch replaces the one of `set_close`, which saw only openings.
-[Two narrow cases](bug-no-proof-of-a-source.md) still have no proof and no refusal.
+The proof by age has [one gap](bug-old-folder-renamed-into-place.md).
 
 ## Tests
 

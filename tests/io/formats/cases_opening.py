@@ -10,6 +10,7 @@ import shutil
 import sys
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -18,7 +19,8 @@ from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
 import skerry as sk
-from tests.support.cases import case, main
+from skerry.io.formats import versions
+from tests.support.cases import case, known_bug, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 VERSIONS = (0, 10), (100, 20)  # the first time, and the temperature
@@ -321,6 +323,23 @@ def a_store_opened_before_any_mesh_does_not_keep_its_old_coordinates():
         if not first:
             ds = xr.open_zarr("ocean.zarr", chunks=None)
     with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        assert_is_one_version(ds.chunk(**SKERRY))
+
+
+@known_bug
+@case("wrong", seconds=60)
+def nor_does_it_if_an_old_folder_is_renamed_over_its_own_and_then_written_in():
+    """Cause: the new store is older than the process too, and the write hides the rename."""
+    for folder, (first, sst) in zip(("run", "next"), VERSIONS, strict=True):
+        new = xr.Dataset({"sst": ("t", np.full(4, float(sst)))}, {"t": first + np.arange(4)})
+        new.to_zarr(f"{folder}/ocean.zarr")
+    began = time.time()
+    versions._start_of_process = lambda: began
+    ds = xr.open_zarr("run/ocean.zarr", chunks=None)
+    with sk.Mesh(1), contextlib.suppress(sk.StoreError):
+        os.rename("run", "aside")
+        os.rename("next", "run")
+        os.mkdir("run/logs")
         assert_is_one_version(ds.chunk(**SKERRY))
 
 

@@ -258,15 +258,20 @@ def test_a_closed_file_is_not_read_with_an_old_scale(early, tmp_path, engine, wa
         ds.chunk(**SKERRY)
 
 
-def test_another_engines_file_must_be_older_than_the_process(early, restart, tmp_path):
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_another_engines_file_must_be_older_than_the_process(early, restart, tmp_path, chunks):
     np.ones(SIZE).tofile(path := tmp_path / "a.bin")
     restart()
-    sst = early(by_another_engine, path, cache=False)
+    sst = early(by_another_engine, path, cache=False, chunks=chunks)
+    recorded = by_another_engine(path, chunks=chunks)
+    with pytest.raises(sk.StoreError, match=REFUSED):
+        sst.chunk(**SKERRY)
     sst.encoding["source"] = str(path)
     assert sst.chunk(**SKERRY).mean() == 1
     np.zeros(SIZE).tofile(path)
-    with pytest.raises(sk.StoreError, match=REFUSED):
-        sst.chunk(**SKERRY)
+    for opened in sst, recorded:
+        with pytest.raises(sk.StoreError, match=REFUSED):
+            opened.chunk(**SKERRY)
 
 
 def test_a_store_in_s3_is_compared_or_is_old(early, s3, monkeypatch):

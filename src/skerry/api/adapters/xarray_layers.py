@@ -68,6 +68,10 @@ def lazy_array_of(variable: Variable) -> Any:
     return indexing.ImplicitToExplicitIndexingAdapter(variable._data, indexing.OuterIndexer)
 
 
+def is_from_an_opener(data: Any) -> bool:
+    return any(isinstance(x, indexing.CopyOnWriteArray) for x in layers_of(data))
+
+
 def is_lazy_array(x: Any) -> bool:
     return type(x) is indexing.ImplicitToExplicitIndexingAdapter
 

@@ -140,7 +140,7 @@ def _end_call(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
 def notice_call(is_opening: bool) -> None:
     """xarray is chunking a dataset for a mesh. A call that no wrapper saw is checked as it ends."""
     if not records.current.get():
-        _unwrapped.set(scope := _unwrapped.get() or records.Scope())
+        _unwrapped.set(scope := _unwrapped.get() or records.Scope(is_wrapped=False))
         scope.is_opening |= is_opening
 
 

@@ -81,6 +81,7 @@ class Scope:
     is_opening: bool = False
     noted: dict[str, int] = field(default_factory=dict)  # versions from before the call, by path
     uses: dict[int, _Use] = field(default_factory=dict)
+    is_wrapped: bool = True  # whether the call began after our wrappers were on
     loading_since: int = 0  # by `_clock`, while a source with no version is being read whole
     snapshots: dict[int, Snapshot] = field(default_factory=dict)  # of the Zarr arrays so read
     holders: list[Any] = field(default_factory=list)  # the datasets that its arrays belong to
@@ -172,9 +173,6 @@ class Scope:
                     check = _check_store if layers.is_zarrs(backend) else _check_file
                     call = partial(check, use, backend, self.is_opening)
                     unless_silent(layers.name_of(backend), call, lambda: None)
-            if any(_is_foreign_and_unrecorded(x) for x in self.uses.values()):
-                for path in unrecorded.new_files_of(self.holders):
-                    raise StoreError(_TOO_EARLY.format(path))
             for snapshot in self.snapshots.values():
                 snapshot.check()
             if self.unproved and not self.is_proved:
@@ -238,6 +236,9 @@ def loading(holders: Iterable[Any] = (), in_graph: Iterable[Any] = ()) -> Iterat
         scope.loading_since = next(_clock)
         scope.in_graph = {id(layers.innermost(x)): x for x in in_graph if layers.is_lazy_array(x)}
         with hooks.setting(current, scope):
+            for data in scope.in_graph.values():  # Another engine's reads are not seen.
+                if layers.is_unguarded(x := layers.innermost(data)) and not layers.is_known(x):
+                    use(data)
             yield
 
 
@@ -247,7 +248,9 @@ def use(data: Any) -> bool:
     assert scope, "only inside `checking`"
     if scope.use(backend).record.unchanging or scope.unchanging:
         return True
-    if _needs_proof(backend):
+    if scope.is_opening and scope.is_wrapped and not layers.is_known(backend):
+        return False  # The scope has noted its file.
+    if _needs_proof(data):
         scope.take(data)
         scope.selected.add(id(backend))
     return False
@@ -256,14 +259,17 @@ def use(data: Any) -> bool:
 def use_all(dataset: Any) -> None:
     """The same for each of a dataset's lazy variables, if its opening was not recorded."""
     for variable in dataset.variables.values():
-        if layers.is_known(backend := layers.backend_of(variable)) and _needs_proof(backend):
+        if _needs_proof(variable._data):
             use(variable._data)
 
 
-def _needs_proof(backend: Any) -> bool:
+def _needs_proof(data: Any) -> bool:
     """A remote file object tells the version that it was opened at, and bytes cannot change."""
-    if (record := record_of(backend)).made_at or not layers.is_known(backend):
+    backend = layers.innermost(data)
+    if not layers.is_unguarded(backend) or (record := record_of(backend)).made_at:
         return False
+    if not layers.is_known(backend):
+        return layers.is_from_an_opener(data)
     has_own_version = record.version is not None and not record.path
     return layers.is_zarrs(backend) or (layers.can_reopen(backend) and not has_own_version)
 
@@ -297,11 +303,6 @@ def record_of(backend: Any) -> Record:
         record.version = _version_as_opened(getattr(backend, "datastore", None))
     attach(handle, record)
     return record
-
-
-def _is_foreign_and_unrecorded(use: _Use) -> bool:
-    foreign = (x for x in use.backends.values() if not layers.is_known(x))
-    return not use.record.made_at and any(map(layers.is_unguarded, foreign))
 
 
 def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:

@@ -68,6 +68,8 @@ class _Stored(NamedTuple):
 
 
 def group_and_name(backend: Any) -> tuple[str, str]:
+    if not layers.is_known(backend):
+        return "", ""
     is_zarrs = layers.is_zarrs(backend)
     return posixpath.split(layers.place_of(backend) if is_zarrs else layers.path_within(backend))
 
@@ -75,6 +77,10 @@ def group_and_name(backend: Any) -> tuple[str, str]:
 def without_proof(groups: Iterable[Group], holders: Sequence[Any], is_whole: bool) -> list[Group]:
     """`holders` are the datasets that came from them, with no selection if `is_whole`."""
     groups, holders = list(groups), holders or [Dataset()]
+    foreign = [x for x in groups if not layers.is_known(x.backend)]
+    if foreign and not _name_old_files(holders):
+        return foreign
+    groups = [x for x in groups if layers.is_known(x.backend)]
     if all(_is_local(x) and _is_old(x) for x in groups):
         return []
     held = held_by(holders)
@@ -89,11 +95,11 @@ def without_proof(groups: Iterable[Group], holders: Sequence[Any], is_whole: boo
     return [x for x in groups if not _is_old(x)]
 
 
-def new_files_of(holders: Sequence[Any]) -> list[str]:
+def _name_old_files(holders: Sequence[Any]) -> bool:
     """Of another engine's source we know only the file that xarray names in an encoding."""
     owners = (x for ds in holders for x in (ds, *ds.variables.values()))
-    paths = filter(None, (layers.local_file(x.encoding.get("source")) for x in owners))
-    return [path for path in paths if not versions.is_older_than_process(path)]
+    paths = [layers.local_file(x.encoding["source"]) for x in owners if "source" in x.encoding]
+    return bool(paths) and all(path and versions.is_older_than_process(path) for path in paths)
 
 
 def _is_local(group: Group) -> bool:
