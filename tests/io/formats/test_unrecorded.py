@@ -285,3 +285,17 @@ def test_a_store_in_s3_is_compared_or_is_old(early, s3, monkeypatch):
         DERIVED["shifted"](ds).chunk(**SKERRY)
     monkeypatch.setattr(versions, "_start_of_process", lambda: time.time() + 3600)
     assert DERIVED["shifted"](ds).chunk(**SKERRY).sst.mean() == 13.5
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+def test_a_bare_variable_that_starts_the_mesh_is_not_read_with_an_old_scale(tmp_path, engine):
+    for name, scale in {"a": 0.5, "b": 0.25}.items():
+        ds = xr.Dataset({"sst": ("x", np.ones(4, "i2"), {"scale_factor": scale})})
+        write(ds, tmp_path / name, engine)
+    script = f"""
+        sst = xr.open_dataset("a", engine="{engine}").sst.variable
+        os.system("cp -rT b a")
+        with pytest.raises(sk.StoreError, match="since it was opened"):
+            sst.chunk(**SKERRY)
+    """
+    run(tmp_path, script)

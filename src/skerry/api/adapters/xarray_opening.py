@@ -149,8 +149,11 @@ def chunking(unchanging: bool) -> Iterator[None]:
     """For a block that puts one variable on a mesh. An error ends any opening around it."""
     call = _unwrapped.get()
     _unwrapped.set(None)
+    is_first = call and not (call.uses or call.is_opening)
     if call:
         call.unchanging = unchanging
     with hooks.setting(records.current, call) if call else records.checking(unchanging):
         yield
+    if call and is_first:  # It may be a bare variable, with no dataset to end the call.
+        call.check_decoding()
     _unwrapped.set(call)

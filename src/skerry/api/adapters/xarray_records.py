@@ -17,7 +17,7 @@ import warnings
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from contextvars import ContextVar
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -177,6 +177,13 @@ class Scope:
                 snapshot.check()
             if self.unproved and not self.is_proved:
                 unless_silent("a file that xarray has opened", self._prove, lambda: None)
+
+    def check_decoding(self) -> None:
+        """The part of `check` that needs no dataset."""
+        replace(self, is_proved=True).check()
+        for group in self.unproved.values():
+            call = partial(unrecorded.check_decoding, group)
+            unless_silent(layers.name_of(group.backend), call, lambda: None)
 
     def _prove(self) -> None:
         with hooks.setting(current, again := Scope()):

@@ -23,6 +23,7 @@ from xarray.backends import ZarrStore
 
 from skerry.api.adapters import xarray_layers as layers
 from skerry.io.formats import netcdf, sandbox, versions, zarrs
+from skerry.io.formats.base import opening
 from skerry.ops.shipping import current_folder
 
 
@@ -95,6 +96,13 @@ def without_proof(groups: Iterable[Group], holders: Sequence[Any], is_whole: boo
     return [x for x in groups if not _is_old(x)]
 
 
+def check_decoding(group: Group) -> None:
+    """Raise if a NetCDF file's variables are now packed otherwise."""
+    if layers.is_known(group.backend) and not layers.is_zarrs(group.backend) and not _is_old(group):
+        with opening(layers.name_of(group.backend)):
+            _stored(group, set(), 1)
+
+
 def _name_old_files(holders: Sequence[Any]) -> bool:
     """Of another engine's source we know only the file that xarray names in an encoding."""
     owners = (x for ds in holders for x in (ds, *ds.variables.values()))
@@ -158,7 +166,7 @@ def _stored(group: Group, wanted: set[Any], most: int) -> _Stored:
             opened.dtype.name == dtype and layers.decodes_by(data, now.attributes[name])
         )
         if not is_alike or netcdf.has_shrunk(opened.shape, shape):
-            raise versions.Changed(name)
+            raise versions.Changed(versions.REPLACED.format(layers.name_of(backend)))
     return now._replace(raw=[name for name, x in group.arrays.items() if not layers.unpacks(x)])
 
 
