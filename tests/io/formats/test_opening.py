@@ -306,10 +306,13 @@ def test_so_is_an_append_that_writes_a_scalar_again(mesh, tmp_path, meanwhile):
     assert xr.open_zarr(path, **SKERRY).cycle == 1
 
 
-def test_or_one_that_has_only_written_its_attributes_so_far(mesh, tmp_path, meanwhile):
+@pytest.mark.parametrize("consolidated", [None, False])
+def test_or_one_that_has_only_written_its_attributes_so_far(
+    mesh, tmp_path, meanwhile, consolidated
+):
     publish(forecast(), path := tmp_path / "ocean", "zarr")
     meanwhile(lambda: zarr.open_group(path, use_consolidated=False).attrs.put({"run": "12Z"}))
-    assert xr.open_zarr(path, consolidated=False, **SKERRY).sst.mean() == 10
+    assert xr.open_zarr(path, consolidated=consolidated, **SKERRY).sst.mean() == 10
 
 
 @pytest.mark.parametrize("version", [2, 3])
