@@ -12,22 +12,25 @@ import hashlib
 import itertools
 import os
 import pickle
+import threading
 import warnings
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextvars import ContextVar
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.api.adapters import xarray_layers as layers
+from skerry.api.adapters import xarray_unrecorded as unrecorded
 from skerry.driver import hooks
 from skerry.errors import MeshError, StoreError
 from skerry.io.formats import hdf5_sources, netcdf, sandbox, versions, zarrs
 from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.versions import REPLACED, Changed, NoVersion
+from skerry.io.formats.zarr_files import Snapshot
 from skerry.ops.shipping import current_folder
 
 _TOO_EARLY = (
@@ -78,7 +81,15 @@ class Scope:
     is_opening: bool = False
     noted: dict[str, int] = field(default_factory=dict)  # versions from before the call, by path
     uses: dict[int, _Use] = field(default_factory=dict)
+    is_wrapped: bool = True  # whether the call began after our wrappers were on
     loading_since: int = 0  # by `_clock`, while a source with no version is being read whole
+    snapshots: dict[int, Snapshot] = field(default_factory=dict)  # of the Zarr arrays so read
+    holders: list[Any] = field(default_factory=list)  # the datasets that its arrays belong to
+    unproved: dict[Any, unrecorded.Group] = field(default_factory=dict)
+    in_graph: dict[int, Any] = field(default_factory=dict)  # Dask's lazy arrays, by their backends
+    is_proved: bool = False  # whether another scope has just compared those datasets
+    selected: set[int] = field(default_factory=set)  # backends whose positions are known in order
+    lock: threading.Lock = field(default_factory=threading.Lock)  # Dask reads in many threads.
 
     def describe(self, store: Any, variables: Mapping[Any, Any], attributes: Any) -> None:
         """Record the variables and attributes that one of xarray's stores has just given."""
@@ -92,10 +103,7 @@ class Scope:
                 attach(layers.handle_of(backend), record)
         elif hasattr(store, "_manager"):
             record.path = layers.path_of(store)
-            record.version = self.noted.get(record.path or "")
-            if remote := layers.remote_file_of(store):
-                with contextlib.suppress(NoVersion):
-                    record.version = versions.of_entry(remote._details or {})
+            record.version = self.noted.get(record.path or "", _version_as_opened(store))
             record = _records.get(id(store._manager), record)  # The groups of a tree share one.
             attach(store._manager, record)
             record.nodes |= _outlines(getattr(store, "_group", None), variables, attributes)
@@ -114,12 +122,36 @@ class Scope:
         use.backends[layers.place_of(backend)] = backend
         return use
 
+    def take(self, data: Any, key: Any = None) -> None:
+        """Note the use of a lazy array whose source has no record from its opening. With a `key`,
+        only those elements of its backend are used."""
+        path, name = unrecorded.group_and_name(backend := layers.innermost(data))
+        handle = layers.handle_of(backend)
+        owner = handle.store if layers.is_zarrs(backend) else handle
+        group = self.unproved.setdefault((id(owner), path), unrecorded.Group())
+        group.arrays[name] = data
+        group.taken.append((name, data, key))
+
+    def _load(self, backend: Any, key: Any, getitem: Any) -> Any:
+        with self.lock:
+            record = record_of(backend)
+        # A file that a task of Dask's opens for itself is that task's own affair.
+        if record.made_at >= self.loading_since or record.unchanging or self.unchanging:
+            return getitem(key)
+        self.use(backend)
+        if _needs_proof(backend) and id(backend) not in self.selected:
+            self.take(self.in_graph.get(id(backend), backend), key)
+        if not layers.is_zarrs(backend):
+            return getitem(key)
+        with self.lock:
+            if id(array := backend.get_array()) not in self.snapshots:
+                self.snapshots[id(array)] = Snapshot(array)
+        with hooks.setting(current, None):
+            return type(backend)(self.snapshots[id(array)].array)[key]
+
     def read(self, backend: Any, key: Any, getitem: Any) -> Any:
         if self.loading_since:
-            # A file that a task of Dask's opens for itself is that task's own affair.
-            if record_of(backend).made_at < self.loading_since:
-                self.use(backend)
-            return getitem(key)
+            return self._load(backend, key, getitem)
         reads, elements = self.use(backend).reads, getitem(key)
         reads.append(
             _Read(layers.place_of(backend), _bounded(key, backend.shape), _digest(elements))
@@ -141,6 +173,44 @@ class Scope:
                     check = _check_store if layers.is_zarrs(backend) else _check_file
                     call = partial(check, use, backend, self.is_opening)
                     unless_silent(layers.name_of(backend), call, lambda: None)
+            for snapshot in self.snapshots.values():
+                snapshot.check()
+            if self.unproved and not self.is_proved:
+                unless_silent("a file that xarray has opened", self._prove, lambda: None)
+
+    def check_decoding(self) -> None:
+        """The part of `check` that needs no dataset."""
+        replace(self, is_proved=True).check()
+        for group in self.unproved.values():
+            call = partial(unrecorded.check_decoding, group)
+            unless_silent(layers.name_of(group.backend), call, lambda: None)
+
+    def _prove(self) -> None:
+        with hooks.setting(current, again := Scope()):
+            left = unrecorded.without_proof(self.unproved.values(), self.holders, self.is_opening)
+        if left:
+            raise StoreError(_TOO_EARLY.format(layers.name_of(left[0].backend)))
+        if self.is_opening:
+            self._record_opening(again)
+
+    def _record_opening(self, again: "Scope") -> None:
+        """What has been read `again`, to prove a whole opening, is its record from now on."""
+        uses = *self.uses.values(), *again.uses.values()
+        nodes = {place: x for use in uses for place, x in use.record.nodes.items()}
+        reads = [read for use in uses for read in use.reads]
+        for use in self.uses.values():
+            backend = next(iter(use.backends.values()))
+            if not _needs_proof(backend):
+                continue
+            use.record.made_at, use.record.reads = next(_clock), use.reads
+            if layers.is_zarrs(backend):
+                use.record.nodes, use.record.reads = nodes, reads
+                continue
+            with hooks.setting(current, Scope()):  # A file's proof was read by another process.
+                variables, _ = backend.datastore.load()
+                for name, _ in unrecorded.held_by(self.holders):
+                    if name in variables:
+                        variables[name].load()
 
     @contextlib.contextmanager
     def checked(self) -> Iterator[None]:
@@ -159,19 +229,23 @@ class Scope:
 current: ContextVar[Scope | None] = layers.recorder
 
 
-def checking(unchanging: bool = False) -> contextlib.AbstractContextManager[None]:
+def checking(unchanging: bool = False, **known: Any) -> contextlib.AbstractContextManager[None]:
     """For a block that takes data from xarray's sources. It joins any such block around it."""
-    return contextlib.nullcontext() if current.get() else Scope(unchanging).checked()
+    return contextlib.nullcontext() if current.get() else Scope(unchanging, **known).checked()
 
 
 @contextlib.contextmanager
-def loading() -> Iterator[None]:
+def loading(holders: Iterable[Any] = (), in_graph: Iterable[Any] = ()) -> Iterator[None]:
     """For a block that reads a source whole. Those reads are too large to be made twice."""
-    with checking():
+    with checking(holders=list(holders)):
         scope = copy.copy(current.get())
         assert scope
         scope.loading_since = next(_clock)
+        scope.in_graph = {id(layers.innermost(x)): x for x in in_graph if layers.is_lazy_array(x)}
         with hooks.setting(current, scope):
+            for data in scope.in_graph.values():  # Another engine's reads are not seen.
+                if layers.is_unguarded(x := layers.innermost(data)) and not layers.is_known(x):
+                    use(data)
             yield
 
 
@@ -179,14 +253,39 @@ def use(data: Any) -> bool:
     """Have the source of a lazy array checked. Returns whether the user has vouched for it."""
     scope, backend = current.get(), layers.innermost(data)
     assert scope, "only inside `checking`"
-    if (record := scope.use(backend).record).unchanging or scope.unchanging:
+    if scope.use(backend).record.unchanging or scope.unchanging:
         return True
-    if not record.made_at:
-        if layers.is_zarrs(backend):
-            zarrs.check_cached_labels(backend.get_array())
-        elif record.path and _is_decoded_otherwise(data, record.path):
-            raise Changed(REPLACED.format(record.path))
+    if scope.is_opening and scope.is_wrapped and not layers.is_known(backend):
+        return False  # The scope has noted its file.
+    if _needs_proof(data):
+        scope.take(data)
+        scope.selected.add(id(backend))
     return False
+
+
+def use_all(dataset: Any) -> None:
+    """The same for each of a dataset's lazy variables, if its opening was not recorded."""
+    for variable in dataset.variables.values():
+        if _needs_proof(variable._data):
+            use(variable._data)
+
+
+def _needs_proof(data: Any) -> bool:
+    """A remote file object tells the version that it was opened at, and bytes cannot change."""
+    backend = layers.innermost(data)
+    if not layers.is_unguarded(backend) or (record := record_of(backend)).made_at:
+        return False
+    if not layers.is_known(backend):
+        return layers.is_from_an_opener(data)
+    has_own_version = record.version is not None and not record.path
+    return layers.is_zarrs(backend) or (layers.can_reopen(backend) and not has_own_version)
+
+
+def _version_as_opened(store: Any) -> int | None:
+    if remote := layers.remote_file_of(store):
+        with contextlib.suppress(NoVersion):
+            return versions.of_entry(remote._details or {})
+    return None
 
 
 def attach(handle: Any, record: Record) -> None:
@@ -199,27 +298,18 @@ def attach(handle: Any, record: Record) -> None:
 
 def record_of(backend: Any) -> Record:
     """A file that was opened before our wrappers were on gets its record now. Its present version
-    counts only if it is older than the process, or if xarray still has that very file open."""
+    does not count if xarray has another file open, which had its name."""
     if record := _records.get(id(handle := layers.handle_of(backend))):
         return record
     record = Record(path=layers.path_behind(backend) if layers.is_known(backend) else None)
     if path := record.path:
         version, is_open = versions.of_path(path), layers.is_open(backend)
-        if versions.is_older_than_process(path) or (is_open and versions.is_held_open(path)):
+        if versions.is_older_than_process(path) or not is_open or versions.is_held_open(path):
             record.version = version
+    elif layers.is_known(backend):
+        record.version = _version_as_opened(getattr(backend, "datastore", None))
     attach(handle, record)
     return record
-
-
-def _is_decoded_otherwise(data: Any, path: str) -> bool:
-    """With no record of a variable's attributes, its layers still have those that they apply."""
-    backend = layers.innermost(data)
-    now = netcdf.described_now(path, layers.path_within(backend))
-    if not now or {backend.dtype.kind, now[2].kind} - set("iuf"):
-        return False
-    _, shape, dtype, _, attributes = now
-    is_alike = dtype.name == backend.dtype.name and layers.decodes_by(data, attributes)
-    return not is_alike or netcdf.has_shrunk(backend.shape, shape)
 
 
 def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:
@@ -236,7 +326,7 @@ def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:
 
     is_alike = all(zarrs.ask_together(is_repeated, use.reads))
     if is_alike and not all(zarrs.ask_together(partial(stored.has, exactly=True), used)):
-        may_differ = not use.record.made_at or (not is_opening and stored.has_grown(nodes))
+        may_differ = not (is_opening and use.record.made_at) and stored.has_grown(nodes)
         is_alike = may_differ and all(map(stored.has, used))
     if not is_alike:
         raise stored.refusal()
