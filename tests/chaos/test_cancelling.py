@@ -14,6 +14,7 @@ import psutil
 import pytest
 
 import skerry as sk
+from skerry import cli
 from skerry.driver.recovery import lineage, supervisor
 
 ROWS = (sk.Shard(0),)
@@ -220,6 +221,7 @@ def test_cancelling_at_random_moments_changes_no_answer(tmp_path, on_failure, th
     for k in range(12):
         wanted.append(turn(np, wanted[-1], k))
     options = {"store": tmp_path, "on_failure": on_failure, "machines": 2, "shard_above": 0}
+    assert cli.main(["store", "init", str(tmp_path), "--machines=2"]) == 0
     with sk.Mesh((2, 2), **options) as mesh:
         workers, cuts = mesh.workers, 0
         for _ in range(200 if thorough else 15):
