@@ -72,6 +72,7 @@ def main():
     single = A.astype("f4"), (A + B / 1000).astype("f4")
     trend = compare(stats.linregress, *single, axis=0, nan_policy="omit")
     assert 0 < trend.pvalue[0] < 1e-50
+    compare(stats.ks_1samp, A, np.tanh, mode="asymp", nan_policy="omit")  # an older name
     with pytest.raises(ValueError, match="must be one of"):
         stats.skew(sk.asarray(A), nan_policy="skip")
 

@@ -104,7 +104,7 @@ def _obeying(decorated: Function, policy: str, /, *args: Any, **kwargs: Any) -> 
 def _with_policy(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     if kwargs.pop("_no_deco", False):  # One of SciPy's functions is calling another.
         return original(*args, _no_deco=True, **kwargs)
-    given = inspect.signature(original).bind(*args, **kwargs).arguments
+    given = inspect.signature(original).bind_partial(*args).arguments | kwargs
     if (policy := given.get("nan_policy", "propagate")) not in ("propagate", "omit", "raise"):
         raise ValueError("nan_policy must be one of 'propagate', 'omit' and 'raise'")
     parts = _parts(original)
