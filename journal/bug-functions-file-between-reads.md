@@ -15,6 +15,11 @@ Checksums compare only elements that are computed twice. One earlier block is au
 Versions are kept only of the files that an audited block opens through Python, and netCDF4 opens its own in C.
 `persist()` on the result makes it right.
 
+## What has been narrowed
+
+The wrappers by which a dry run hears of netCDF4's and h5py's files now raise Python's own audit event, so the audit hears of them too. That closed the case above, which is now
+`test_so_they_do_if_the_file_is_opened_in_c`. Other C libraries are left, and so are files that only unaudited blocks open. The failing case now uses Arrow's reader.
+
 ## Tests
 
 Expected to fail, in `tests/api/cases_shipping.py`: `file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed`.

@@ -753,11 +753,11 @@ def change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_notice
 @case("wrong")
 def file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed():
     """Cause: the reads share no checksum, and the block that is audited again ignores the file."""
-    import netCDF4
+    import pyarrow
 
     def offset(new=None):
-        with netCDF4.Dataset(f"{folder}/offset.nc", "w" if new else "r") as file:
-            return file.setncattr("offset", new) if new else file.offset
+        with pyarrow.OSFile(f"{folder}/offset", "w" if new else "r") as file:
+            return file.write(bytes([new])) if new else file.read()[0]
 
     with tempfile.TemporaryDirectory() as folder, sk.Mesh(1), contextlib.suppress(RuntimeError):
         offset(1)

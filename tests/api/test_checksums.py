@@ -10,8 +10,11 @@ import signal
 import subprocess
 from pathlib import Path
 
+import h5py
+import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 
 import skerry as sk
@@ -220,6 +223,29 @@ def test_two_reads_of_other_elements_meet_one_version_of_a_file(tmp_path, monkey
             with pytest.raises(RuntimeError, match=r"offset, which has changed.*Apply it again"):
                 y[1500].to_numpy()
         assert sk.apply_gufunc(function, "()->()", sk.open_zarr("raw.zarr"))[1500, 0] == 1502
+
+
+@pytest.mark.parametrize("opener", [netCDF4.Dataset, h5py.File])
+def test_so_they_do_if_the_file_is_opened_in_c(tmp_path, opener):
+    def offset():
+        with opener(path, "r") as file:
+            return file["offset"][()]
+
+    path = tmp_path / "offset.nc"
+    xr.Dataset({"offset": 1}).to_netcdf(path)
+    with sk.Mesh(1):
+        rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
+        sk.to_zarr(rows, tmp_path / "x", chunks=(100, 2000))
+        y = sk.apply_gufunc(
+            lambda line: line + offset() * (line[0] > 1000),
+            *("(n)->(n)", sk.open_zarr(tmp_path / "x")),
+            output_dtypes=float,
+            vectorize=True,
+        )
+        assert y[5, 0] == 5
+        xr.Dataset({"offset": 2}).to_netcdf(path)
+        with pytest.raises(RuntimeError, match=r"offset\.nc, which has changed"):
+            y[1500].to_numpy()
 
 
 def test_a_function_may_read_what_its_own_program_has_written(tmp_path, monkeypatch):

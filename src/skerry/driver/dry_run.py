@@ -176,12 +176,6 @@ def guard_thread(thread: threading.Thread) -> None:
         vars(thread)["run"] = partial(context.run, thread.run)
 
 
-def check_opening(file: object) -> None:
-    """To be called before a library opens a file for writing in C, which raises no audit event."""
-    if isinstance(file, (str, bytes, os.PathLike)) and (scope := _guarding()):
-        scope.files.audit("open", (file, None, os.O_RDWR))
-
-
 def check_write(program: "Program") -> None:
     """To be called before a file or a save is touched. It returns if `program` has workers and may
     really write, or if it has none and may count the write, which `end_write` must then follow."""

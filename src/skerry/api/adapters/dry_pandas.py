@@ -3,12 +3,11 @@
 import os
 from typing import Any
 
-from skerry.api.adapters.wrapping import Function, wraps
-from skerry.driver import dry_run
+from skerry.api.adapters.wrapping import Function, report_opening, wraps
 
 
 @wraps("pandas:DataFrame.to_parquet", always=True)
 def _to_parquet(original: Function, self: Any, path: Any = None, *args: Any, **kwargs: Any) -> Any:
     if isinstance(path, (str, os.PathLike)):
-        dry_run.check_opening(os.path.expanduser(path))
+        report_opening(os.path.expanduser(path), writes=True)
     return original(self, path, *args, **kwargs)

@@ -2,11 +2,10 @@
 
 from typing import Any
 
-from skerry.api.adapters.wrapping import Function, wraps
-from skerry.driver import dry_run
+from skerry.api.adapters.wrapping import Function, report_opening, wraps
 
 
 @wraps("pyarrow.parquet:ParquetWriter.__init__", always=True)
 def _open(original: Function, self: Any, where: Any, *args: Any, **kwargs: Any) -> None:
-    dry_run.check_opening(where)
+    report_opening(where, writes=True)
     original(self, where, *args, **kwargs)

@@ -1,13 +1,11 @@
-"""A dry run's block must be told of the files that h5py opens for writing."""
+"""h5py opens files in C, and dry runs and the audit of functions must hear of that."""
 
 from typing import Any
 
-from skerry.api.adapters.wrapping import Function, wraps
-from skerry.driver import dry_run
+from skerry.api.adapters.wrapping import Function, report_opening, wraps
 
 
 @wraps("h5py:File.__init__", always=True)
 def _open(original: Function, self: Any, name: Any, mode: Any = "r", *args: Any, **kw: Any) -> None:
-    if mode != "r":
-        dry_run.check_opening(name)
+    report_opening(name, writes=mode != "r")
     original(self, name, mode, *args, **kw)

@@ -1,14 +1,12 @@
-"""A dry run's block must be told of the files that netCDF4 opens for writing."""
+"""netCDF4 opens files in C, and dry runs and the audit of functions must hear of that."""
 
 from typing import Any
 
-from skerry.api.adapters.wrapping import Function, wraps
-from skerry.driver import dry_run
+from skerry.api.adapters.wrapping import Function, report_opening, wraps
 
 
 @wraps("netCDF4:Dataset.__init__", always=True)
 def _open(original: Function, /, *args: Any, **kwargs: Any) -> None:
     given = dict(zip(("self", "filename", "mode"), args, strict=False)) | kwargs
-    if given.get("mode", "r") not in ("r", "rs"):
-        dry_run.check_opening(given.get("filename"))
+    report_opening(given.get("filename"), writes=given.get("mode", "r") not in ("r", "rs"))
     original(*args, **kwargs)

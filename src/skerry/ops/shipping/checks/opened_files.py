@@ -1,7 +1,7 @@
 """The versions of the files that a function has read in its audit.
 
 A result that is not stored is computed by each read, so two reads of other elements could come
-from two versions of a file. Python reports only the files that are opened through it.
+from two versions of a file. Only those that raise Python's audit event are seen.
 """
 
 import contextlib
@@ -9,7 +9,7 @@ import functools
 import os
 import sys
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,8 @@ from skerry.units import MiB
 
 _LARGEST_CHECKSUMMED = MiB  # A larger file is known by its size and its time.
 _opened = ContextVar[dict[str, bool] | None]("opened", default=None)
+# Each makes a library report the files that it opens in C, as Python does its own.
+reporters: list[Callable[[], None]] = []
 
 
 class OpenedFiles:
@@ -31,6 +33,8 @@ class OpenedFiles:
     @contextlib.contextmanager
     def noting(self) -> Iterator[None]:
         _add_hook()
+        for turn_on in reporters:
+            turn_on()
         try:
             _opened.set(self._is_only_read)
             yield
