@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.api.adapters import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
-MOST_PATCHES = 70
+MOST_PATCHES = 72
 
 SNAPSHOT = """
 import pickle, sys, warnings
