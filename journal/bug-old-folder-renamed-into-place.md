@@ -1,6 +1,6 @@
 # An old folder that is renamed into place can pass for the one that xarray opened
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by [the second reader of sources](reading-sources.md). 1df7273 has it too, as part of [a wider bug](bug-opened-before-any-mesh.md).
 
@@ -13,10 +13,11 @@ The script chunks its dataset, and gets that store's values beside the first one
 
 The store's age is taken as proof. A rename shows as a folder whose two times differ, but the next change to its entries makes them equal again.
 
-## What a fix needs
+## The fix
 
-`versions.is_older_than_process` could distrust any two folders in a row that have both changed, since a rename changes a folder and its parent.
-That is sound, but a notebook's folder and the home above it change all the time. Scripts that shift the longitudes of an old archive before their first mesh would be refused, on some days only.
+`versions.is_older_than_process` distrusts any two folders in a row that have both changed, since a rename changes a folder and its parent.
+Its price is that a notebook's folder and the home above it change all the time. A script that shifts the longitudes of an old archive in such a folder, before its first mesh,
+is refused on some days only. The reader left the bug open for that reason. We took the refusal over the wrong answer, since it names its remedy.
 
 ## Tests
 

@@ -20,7 +20,7 @@ from xarray.core import indexing
 
 import skerry as sk
 from skerry.io.formats import versions
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 SKERRY = {"chunked_array_type": "skerry"}
 VERSIONS = (0, 10), (100, 20)  # the first time, and the temperature
@@ -326,10 +326,9 @@ def a_store_opened_before_any_mesh_does_not_keep_its_old_coordinates():
         assert_is_one_version(ds.chunk(**SKERRY))
 
 
-@known_bug
 @case("wrong", seconds=60)
 def nor_does_it_if_an_old_folder_is_renamed_over_its_own_and_then_written_in():
-    """Cause: the new store is older than the process too, and the write hides the rename."""
+    """The new store is older than the process too, and the write hides the rename."""
     for folder, (first, sst) in zip(("run", "next"), VERSIONS, strict=True):
         new = xr.Dataset({"sst": ("t", np.full(4, float(sst)))}, {"t": first + np.arange(4)})
         new.to_zarr(f"{folder}/ocean.zarr")

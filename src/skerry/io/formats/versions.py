@@ -11,7 +11,6 @@ import zlib
 from collections.abc import Callable, Iterator, Mapping
 from datetime import datetime
 from pathlib import Path
-from stat import S_ISLNK
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
@@ -128,10 +127,10 @@ def is_older_than_process(path: str) -> bool:
     """Whether the file, and each link on the way to it, was last changed before this process began.
     Its version is then the one that it had whenever this process opened it."""
     began = _start_of_process()
-    above = [x.lstat() for own in (path, os.path.realpath(path)) for x in Path(own).parents]
-    # A folder's two times are the same after a change to its entries, and differ after a rename.
-    moved = (x for x in above if S_ISLNK(x.st_mode) or x.st_ctime_ns != x.st_mtime_ns)
-    return all(x.st_ctime <= began for x in (nfs.stat(path), os.lstat(path), *moved))
+    above = (x for own in (path, os.path.realpath(path)) for x in Path(own).absolute().parents[:-1])
+    # A rename changes an entry and its folder, which is just what a new file in each would do.
+    moves = (min(x.lstat().st_ctime, x.parent.stat().st_ctime) for x in above)
+    return max(nfs.stat(path).st_ctime, os.lstat(path).st_ctime, *moves) <= began
 
 
 def is_entry_older_than_process(entry: Mapping[str, Any]) -> bool:
