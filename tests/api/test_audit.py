@@ -352,6 +352,21 @@ def test_the_audit_of_a_large_job_is_lazy_small_spread_and_reads_nothing_again(t
     assert set(np.histogram(np.loadtxt(log), 8, (0, 8000))[0]) <= {9, 10, 11}
 
 
+@pytest.mark.parametrize("vectorize", [False, True])
+def test_a_slow_block_is_computed_again_only_if_that_is_asked_for(vectorize, tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.driver.verdicts._LONGEST_SAMPLE", 0.1)
+
+    def slow(a):
+        (tmp_path / str(os.getpid())).touch()
+        time.sleep(0.2)
+        return a
+
+    for audit in ("auto", "all"):
+        with sk.Mesh(1, audit=audit):
+            assert applied(slow, rows(2, 3), vectorize=vectorize).sum() == 3
+        assert (tmp_path / str(os.getpid())).exists() == (audit == "all")
+
+
 def stuck_in_the_script(act):
     script = os.getpid()
 

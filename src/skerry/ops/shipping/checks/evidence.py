@@ -38,6 +38,7 @@ class Sample(NamedTuple):
     operands: list[Form]
     results: list[Form]
     is_spare: bool  # it is beyond the budget, and was kept in case no worker has any other
+    seconds: float  # that the function took over it
 
 
 @values.record
@@ -97,7 +98,11 @@ class Evidence:
             self.checksums, self.unmerged = [checksums.distinct(self.checksums)], 0
 
     def add_sample(
-        self, operands: Sequence[np.ndarray], results: Sequence[np.ndarray], is_spare: bool
+        self,
+        operands: Sequence[np.ndarray],
+        results: Sequence[np.ndarray],
+        is_spare: bool,
+        seconds: float,
     ) -> None:
         try:
             self.file = self.file or docket.file()
@@ -108,7 +113,7 @@ class Evidence:
             self.trouble = str(error)
             return
         given, made = ([(x.shape, x.dtype) for x in side] for side in (operands, results))
-        self.samples.append(Sample(offset, given, made, is_spare))
+        self.samples.append(Sample(offset, given, made, is_spare, seconds))
 
 
 class Docket:

@@ -63,7 +63,7 @@ class Observer:
         if self.share and isinstance(self.function, Looped):
             self._sample_lines(evidence, self.function, blocks, results, seconds)
         elif self.share and ((is_due := self._due(evidence, 1).size) or not evidence.samples):
-            evidence.add_sample(blocks, results, not is_due)
+            evidence.add_sample(blocks, results, not is_due, seconds)
         if _grid is not None:
             self._checksum(evidence, blocks, results, signature)
         return results
@@ -85,7 +85,8 @@ class Observer:
         for chosen in np.array_split(due if due.size else np.zeros(1, int), count):
             operands = [_lines(x, n, places, chosen) for x, n in zip(blocks, function.cores)]
             made = [_lines(x, x.ndim - len(places), places, chosen) for x in results]
-            evidence.add_sample(operands, made, not due.size)
+            taken = seconds * len(chosen) / math.prod(places)
+            evidence.add_sample(operands, made, not due.size, taken)
 
     def _checksum(
         self, evidence: Evidence, blocks: Blocks, results: Blocks, signature: Signature | None
