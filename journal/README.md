@@ -49,13 +49,17 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 
 - [NumPy's functions by name, and users' functions by value](numpy-protocols.md). **Partly superseded** by [users-code](users-code.md).
 - [Views over immutable values](views-over-values.md)
-- [Users' functions are black boxes](users-code.md)
+- [Users' functions are black boxes](users-code.md). **Partly superseded** by [declared-imports](declared-imports.md) and the two after it.
 - [Chunks as labels, and other people's packages](chunks-as-labels.md). **Partly superseded** by [users-code](users-code.md).
 - [How xarray is plugged in](xarray.md)
 - [Checking the user's collectives](local-map-roll-call.md)
 - [Arrays between the driver and its own machine's workers](transfers.md)
 - [Patching other packages only on request](patches-on-request.md)
 - [Shrinking the API, the operations and the plans](shrinking-the-api.md)
+- [Declared imports, in place of mirroring packages' state](declared-imports.md)
+- [Auditing a user's function on real blocks](audit-of-functions.md)
+- [A checksum for each cell of a function's result](checksums-of-functions.md)
+- [Our scalars are read at each entrance to a table](pandas-entrances.md)
 
 ## Files and the store
 
@@ -65,6 +69,13 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [The baseline, and the speed of the store](store-speed.md)
 - [Reading only the chunks that are needed](reading-by-chunks.md)
 - [A write that fails invents nothing](failed-writes.md)
+- [The store's second format](store-format-2.md)
+- [A store is begun on purpose, and is known by its identity](store-identity.md)
+- [A source is read lazily only if its version was noted before it was described](file-versions.md)
+- [Files on NFS](nfs.md)
+- [Cancelling a silent writer's requests in an object store](fencing.md)
+- [Never giving up the only copy](only-copies.md)
+- [Admitting a write on its line](admitting-writes.md)
 
 ## Clusters and links
 
@@ -86,16 +97,18 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 
 ## Tools and documentation
 
-- [Explaining a function by running it on twins](explain-by-twins.md)
+- [Explaining a function by running it on twins](explain-by-twins.md). **Partly superseded** by [sandbox](sandbox.md).
 - [The live page and the bars ride on the heartbeat](live-page.md)
 - [A documentation site whose examples run](documentation.md)
 - [Checking the pages against the code](checking-the-docs.md)
 - [Help that is generated, and other packages' tests](generated-help.md)
+- [Explaining a job in the kernel's sandbox](sandbox.md)
 
 ## Measurements
 
 - [First calls, and one line at a time](first-calls-and-single-lines.md), with the present figures for the speed targets
 - [Whole analyses, before and after the new scheduler](general-speed.md). **Partly superseded** by the above.
+- [What refusing in place of guessing cost](cost-of-refusing.md)
 - [What broke with size](scale.md). Most of the figures are from before stages.
 - [Spill that is larger than the system's cache](larger-than-the-cache.md)
 - [The three analyses against Dask](analyses.md)
@@ -121,6 +134,13 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Readings of the new scheduler and the compiler](reading-the-new-core.md)
 - [A reading of files, xarray and linear algebra](reading-files-and-algebra.md)
 - [Readings of the writers and the store](readings-of-writers-and-store.md)
+- [Trying to break declared imports](reading-declared-imports.md)
+- [A reading of the audit](reading-audit.md)
+- [A reading of the sandbox and of dry runs' blocks](reading-sandbox.md)
+- [A second reading of the writers](reading-writers.md)
+- [A second reading of file versions](reading-sources.md)
+- [A reading of only copies, writes and checked spill, and of the pandas, SciPy and flox wrappers](reading-keeping.md)
+- [A reading of the store's identity and second format](reading-store-format-2.md)
 
 ## Bugs
 
@@ -157,7 +177,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A second reading of the protocol for writing Zarr and NetCDF](reading-writer-fixes.md)
 - [A third reading of the write protocol](reading-writers-again.md)
 - [A reading of the write protocol's design](reading-writers-design.md)
-- [Carrying the state of packages, and not the lines that set it](state-not-lines.md)
+- [Carrying the state of packages, and not the lines that set it](state-not-lines.md). **Superseded** by [declared-imports](declared-imports.md).
 - [The rows of the ledger that had no verdict](suspects-ledger.md)
 - [Suspects and ledger rows on the memory limit](suspects-limit.md)
 - [Suspects and loosened promises: looks, persist, reads and spill](suspects-looks-and-reads.md)
@@ -202,18 +222,22 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [An SQLite database that is only attached gets an explanation's zeros](bug-attached-database-gets-zeros.md). **Partly fixed.**
+- [A dry run's block destroys older files through netCDF4, h5py, Parquet or a thread](bug-block-destroys-old-files.md)
+- [A copy in S3 that failed under status 200 counted as done](bug-copy-fails-under-200.md)
+- [Values wrapped as they were stored in a narrow integer type](bug-encoding-wraps.md)
+- [Writes to NFS lost values, and readers saw old files](bug-nfs-loses-values.md)
+- [An SQLite database that is only attached gets an explanation's zeros](bug-attached-database-gets-zeros.md)
 - [A script that was paused as it published to S3 overwrites a later write](bug-late-copy-in-an-object-store.md). **Partly fixed.**
-- [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md). **Partly fixed.**
-- [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md). **Partly fixed.**
-- [A job whose account could not be looked up was told that nothing is saved](bug-nameless-account-finds-nothing-saved.md). **Partly fixed.**
+- [Explaining a job, or a dry run of it, destroys its real output](bug-looking-writes.md)
+- [Applying a function deletes finished results, or starts meshes without end](bug-module-run-again.md)
+- [A job whose account could not be looked up was told that nothing is saved](bug-nameless-account-finds-nothing-saved.md)
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bug-netcdf-template-written-over.md). **Partly fixed.**
-- [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md). **Partly fixed.**
-- [A persisted array still needs its file](bug-persist-is-a-cache.md). **Partly fixed.**
-- [`persist()` left a variable that had no chunks in its file](bug-persist-leaves-a-plain-variable.md). **Partly fixed.**
+- [A NetCDF write lost the old file, or what another program wrote](bug-netcdf-write-loses-the-file.md)
+- [A persisted array still needs its file](bug-persist-is-a-cache.md)
+- [`persist()` left a variable that had no chunks in its file](bug-persist-leaves-a-plain-variable.md)
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bug-stale-outcome-under-a-client.md). **Partly fixed.**
-- [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md). **Partly fixed.**
-- [A write in place that is refused late, for memory, leaves its array unreadable](bug-write-refused-late.md). **Partly fixed.**
+- [A store that was unmounted was taken for a new one](bug-unmounted-store-taken-for-new.md)
+- [A write in place that is refused late, for memory, leaves its array unreadable](bug-write-refused-late.md)
 - [Appends through zarr's `CacheStore` overwrite one another](bug-appends-through-a-cache.md)
 - [An archive that an explained job began got its zeros](bug-archive-begun-by-an-explained-job.md)
 - [Arrow really writes in a look, if its file system is named in other ways](bug-arrow-writes-by-other-names.md)
@@ -272,24 +296,37 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
-- [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md). **Open.**
-- [A worker's copy of a package's state loses its ties to other state](bug-copied-state-loses-its-ties.md). **Partly fixed.**
-- [A Dask array that is moved to the mesh is read with no check](bug-dask-array-read-unchecked.md). **Partly fixed.**
-- [An element of a function's result changes from one read to the next](bug-element-read-twice.md). **Partly fixed.**
-- [A grouped `any` of NaN differs from flox's](bug-grouped-any-of-gaps.md). **Open.**
-- [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md). **Partly fixed.**
-- [A named tuple that is replaced in a package did not reach the workers](bug-named-tuple-not-sent.md). **Partly fixed.**
-- [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md). **Partly fixed.**
-- [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md). **Partly fixed.**
-- [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md). **Partly fixed.**
-- [A package's constant that is replaced after Numba froze it](bug-packages-numba-constant.md). **Partly fixed.**
-- [pandas misses gaps in a column made of our scalars](bug-pandas-misses-gaps-among-scalars.md). **Partly fixed.**
-- [A package's list of objects keeps its old order on the workers](bug-reordered-list-not-sent.md). **Partly fixed.**
-- [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md). **Partly fixed.**
-- [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md). **Partly fixed.**
-- [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md). **Partly fixed.**
-- [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md). **Partly fixed.**
-- [A store's URL was taken for a folder under the current one](bug-url-taken-for-a-folder.md). **Partly fixed.**
+- [Damage to a diagonal as it was spilled went unnoticed](bug-diagonal-spilled-unchecked.md)
+- [A dry run calls an impossible job free](bug-dry-run-calls-a-job-free.md)
+- [A dry run leaves out what is printed, or written to NetCDF](bug-dry-run-omits-printed-results.md)
+- [A first save under an empty mount point is hidden by the mount](bug-first-save-under-a-mount-point.md). **Open.**
+- [A folder store on NFS believed its client's caches](bug-folder-store-stale-on-nfs.md)
+- [A file that a function opens in C changes between two reads that share no element](bug-functions-file-between-reads.md). **Open.**
+- [A change to a listed package's insides that touches no audited block](bug-insides-of-a-listed-package.md). **Open.**
+- [An old folder that is renamed into place can pass for the one that xarray opened](bug-old-folder-renamed-into-place.md)
+- [What xarray read before any mesh opened is only partly checked](bug-opened-before-any-mesh.md)
+- [SciPy ignores `nan_policy` on our arrays](bug-scipy-ignores-nan-policy.md)
+- [A group in S3 went on listing a member's old metadata](bug-stale-parent-in-s3.md)
+- [A foreign ufunc kept the settings of its first call](bug-ufunc-kept-its-first-settings.md)
+- [An HDF5 virtual dataset whose source had gone read as the fill value](bug-virtual-source-reads-as-fill.md)
+- [Machines that remember nothing say that nothing is saved, while the old ones are off](bug-blank-cluster-says-nothing-is-saved.md)
+- [A worker's copy of a package's state loses its ties to other state](bug-copied-state-loses-its-ties.md)
+- [A Dask array that is moved to the mesh is read with no check](bug-dask-array-read-unchecked.md)
+- [An element of a function's result changes from one read to the next](bug-element-read-twice.md)
+- [A grouped `any` of NaN differs from flox's](bug-grouped-any-of-gaps.md)
+- [`is` on a string is true in the script and false on a worker](bug-is-on-a-copied-value.md)
+- [A named tuple that is replaced in a package did not reach the workers](bug-named-tuple-not-sent.md)
+- [An array that is changed in place after Numba froze it](bug-numba-array-changed-in-place.md)
+- [Options that are set in an installed package do not reach the workers](bug-options-set-at-import.md)
+- [A worker that loads a package's own file undoes the script's option](bug-packaged-file-undoes-an-option.md)
+- [A package's constant that is replaced after Numba froze it](bug-packages-numba-constant.md)
+- [pandas misses gaps in a column made of our scalars](bug-pandas-misses-gaps-among-scalars.md)
+- [A package's list of objects keeps its old order on the workers](bug-reordered-list-not-sent.md)
+- [A file that was replaced while it was being opened gave new values with the old scale](bug-replaced-while-opening.md)
+- [A dataset's scalars were read later, with no check](bug-scalars-read-unchecked.md)
+- [A web server's file is known only by what the server says of it](bug-server-tells-no-version.md)
+- [Spill that is damaged while it is written or read gives wrong numbers](bug-spill-damaged-meanwhile.md)
+- [A store's URL was taken for a folder under the current one](bug-url-taken-for-a-folder.md)
 - [A machine with another commit of Skerry joins the mesh](bug-another-commit.md)
 - [An argument from another mesh swaps answers with a thread](bug-argument-on-another-mesh.md)
 - [`np.array_equal` of two large DataArrays was False](bug-array-equal-swallowed-a-refusal.md)
@@ -377,7 +414,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Security
 
-- [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md). **Partly fixed.**
+- [One person's huge records slow repair for everybody](bug-huge-records-slow-repair.md)
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bug-endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bug-imports-from-current-folder.md)
 - [Idle connections locked the live page](bug-live-page-locked.md)
@@ -400,6 +437,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [The audit doubled a slow function's time, and a job under a time limit never ended](bug-audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bug-driver-did-not-watch-while-busy.md). **Partly fixed.**
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bug-function-called-for-every-tile.md). **Partly fixed.**
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bug-write-to-a-silent-store.md). **Partly fixed.**
@@ -425,7 +463,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Crashes
 
 - [A damaged NetCDF file ends the mesh](bug-netcdf-index-crash.md). **Partly fixed.**
-- [pandas refuses one of our scalars beside a column that was made of them](bug-pandas-refuses-a-scalar.md). **Open.**
+- [pandas refuses one of our scalars beside a column that was made of them](bug-pandas-refuses-a-scalar.md)
 - [A script that had used an object store could abort as it ended](bug-abort-at-exit-after-s3.md)
 - [Our batch script ended a sound job after two minutes](bug-batch-script-ends-a-sound-job.md)
 - [A second read is refused because a cache has grown](bug-cache-taken-for-a-change.md)
@@ -472,35 +510,35 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
-- [A file is refused if its appender notes the new step just as it is being opened](bug-appenders-attribute-refused.md). **Open.**
+- [A file is refused if its appender notes the new step just as it is being opened](bug-appenders-attribute-refused.md)
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bug-cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bug-cancelled-job-and-slow-controller.md). **Open.**
-- [A worker does not know the units that cf-xarray has taught Pint](bug-cf-units-not-imported.md). **Open.**
-- [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md). **Partly fixed.**
+- [A worker does not know the units that cf-xarray has taught Pint](bug-cf-units-not-imported.md)
+- [Ctrl-C loses an array that came from a large `asarray`](bug-ctrl-c-lost-an-asarray.md)
 - [A cut during `local_map` is not recovered from](bug-cut-during-local-map.md). **Partly fixed.**
 - [A store is not salvaged if its last roster was being changed](bug-cut-short-change-stops-a-salvage.md). **Open.**
-- [A pair of disks is refused if one is from between two salvages](bug-disk-from-between-two-salvages.md). **Open.**
+- [A pair of disks is refused if one is from between two salvages](bug-disk-from-between-two-salvages.md)
 - [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bug-full-newcomer-and-a-crash-stop-loads.md). **Open.**
 - [Reading a huge chunk can pass the limit by one or two chunks](bug-huge-chunk-copied-more-often.md). **Open.**
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bug-interp-imports-are-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bug-large-chunk-under-a-tiny-limit.md). **Open.**
 - [Work on spill passes the limit if the pager is late](bug-late-pager-passes-the-limit.md). **Partly fixed.**
-- [An explanation makes a lost roster again](bug-look-remakes-a-roster.md). **Open.**
+- [An explanation makes a lost roster again](bug-look-remakes-a-roster.md)
 - [A few moves still hold two shards](bug-moves-that-still-hold-two-shards.md). **Partly fixed.**
-- [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md). **Partly fixed.**
-- [A disk from well before a salvage is taken for another store's](bug-old-disk-shares-no-stamp.md). **Open.**
+- [A package's object takes its connection for open on a worker](bug-note-of-a-load-is-sent.md)
+- [A disk from well before a salvage is taken for another store's](bug-old-disk-shares-no-stamp.md)
 - [`z[...] = x` raises if `x` is exactly one chunk](bug-one-chunk-assigned-to-zarr.md). **Open.**
-- [A package that notes when it opened is refused](bug-opening-refused-needlessly.md). **Open.**
-- [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md). **Open.**
-- [Two waiting saves lose their order if a later one is saved and removed](bug-outranked-saves-lose-their-order.md). **Open.**
+- [A package that notes when it opened is refused](bug-opening-refused-needlessly.md)
+- [An option that is named in capitals is taken for a constant](bug-option-in-capitals-taken-for-a-constant.md)
+- [Two waiting saves lose their order if a later one is saved and removed](bug-outranked-saves-lose-their-order.md)
 - [pandas's warnings can name our wrapper in place of the script](bug-pandas-warnings-name-our-wrapper.md). **Open.**
-- [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md). **Open.**
+- [`persist()` runs a chunked function more than once if its result spills](bug-persist-runs-a-chunked-function-again.md)
 - [Assigning values at points takes memory for every element](bug-points-take-a-table.md). **Open.**
 - [A product computed a formula of flattened maps many times over](bug-product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bug-quantity-refused-needlessly.md). **Open.**
 - [One record on a bad sector took its whole disk out of every listing](bug-record-on-a-bad-sector.md). **Partly fixed.**
-- [A repair clears the last roster, and then takes the store for unmounted](bug-repair-misses-the-roster-it-cleared.md). **Open.**
-- [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md). **Partly fixed.**
+- [A repair clears the last roster, and then takes the store for unmounted](bug-repair-misses-the-roster-it-cleared.md)
+- [A compiled function with a lookup table is refused](bug-sample-reads-past-a-table.md)
 - [A save waits twice for a bucket that fails just after the commit](bug-save-waits-twice-after-its-commit.md). **Open.**
 - [A load that meets a throttled bucket has no pin for a while](bug-throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bug-turns-at-two-collectives.md). **Open.**
