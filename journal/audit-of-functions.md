@@ -50,3 +50,9 @@ The first version, 4ae9262f, allowed every job 0.2 s. That was 0.26 to 0.29 s in
 - A script on another processor was imitated by changing last bits, and not run.
 
 [A later reading](reading-audit.md) closed the second and third of these, and narrowed what excuses a difference.
+
+## A read from another thread
+
+Two tests of this passed alone and failed in the whole suite, where xclim had been imported. It keeps its options in variables of the context, so a pool's thread saw others.
+The function then seemed to have changed, and `"auto"` let it pass unaudited. An application now keeps the variables of its call, and its audit has those.
+Settings in a `threading.local`, such as scikit-learn's, still have that effect if they are not the defaults.

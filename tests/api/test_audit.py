@@ -309,7 +309,8 @@ def in_one_row(line):
 
 
 def test_a_small_job_is_audited_whole_from_any_thread(mesh, hidden):
-    y = applied(lambda a: np.where(a == 2777, scaled(a), a), rows(4000, 100))
+    with np.printoptions(precision=3):  # The other thread has its own, as it has xclim's options.
+        y = applied(lambda a: np.where(a == 2777, scaled(a), a), rows(4000, 100))
     with ThreadPoolExecutor(1) as pool, pytest.raises(RuntimeError, match=REFUSED):
         pool.submit(y.to_numpy).result()
 
