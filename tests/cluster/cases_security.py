@@ -373,7 +373,7 @@ def no_folder_that_another_made_first_overrides_the_umask():
             code = f"import warnings; warnings.simplefilter('ignore')\n{code}"
             return lab.python(ANN, f"{code}sk.save(sk.ones(3), 'x')", umask=umask)
 
-        refusals = [save(f"scratch/{x}") for x in ("group", "listed", "above/ann/saves")]
+        refusals = [save(f"scratch/{x}") for x in ("group", "listed", "above/ann")]
         refusals += save("team"), save("scratch/disks", machines=2)
         refusals += [save(f"scratch/{x}", umask=0o027) for x in ("strangers", "his/ann")]
         for said in refusals:

@@ -112,7 +112,9 @@ def test_each_way_to_apply_a_function_refuses_at_the_call(mesh, set_up, sea, way
 
 
 @pytest.mark.parametrize("way", IMPORTS)
-def test_each_way_to_import_as_it_runs_is_refused(mesh, set_up, way):
+def test_each_way_to_import_as_it_runs_is_refused(mesh, set_up, way, monkeypatch):
+    monkeypatch.setitem(globals(), "__package__", None)  # Or it could reach every other test.
+
     def gain(load=IMPORTS[way]):
         return getattr(load(), "GAIN", 0)
 
