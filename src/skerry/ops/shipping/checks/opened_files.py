@@ -35,11 +35,11 @@ class OpenedFiles:
         _add_hook()
         for turn_on in reporters:
             turn_on()
+        token = _opened.set(self._is_only_read)
         try:
-            _opened.set(self._is_only_read)
             yield
         finally:
-            _opened.set(None)
+            _opened.reset(token)
         self._versions = {x: _version(x) for x, is_read in self._is_only_read.items() if is_read}
 
     def changed(self) -> str | None:
