@@ -58,19 +58,6 @@ class History:
     def are_many_out(self, call):
         return any(x.get("is_many") or x["kind"] == "split" for x in self.faults_near(call))
 
-    def second_store_began(self, call):
-        """When blank machines founded a store of their own, if this call may have asked them."""
-        apart = (x["t"] for x in self.faults_near(call, before=0) if x["kind"] == "apart")
-        return max(apart, default=None)
-
-    def was_saved_to_the_first_store(self, load):
-        """Whether a driver may have asked a second store for what it had saved before that."""
-        began = self.second_store_began(load)
-        if began is None or load["op"] not in ("load_state", "load_own"):
-            return False
-        saves = self.where(load["op"].replace("load", "save"), "ok")
-        return not any(x["who"] == load["who"] and began < x["t"] < load["t"] for x in saves)
-
     def awake(self, who, start, end):
         """The seconds between two times, less those for which this driver was suspended."""
         naps = [x for x in self.faults if x.get("suspends") and x["who"] == who]
@@ -135,12 +122,7 @@ def whole_versions(history):
     for load in history.where("load", "ok"):
         if load["number"] is not None:
             save = saves.get(load["number"])
-            is_kept = load["name"].startswith("skerry-kept/")
-            if (
-                not save
-                or (save["name"] != load["name"] and not is_kept)
-                or save["t"] > load["end"]
-            ):
+            if not save or save["name"] != load["name"] or save["t"] > load["end"]:
                 yield "P8", load, "a version that nobody had saved under this name"
             elif load.get("got", save["digest"]) != save["digest"]:
                 yield "P8", load, "a version that is not whole"
@@ -179,23 +161,29 @@ def never_older(history):
                 yield promise, load, f"it gave {number}, which {other} had replaced"
             if number is None:
                 saved = {k: zone for k, zone in zones.items() if k in versions}
-                began = history.second_store_began(load)
-                if began is not None:  # That store knows only of its own saves.
-                    saved = {k: zone for k, zone in saved.items() if min(versions[k])[0] > began}
                 spans = (x for x in absences if x[0] < load["end"])
                 if all(replaced(None, end, load["t"], saved) for _, end in spans):
                     yield promise, load, "it said that nothing is saved, and something was"
 
 
 @rule
-def joins_keep_every_save(history):
-    """Each store's last save of a name loads, under that name or as `skerry-kept/…`."""
-    for join in history.of["joined"]:
-        since = max(x["end"] for x in history.faults if x["kind"] == "apart" and x["t"] < join["t"])
+def blank_machines_refuse(history):
+    """While only blank machines are up there is no store, so no save or load may return."""
+    for alone, call in itertools.product(history.of["alone"], history.calls):
+        is_within = alone["began"] < call["t"] and call["end"] < alone["t"]
+        if is_within and call["event"] == "ok" and call["op"].startswith(("save", "load")):
+            yield "P106", call, "blank machines passed for a store"
+
+
+@rule
+def old_machines_bring_back_every_save(history):
+    """Each save that returned, before the blank machines were alone or meanwhile, then loads."""
+    for back in history.of["rejoined"]:
+        since = max(x["t"] for x in history.of["alone"] if x["t"] < back["t"])
         loaded = {x["number"] for x in history.where("load", "ok") if x["t"] > since and "got" in x}
         for save in history.where("save", "ok"):
-            if save["name"] in join["names"] and save["number"] not in loaded:
-                yield "P4", save, "it was not found once the two stores had been joined"
+            if save["name"] in back["names"] and save["number"] not in loaded:
+                yield "P4", save, "it was not found once the old machines were back"
 
 
 @rule
@@ -300,23 +288,19 @@ def errors_have_causes(history):
             continue
         if kinds & set(call.get("may_raise", ())):
             continue
-        if "FileNotFoundError" in kinds and history.was_saved_to_the_first_store(call):
-            continue
         rang = [x for x in history.faults_near(call, before=1) if x["kind"] == "alarm"]
         if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):
             continue
-        if call["op"] == "read_persisted" and kinds & OWN_ERRORS and "is gone" in call["text"]:
-            if not is_disturbed(history, call):
-                yield "P57", call, "an array that was persisted still needed its file"
+        if "NotSavedError" in kinds and call["op"] in ("load_state", "load_own"):
+            yield "P4", call, "it said that nothing is saved, and this driver had saved it"
+        elif call["op"] in ("read_persisted", "join_persisted") and "is gone" in call["text"]:
+            yield "P57", call, "an array that was persisted still needed its file"
         elif call["op"] == "read_kept" and " gone" in call["text"]:
             yield "P57", call, "an array that was persisted did not outlast a fault"
         elif "MeshError" in kinds and "out of time" in call["text"]:
             yield "P34", call, "a mesh with a store did not outlive its time limit"
         elif call["op"] == "read_saved" and "is gone" in call["text"]:
             yield "P30", call, "an array that was saved still needed its file"
-        elif call["op"] == "join_persisted" and "is gone" in call["text"]:
-            if not may_fail and not own:  # a recovery or a cancellation needs the files again
-                yield "P57", call, "arrays that were persisted still needed their files"
         elif not kinds & OWN_ERRORS:
             yield "P20", call, "an error that is not the library's own"
         elif "MeshError" in kinds and not may_fail:

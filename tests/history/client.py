@@ -266,8 +266,7 @@ class Client:
             return {"status": done.returncode, "output": done.stderr[-600:]}
 
         name = self.rng.choice(["hot", "warm-0"])
-        if self.settings["removes"]:
-            self.call("remove", work, name=name)
+        self.call("remove", work, name=name)
 
     def look_at(self, path):
         """What another program finds there, or in a draft that was left for it."""

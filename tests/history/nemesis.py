@@ -12,14 +12,13 @@ import random
 import re
 import shutil
 import signal
-import subprocess
 import threading
 import time
 import traceback
 
 import psutil
 
-from tests.history.world import DRIVERS, SKERRY, family, send, until
+from tests.history.world import DRIVERS, family, send, until
 
 LONG = 36  # seconds: long enough to see whether the error comes within 30
 HUNG = 300  # seconds in one call, after which a driver is killed so that the run can go on
@@ -294,10 +293,12 @@ class Nemesis:
             world.rename(added)
             shutil.rmtree(world.disk(added), ignore_errors=True)
             with self.fault("apart"):
+                began = time.monotonic()
                 world.power_on(0)
                 world.power_on(added)
                 until(world.is_whole, 60)
                 self.probe(probe=[old], saves=[both, new], is_spared=True)
+                self.record.add("alone", began=began)
                 for x in range(1, world.machines):
                     world.power_on(x)
                     time.sleep(rng.choice([0, 0, 8]))
@@ -307,12 +308,8 @@ class Nemesis:
                 with self.loss_of(k := rng.randrange(added + 1), "kill"), self.switched_off(k):
                     pass
             self.repair()
-        listed = subprocess.run([*SKERRY, "store", "ls", *world.store], capture_output=True).stdout
-        found = re.findall(r"(skerry-kept/\S+)\t.*an earlier save of '(.*)'", listed.decode())
-        kept = {name for name, former in found if former in self.names}
-        self.names |= kept
-        self.probe(audit={"names": [*names, *sorted(kept)], "without": "nothing"}, is_spared=True)
-        self.record.add("joined", names=names)
+        self.probe(audit={"names": names, "without": "nothing"}, is_spared=True)
+        self.record.add("rejoined", names=names)
         self.retire(added)
 
     def replace_voter(self, k, _):

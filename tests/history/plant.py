@@ -52,13 +52,13 @@ class Forger:
         seen = {"found": found, "hidden": [], "litter": list(litter)}
         self.add("look", 2, path=path, began=self.now + 1, **seen)
 
-    def two_stores(self):
-        """Each has a save of the name "n", and the second had first said that there was none."""
+    def among_blank_machines(self, op, outcome="ok", **fields):
+        """The name "n" is saved, and this call is then made while only blank machines are up."""
         self.call("save", name="n", number=11, digest="11")
-        self.add("fault", kind="apart", number=(number := -self.now))
-        self.call("load", name="n", number=None)
-        self.call("save", name="n", number=12, digest="12")
-        self.add("healed", number=number)
+        self.add("fault", kind="second_store", is_many=True, number=-(began := self.now))
+        self.call(op, outcome, name="n", **fields)
+        self.add("alone", began=began)
+        self.add("healed", number=-began)
 
     def first_of_hot(self):
         save = next(x for x in self.history.where("save", "ok") if x["name"] == "hot")
@@ -126,38 +126,31 @@ def a_removed_name_that_comes_back(f):
 
 
 @plants("P4")
-def a_join_that_drops_the_earlier_save(f):
-    f.two_stores()
-    f.call("load", name="n", number=12, got="12")
-    f.add("joined", names=["n"])
+def blank_machines_that_say_that_nothing_is_saved(f):
+    f.among_blank_machines("load", number=None)
 
 
 @plants("P4")
-def a_join_that_gives_the_name_to_the_earlier_save(f):
-    f.two_stores()
-    f.call("load", name="n", number=11, got="11")
+def blank_machines_that_say_so_of_a_drivers_state(f):
+    kinds = ["NotSavedError", "StoreError", "FileNotFoundError"]
+    f.among_blank_machines("load_state", "error", kinds=kinds)
+
+
+@plants("P106")
+def blank_machines_that_take_a_save(f):
+    f.among_blank_machines("save", number=12, digest="12")
 
 
 @plants("P4")
-def a_name_that_is_still_missing_after_a_join(f):
-    f.two_stores()
-    f.call("load", name="n", number=None)
+def a_save_that_does_not_come_back_with_the_old_machines(f):
+    f.among_blank_machines("load", "error", kinds=["StoreError"])
+    f.add("rejoined", names=["n"])
 
 
-@plants("P4")
-def a_second_store_that_forgets_a_save_of_its_own(f):
-    f.add("fault", kind="apart", number=(number := -f.now))
-    f.call("save", name="n", number=12, digest="12")
-    f.call("load", name="n", number=None)
-    f.add("healed", number=number)
-
-
-@plants("P47")
-def a_second_store_that_forgets_a_drivers_state(f):
-    f.add("fault", kind="apart", number=(number := -f.now))
-    f.call("save_state")
-    f.call("load_state", "error", kinds=["NotSavedError", "StoreError", "FileNotFoundError"])
-    f.add("healed", number=number)
+@plants("P57")
+def persisted_arrays_that_need_their_files_after_a_fault(f):
+    f.fault("kill_worker", dooms=[], may_fail=True)
+    f.call("join_persisted", "error", kinds=["StoreError"], text="its file is gone")
 
 
 @plants("P5")

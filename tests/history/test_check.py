@@ -76,13 +76,11 @@ def test_a_template_is_blank_and_a_failed_filling_may_leave_some_of_it_so(sound)
     assert not check.violations(sound.events)
 
 
-def test_a_second_store_may_say_that_nothing_is_saved_and_the_join_keeps_both_saves(sound):
-    sound.two_stores()
-    sound.call("load", name="n", number=12, got="12")
-    sound.call("load", name="skerry-kept/1", number=11, got="11")
-    sound.add("joined", names=["n"])
+def test_blank_machines_may_refuse_if_the_save_loads_afterwards(sound):
+    sound.among_blank_machines("load", "error", kinds=["StoreError"])
     for without in None, 0:
-        sound.call("load", name="n", number=12, got="12", without=without)
+        sound.call("load", name="n", number=11, got="11", without=without)
+    sound.add("rejoined", names=["n"])
     assert not check.violations(sound.events)
 
 

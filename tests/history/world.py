@@ -89,7 +89,6 @@ class Folder:
     machines, has_network, hosts_workers = 0, False, False  # of the machines that have disks
     faults = ()  # If there are any, its machines meet only these.
     bucket = None  # If there is one, the analysts' Zarr stores are in it.
-    removes = True  # Whether its drivers remove saved names.
 
     def __init__(self, folder, seed):
         self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
@@ -117,7 +116,7 @@ class Folder:
         settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
         settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
         settings |= {"shapes": [[2, 2], [1, 3], [3, 1], [2, 3]], "store": self.store, **more}
-        settings |= {"bucket": self.bucket, "episodes": self.episodes, "removes": self.removes}
+        settings |= {"bucket": self.bucket, "episodes": self.episodes}
         self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
         module = "tests.history.analyst" if "analyst" in role else "tests.history.client"
         words = sys.executable, "-m", module, json.dumps(settings)
@@ -147,7 +146,8 @@ class Folder:
     def begin_store(self):
         """Its machines or its bucket may still be starting."""
         words = *SKERRY, "store", "init", *self.store, f"--machines={self.machines or 1}"
-        until(lambda: not subprocess.call(words), 180)
+        if not until(lambda: not subprocess.call(words), 180):
+            raise TimeoutError("`skerry store init` never succeeded")
 
     def prepare_for_audit(self):
         pass
@@ -334,7 +334,6 @@ class Rivals(Cluster):
     """A cluster with only one head, so that two blank machines might found a second store."""
 
     machines, head_count, faults = 3, 1, ("second_store",)
-    removes = False  # A removal in one store rightly says nothing of a save in the other.
 
     def configure(self):
         super().configure()
