@@ -16,6 +16,7 @@ from pathlib import Path
 
 from tests.chaos import checker
 from tests.chaos.lane import KINDS, Plan
+from tests.support import run_queue
 
 _ROOT = Path(__file__).parents[2]
 _SHORT_DEADLINE = 4.0
@@ -29,14 +30,15 @@ _DETACHED = "setsid", "setpriv", "--pdeathsig", "KILL"
 _INIT = "bash", "-c", '"$@"; exit $?', "init"
 
 
-def run(plans: Sequence[Plan], folder: Path, tries: int = 1) -> list[Path]:
+def run(plans: Sequence[Plan], folder: Path, tries: int = 1, upgrade_from: str = "") -> list[Path]:
     """Returns each lane's folder."""
     lanes, environment = {}, os.environ | {"PYTHONPATH": f"{_ROOT}:{_ROOT}/src:{_ROOT}/benchmarks"}
     environment |= {"OPENBLAS_NUM_THREADS": "1"}
+    shares = run_queue.pinned([1 + KINDS[plan.kind][0].is_cluster for plan in plans])
     for number, plan in enumerate(plans):
         (own := folder / f"{plan.kind}-{number}").mkdir(parents=True)
         lane = sys.executable, "-m", "tests.chaos.lane", own, json.dumps(plan), str(tries)
-        words = *_DETACHED, *ISOLATED, *_INIT, *lane
+        words = *shares[number], *_DETACHED, *ISOLATED, *_INIT, *lane, upgrade_from
         with open(own / "output.log", "w") as log:
             lanes[own] = subprocess.Popen(words, stdout=log, stderr=log, env=environment)
     for process in lanes.values():
@@ -55,7 +57,11 @@ def main() -> int:
     add("--seed", type=int, default=secrets.randbelow(10**6))
     add("--only", nargs="+", default=(), metavar="HARM", help="names from harms.py")
     add("--folder", type=Path, help="for the records; by default a new one, which is kept")
+    # This puts two formats in the store of each lane that has no cluster. It is off since it needs
+    # an earlier release. Turn it on after any change to the store. See journal/promise-checks.md.
+    add("--upgrade-from", type=Path, metavar="SRC", help="a release's src folder")
     options = parser.parse_args()
+    earlier = str(options.upgrade_from.resolve(strict=True)) if options.upgrade_from else ""
     if options.drivers < 3 and "spill" in options.lanes:
         parser.error("a spill lane needs the third driver")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="skerry-chaos-"))
@@ -67,7 +73,7 @@ def main() -> int:
         Plan(kind, _SHORT_DEADLINE if k % 3 and not KINDS[kind][0].is_cluster else None, *shared)
         for k, kind in enumerate(options.lanes)
     ]
-    return checker.report(run(plans, folder.absolute()), checker.JOBS)
+    return checker.report(run(plans, folder.absolute(), upgrade_from=earlier), checker.JOBS)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from tests.chaos.record import Event, Reader
+from tests.support import run_queue
 
 PROMISE = 30.0  # seconds from a fault to its error
 PATIENCE = 120.0  # seconds after which anything counts as hung, even a recovery
@@ -518,6 +519,9 @@ def report(folders: Sequence[Path], jobs: Sequence[str] = ()) -> int:
     violations = [*check(lanes), *unreached(lanes, jobs)]
     for promise, detail in violations:
         print(f"BROKEN {promise}: {detail}")
+    for name, history in lanes.items():
+        samples = [event for event in history.events if event["kind"] == "run_queue"]
+        print(f"{name}: {len(history.calls)} calls; run queue: {run_queue.summary(samples)}")
     print(summary(list(lanes.values())), f"{len(violations)} violations", sep="\n")
     return int(bool(violations))
 

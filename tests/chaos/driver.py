@@ -279,7 +279,11 @@ class Driver:
         signal.signal(signal.SIGALRM, lambda *_: signal.raise_signal(signal.SIGINT))
         signal.signal(signal.SIGUSR1, self.handle)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "stopping", True))
-        while not self.stopping:
+        if self.options.only_save:
+            for name in (*SHARED_NAMES, *(f"lasting/{self.options.name}-{k}" for k in range(4))):
+                self.prepare()
+                self.attempt(jobs.save, name=name, token=self.rng.randrange(10**9))
+        while not (self.stopping or self.options.only_save):
             self.prepare()
             if (request := self.options.folder / f"afresh-{self.options.name}").exists():
                 self.start_afresh()
@@ -293,7 +297,7 @@ class Driver:
             self.attempt(jobs.load, name=name, seed=0)
         if self.mesh:
             self.call(self.close)
-        self.write("finished")
+        self.write("finished", library=sk.__file__)
         exec(
             ""
         )  # if Ctrl-C ended the last `exec`, Python would exit by SIGINT though it was caught
@@ -310,6 +314,7 @@ if __name__ == "__main__":
     # and disk, and the lanes that want it ask for it. See journal/chaos.md.
     parser.add_argument("--large", action="store_true", help="jobs that pass memory_limit too")
     parser.add_argument("--writes", type=float, default=4, help="their weight; other jobs have 45")
+    parser.add_argument("--only-save", action="store_true", help="a few names, and then end")
     parser.add_argument("--near", help="any worker's address, if `cluster` is not one")
     parser.add_argument("--shard-mib", type=int, default=12, help="in a large redistribution")
     parser.add_argument(

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -338,6 +339,19 @@ def corrupt_records(at: Target) -> Iterator[Effect]:
     yield _one_disk(_damage(at, at.machine, "records/*"), 0)
 
 
+def corrupt_manifests(at: Target) -> Iterator[Effect]:
+    yield _one_disk(_damage(at, at.machine, "manifests/*/*"), 2)
+
+
+def lose_manifests(at: Target) -> Iterator[Effect]:
+    hit = []
+    for folder in list(at.world.disks[at.machine].link.glob("manifests/*")):
+        with contextlib.suppress(OSError):
+            shutil.rmtree(folder)
+            hit.append(folder)
+    yield _one_disk(hit, 2)
+
+
 def swap_chunks(at: Target) -> Iterator[Effect]:
     """Each file is sound in itself, but is under another's name."""
     hit = []
@@ -460,7 +474,7 @@ ANYWHERE: list[Harm] = [
 ]
 ON_OWN_DISKS: list[Harm] = [
     *(empty_disk, old_disk, old_disk, fill_disk, pause_disk_server),
-    *(corrupt_chunks, corrupt_records, swap_chunks),
+    *(corrupt_chunks, corrupt_records, swap_chunks, corrupt_manifests, lose_manifests),
 ]
 ON_A_BUCKET: list[Harm] = [pause_bucket, cut_bucket]
 ON_A_CLUSTER: list[Harm] = [cut_pair, cut_drivers, kill_daemon, kill_daemon, damage_link]

@@ -1,6 +1,7 @@
 """One world, its drivers, and one fault after another, with repair between."""
 
 import contextlib
+import functools
 import io
 import itertools
 import json
@@ -20,6 +21,7 @@ from tests.chaos import files, harms
 from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event, Writer
 from tests.chaos.worlds import Bucket, Cluster, Slurm, Spilling, World, until
+from tests.support import run_queue
 from tests.support.processes import is_alive
 
 KINDS = {
@@ -71,6 +73,7 @@ class Lane:
 
     def run(self) -> None:
         plan, world = self.plan, self.world
+        run_queue.watch(functools.partial(self.write, "run_queue"))
         for name, shape in zip(_DRIVERS, self.rng.sample(world.shapes, plan.drivers)):
             mesh = _DRIVERS[name] | {"shape": shape, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
@@ -276,4 +279,6 @@ def _is_old(row: list[str]) -> bool:
 if __name__ == "__main__":
     plan = Plan(*json.loads(sys.argv[2]))
     with contextlib.ExitStack() as stack:
-        Lane(KINDS[plan.kind][0](Path(sys.argv[1]), stack), plan, int(sys.argv[3])).run()
+        world = KINDS[plan.kind][0](Path(sys.argv[1]), stack)
+        world.upgrade_from = sys.argv[4]
+        Lane(world, plan, int(sys.argv[3])).run()

@@ -86,6 +86,7 @@ class World:
     shapes = (2, 2), (2, 3), (3, 1)
     is_cluster = False
     disk_size = "160M"
+    upgrade_from = ""  # If this names a release's src folder, that release makes the first saves.
 
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         self.folder, self.reader = folder, Reader(folder)
@@ -103,12 +104,19 @@ class World:
             os.environ.update(OMPI_MCA_btl_tcp_port_min_v4="0")
 
     def add_driver(self, name: str, mesh: dict[str, Any], *words: str) -> None:
-        if not self._commands:
-            subprocess.run([*_CLI, "store", "init", *self.store_words], check=True)
         command = [sys.executable, "-m", "tests.chaos.driver", str(self.folder), name, *words]
         command += [f"--mesh={json.dumps(self.mesh | mesh)}", f"--files={self.folder}/files"]
+        if not self._commands:
+            self._begin_store(command)
         self._commands[name] = command
         self.start_driver(name)
+
+    def _begin_store(self, driver: list[str]) -> None:
+        if self.upgrade_from and not self.is_cluster:
+            earlier = os.environ | {"PYTHONPATH": f"{self.upgrade_from}:{os.environ['PYTHONPATH']}"}
+            subprocess.run([*driver, "--only-save"], env=earlier, check=True)
+        else:
+            subprocess.run([*_CLI, "store", "init", *self.store_words], check=True)
 
     def start_driver(self, name: str) -> None:
         self.drivers[name] = subprocess.Popen(self._commands[name])

@@ -6,6 +6,7 @@ shuffled rounds, so a short run has them all. The usual faults go on meanwhile. 
 
 - `promise`: the one that a wrong value, or a call that is too slow, would break.
 - `may_raise`: the errors that are honest answers to it.
+- `advice`: what such an error must name.
 - `limit`: the seconds within which it must end.
 """
 
@@ -54,6 +55,7 @@ from tests.history import writes
 writes.perform({})
 """
 CALIBRATION = "GAIN = {}\ndef correct(rows):\n    return rows * GAIN + {}\n"
+TIDES = "DATUM = 0.0\ndef height(rows):\n    return rows - DATUM\n"
 EPISODES = {}
 
 
@@ -613,6 +615,59 @@ class Analyst(Client):
                 if self.mesh is mesh:
                     self.call("read_edited", lambda: got(*results), want=want, promise="P40")
 
+    @episode(2)
+    def package_with_a_setting(self):
+        """It is right or refused, and right once declared with `setup`, after a recovery too."""
+
+        def setup():
+            importlib.import_module(name).DATUM = 1.5
+
+        def work():
+            held.append(by_rows(sys.modules[name].height, sk.asarray(data).redistribute(ROWS)))
+            return got(*held)
+
+        data, held, name = self.field(), [], f"tides_{next(self.numbers)}"
+        (packages := self.place / "site-packages").mkdir()
+        (packages / f"{name}.py").write_text(TIDES)
+        way = self.draw("undeclared", "only imported", "set up", "set up")
+        declared, honest, advice = {
+            "undeclared": ({}, ["PlanError"], "imports="),
+            "only imported": ({"imports": [name]}, ["RuntimeError"], "setup="),
+            "set up": ({"imports": [name], "setup": setup}, [], ""),
+        }[way]
+        fields = {"want": [jobs.digest(data - 1.5)], "promise": "P111", "way": way}
+        with mock.patch.object(sys, "path", [*sys.path, str(packages)]):
+            setup()
+            self.close()
+            with mock.patch.dict(self.settings["mesh"], declared):
+                self.open()
+            mesh = self.mesh
+            if self.attempt("package", work, may_raise=honest, advice=advice, **fields):
+                self.lose_a_worker()
+                if self.mesh is mesh:
+                    self.attempt("read_package", lambda: got(*held), **fields)
+            if self.mesh:
+                self.close()
+
+    @episode()
+    def function_whose_file_changes(self):
+        """A result that has been read keeps its values or raises, after a recovery too."""
+
+        def work():
+            scale = functools.partial(functions.by_file, path=str(path))
+            held.append(by_rows(scale, sk.asarray(data).redistribute(ROWS)))
+            return got(*held)
+
+        data, held, mesh = self.field(), [], self.mesh
+        (path := self.place / "gain").write_text("2")
+        fields = {"want": [jobs.digest(data * 2)], "promise": "P113"}
+        if self.attempt("by_file", work, **fields):
+            path.write_text("3")
+            self.lose_a_worker()
+            if self.mesh is mesh:
+                fields |= {"may_raise": ["RuntimeError"], "advice": "persist"}
+                self.call("read_by_file", lambda: got(*held), **fields)
+
     @episode()
     def function_that_changes_numpys_settings(self):
         def work():
@@ -642,6 +697,27 @@ class Analyst(Client):
         with self.away():
             zarr.create_array(path := self.place / "sst.zarr", data=data, chunks=(100, 500))
         return path
+
+    @episode(2)
+    def source_that_is_replaced(self):
+        """An array that was opened before gives the old values or raises."""
+
+        def work():
+            if way == "xarray":
+                x = xr.open_dataset(path, chunked_array_type="skerry", chunks={}).sst.data
+            else:
+                x = (sk.open_netcdf if suffix == "nc" else sk.open_zarr)(path, "sst")
+            os.rename(path, self.place / "old")
+            os.rename(new, path)
+            return got(x + 1)
+
+        suffix, way = self.draw(*((x, y) for x in MODES for y in ("array", "xarray")))
+        path, new = (str(self.place / f"{name}.{suffix}") for name in ("sst", "new"))
+        with self.away():
+            writes.create(path, 1, 48, 4)
+            writes.create(new, 2, 48, 4)
+        fields = {"want": [jobs.digest(writes.values(1, 48) + 1)], "way": f"{way} {suffix}"}
+        self.call("read_replaced", work, promise="P53", may_raise=["StoreError"], **fields)
 
     @episode(2)
     def persist_and_remove(self):

@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from tests.history import files, record
+from tests.support import run_queue
 
 TOLD = 30  # seconds from a fault to the error
 HANG = 180  # seconds in one call, recoveries and an overloaded machine included
@@ -286,7 +287,7 @@ def errors_have_causes(history):
         may_fail |= any(who in x.get("dooms", ()) for x in near)
         if "KeyboardInterrupt" in kinds and own & {"ctrl_c", "ctrl_c_in_close"}:
             continue
-        if kinds & set(call.get("may_raise", ())):
+        if kinds & set(call.get("may_raise", ())) and call.get("advice", "") in call["text"]:
             continue
         rang = [x for x in history.faults_near(call, before=1) if x["kind"] == "alarm"]
         if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):
@@ -422,6 +423,7 @@ def counts(history):
     longest = max((history.awake(x["who"], x["t"], x["end"]) for x in history.calls), default=0)
     yield f"meshes doomed: {len(waits)}; longest until one was told: {max(waits, default=0):.1f} s"
     yield f"longest call: {longest:.1f} s"
+    yield f"run queue: {run_queue.summary(history.of['run_queue'])}"
 
 
 def report(folders):

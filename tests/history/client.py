@@ -220,6 +220,8 @@ class Client:
             return self.own_names[-1]
         if draw < 0.2 and self.own_names and not is_new:
             return self.rng.choice(self.own_names)
+        if (inherited := self.settings["inherited"]) and draw > (0.98 if is_new else 0.8):
+            return self.rng.choice(inherited[:4] if is_new else inherited)  # The rest stay old.
         return "hot" if draw < 0.7 else f"warm-{self.rng.randrange(4)}"
 
     def save(self, name=None):
@@ -368,7 +370,7 @@ class Client:
             self.probe(self.settings["probe"], self.settings.get("saves", [None]))
         else:
             self.run()
-        self.record.add("done", who=self.who)
+        self.record.add("done", who=self.who, library=sk.__file__)
 
 
 if __name__ == "__main__":

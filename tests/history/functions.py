@@ -56,6 +56,11 @@ def by_expansion(row):
     return row * float(os.path.expandvars("$GAIN").replace("$GAIN", "1"))
 
 
+def by_file(rows, path):
+    with open(path) as file:
+        return rows * float(file.read())
+
+
 def strict(block):
     np.seterr(all="raise")
     return block + 1

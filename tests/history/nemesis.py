@@ -24,7 +24,8 @@ LONG = 36  # seconds: long enough to see whether the error comes within 30
 HUNG = 300  # seconds in one call, after which a driver is killed so that the run can go on
 # Each of these has a method of its own.
 LONGER_FAULTS = "reboot_all", "blank_first", "replace_voter", "damaged_disk", "full_disk"
-LONGER_FAULTS += "pause_writer", "second_store"
+LONGER_FAULTS += "pause_writer", "second_store", "lost_manifests"
+MANIFESTS = "manifests/*/*"
 
 
 class Nemesis:
@@ -151,6 +152,7 @@ class Nemesis:
             return
         k, seconds = rng.randrange(world.machines), rng.choice([3, 6, 14, 19, LONG, LONG])
         kinds = ["snapshot", "empty_disk", "old_disk", "old_disk", "damaged_disk", "full_disk"]
+        kinds += ["damaged_disk", "lost_manifests"]
         if world.has_network:
             kinds += ["kill", "power_cut", "pause", "freeze", "cut", "cut_in", "cut_out"]
             kinds += ["cut_pair", "cut_from_drivers", "split", "reboot_all", "replace_voter"]
@@ -334,14 +336,20 @@ class Nemesis:
                 driver.terminate()
 
     def damaged_disk(self, k, rng):
-        """A bit is flipped in each of its records, or in each of its chunks."""
+        """A bit is flipped in each of its records, its chunks or its manifests."""
+        pattern = rng.choice(["records/*", "versions/*/*/c*", MANIFESTS])
+        self.spoil_files("damaged_disk", self.world.damage, k, pattern, rng)
 
+    def lost_manifests(self, k, rng):
+        self.spoil_files("lost_manifests", self.world.delete, k, MANIFESTS, rng)
+
+    def spoil_files(self, kind, spoil, k, pattern, rng):
         def left():
             return sum(contents(path) == data for path, data in damaged.items())
 
-        world, pattern = self.world, rng.choice(["records/*", "versions/*/*/c*"])
-        with self.fault("damaged_disk", machine=world.name(k), touches_store=True, files=pattern):
-            damaged = world.damage(k, pattern)
+        world = self.world
+        with self.fault(kind, machine=world.name(k), touches_store=True, files=pattern):
+            damaged = spoil(k, pattern)
             time.sleep(rng.choice([0, 5]))
             is_whole = world.tool("verify")
             self.record.add("verified", is_whole=is_whole, damaged=len(damaged), left=left())

@@ -268,6 +268,11 @@ def a_disagreement_that_is_told_late(f):
 
 
 @plants("P20")
+def a_refusal_that_does_not_name_its_argument(f):
+    f.call("package", "error", kinds=["PlanError"], may_raise=["PlanError"], advice="imports=")
+
+
+@plants("P20")
 def an_alarm_that_nobody_set(f):
     f.call("chain", "error", kinds=["TimeIsUp"])
 

@@ -6,6 +6,8 @@ The last line is the verdict. The status is 1 after a violation, or if a run did
 """
 
 import argparse
+import functools
+import os
 import secrets
 import shutil
 import signal
@@ -16,6 +18,7 @@ from pathlib import Path
 from tests.history import check, jobs
 from tests.history.nemesis import Nemesis
 from tests.history.world import ROLES, WORLDS
+from tests.support import run_queue
 
 _APART = "unshare", "--pid", "--fork", "--mount-proc", "--net", "--kill-child"
 _INIT = "sh", "-c", '"$@"; exit $?', "init"  # it reaps orphans, and its end ends them all
@@ -25,8 +28,17 @@ _AUDIT = 25 * 60  # seconds that a world may take beyond its minutes
 def run_world(name, options):
     import zarr
 
+    path = os.environ.get("PYTHONPATH", "")
+    if options.upgrade_from:
+        os.environ["PYTHONPATH"] = str(options.upgrade_from.resolve(strict=True))
     world = WORLDS[name](options.out / name, f"{options.seed} {name}")
-    world.begin_store()
+    run_queue.watch(functools.partial(world.record.add, "run_queue"))
+    if options.upgrade_from:
+        world.save_before_the_upgrade()
+        os.environ["PYTHONPATH"] = path
+        world.restart()
+    else:
+        world.begin_store()
     archive = world.folder / "files" / "archive.zarr"
     zarr.create_array(archive, data=jobs.archive(), chunks=(8, 20, 70))
     for _ in range(options.burners):
@@ -46,6 +58,9 @@ def main():
     parser.add_argument("--episodes", **names, default=[], help="only these of analyst.py")
     parser.add_argument("--faults", **names, default=[], help="only these of machines, in turn")
     parser.add_argument("--burners", type=int, default=1, help="busy loops in each world")
+    # This puts two formats in one store. It is off since it needs a checkout of an earlier
+    # release. Turn it on after any change to the store. See journal/promise-checks.md.
+    parser.add_argument("--upgrade-from", type=Path, metavar="SRC", help="a release's src folder")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.inside:
@@ -55,13 +70,14 @@ def main():
     folders = [options.out / name for name in options.worlds.split(",")]
     limit = "timeout", "--foreground", "--signal=KILL", str(60 * options.minutes + _AUDIT)
     running = []
+    shares = run_queue.pinned([1 + WORLDS[x.name].hosts_workers for x in folders])
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     try:
-        for folder in folders:
+        for folder, pinned in zip(folders, shares):
             folder.mkdir(parents=True)
             words = sys.executable, "-m", "tests.history.run", *sys.argv[1:]
             words += f"--seed={options.seed}", f"--out={options.out}", f"--inside={folder.name}"
-            running.append(subprocess.Popen([*_APART, *_INIT, *limit, *words]))
+            running.append(subprocess.Popen([*pinned, *_APART, *_INIT, *limit, *words]))
         for process in running:
             process.wait()
     finally:

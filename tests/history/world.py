@@ -15,7 +15,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.history.record import Record
+from tests.history.record import Record, read
 
 SKERRY = sys.executable, "-m", "skerry"
 DRIVERS = "10.7.0.100"
@@ -93,6 +93,7 @@ class Folder:
     def __init__(self, folder, seed):
         self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
         self.clients, self._lives, self.episodes = {}, itertools.count(1), []
+        self.inherited = []  # These are the names that an earlier release saved.
         for name in "files", "store", "logs", "home":
             (self.folder / name).mkdir()
         shell("ip link set lo up; mount -t tmpfs shm /dev/shm; mkdir /dev/shm/t")
@@ -116,7 +117,7 @@ class Folder:
         settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
         settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
         settings |= {"shapes": [[2, 2], [1, 3], [3, 1], [2, 3]], "store": self.store, **more}
-        settings |= {"bucket": self.bucket, "episodes": self.episodes}
+        settings |= {"bucket": self.bucket, "episodes": self.episodes, "inherited": self.inherited}
         self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
         module = "tests.history.analyst" if "analyst" in role else "tests.history.client"
         words = sys.executable, "-m", module, json.dumps(settings)
@@ -148,6 +149,20 @@ class Folder:
         words = *SKERRY, "store", "init", *self.store, f"--machines={self.machines or 1}"
         if not until(lambda: not subprocess.call(words), 180):
             raise TimeoutError("`skerry store init` never succeeded")
+
+    def save_before_the_upgrade(self):
+        """The release that is running begins the store with its first save."""
+        names = [f"inherited/{k}" for k in range(8)]
+        until(self.is_whole, 180)
+        self.start_client("earlier_release", probe=[], saves=[*names, "hot", "warm-0"])
+        who, process = self.clients.pop("earlier_release")
+        self.record.add("exit", who=who, status=process.wait(300))
+        if errors := [x for x in read(self.folder) if x["event"] == "error"]:
+            raise RuntimeError(f"the earlier release could not save: {errors}")
+        self.inherited = names
+
+    def restart(self):
+        """Of every machine that has a daemon."""
 
     def prepare_for_audit(self):
         pass
@@ -213,6 +228,12 @@ class StandIns(Folder):
                     os.pwrite(file.fileno(), data, 0)
                     damaged[path] = data
         return damaged
+
+    def delete(self, k, pattern):
+        """As `damage`, but each such file then holds nothing, as it is gone."""
+        for path in (paths := list(self.disk(k).glob(pattern))):
+            path.unlink(missing_ok=True)
+        return dict.fromkeys(paths)
 
     def mount_small_disk(self, k, keeps_data):
         """In place of the machine's own, which then counts as lost."""
@@ -282,6 +303,12 @@ class Servers(StandIns):
         self._daemons[k].wait(60)
         del self._daemons[k]
 
+    def restart(self):
+        for k in (running := sorted(self._daemons)):  # An added one may be among them.
+            self.power_off(k)
+        for k in running:
+            self.power_on(k)
+
     def processes(self, k):
         return family(self._daemons[k].pid) if k in self._daemons else []
 
@@ -343,10 +370,7 @@ class Rivals(Cluster):
         """That takes the head away too, so the machines are restarted with other heads listed."""
         self.head_count = self.machines
         self.configure()
-        for k in (running := sorted(self._daemons)):  # The added one may be among them.
-            self.power_off(k)
-        for k in running:
-            self.power_on(k)
+        self.restart()
 
 
 class Slurm(Folder):
