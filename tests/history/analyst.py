@@ -296,15 +296,22 @@ class Analyst(Client):
 
     @episode(6)
     def dry_write(self):
-        """A write is sized, and then made."""
+        """A write is sized, and then made.
+
+        An explained job may change only a few folders, so it runs in the one that has its files.
+        It is given the network if they are in a bucket.
+        """
 
         def work():
+            network = "://" in write["path"]
             if dry == "explain":
-                sk.explain(lambda: writes.perform(write), show=False)
+                with contextlib.chdir(self.place):
+                    sk.explain(lambda: writes.perform(write), show=False, network=network)
             elif dry == "command":
                 (script := self.place / "job.py").write_text(EXPLAINED.format(os.getcwd(), write))
-                words = *SKERRY, "explain", script, "--mesh=2x2"
-                done = subprocess.run(words, capture_output=True, text=True, start_new_session=True)
+                words = *SKERRY, "explain", script, "--mesh=2x2", *["--network"] * network
+                options = {"capture_output": True, "text": True, "start_new_session": True}
+                done = subprocess.run(words, cwd=self.place, **options)
                 return {"status": done.returncode, "output": done.stderr[-600:]}
             else:
                 with sk.Mesh((4, 4), dry_run=True):
@@ -658,15 +665,24 @@ class Analyst(Client):
             held.append(by_rows(scale, sk.asarray(data).redistribute(ROWS)))
             return got(*held)
 
-        data, held, mesh = self.field(), [], self.mesh
+        def read_again():
+            if loses_a_worker:
+                self.strike("kill_worker")
+                time.sleep(0.5)
+            try:
+                return got(*held)
+            except sk.MeshError:
+                self.mesh.recover()
+                return got(*held)
+
+        data, held, loses_a_worker = self.field(), [], self.draw(False, True)
         (path := self.place / "gain").write_text("2")
         fields = {"want": [jobs.digest(data * 2)], "promise": "P113"}
         if self.attempt("by_file", work, **fields):
             path.write_text("3")
-            self.lose_a_worker()
-            if self.mesh is mesh:
-                fields |= {"may_raise": ["RuntimeError"], "advice": "persist"}
-                self.call("read_by_file", lambda: got(*held), **fields)
+            fields |= {"may_raise": ["RuntimeError"], "advice": "result"}
+            self.call("read_by_file", read_again, **fields)
+            self.close()  # It could not recover while that result is alive.
 
     @episode()
     def function_that_changes_numpys_settings(self):
