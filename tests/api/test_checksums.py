@@ -10,8 +10,11 @@ import signal
 import subprocess
 from pathlib import Path
 
+import h5py
+import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 
 import skerry as sk
@@ -208,6 +211,74 @@ def test_a_function_reads_its_file_when_it_runs_and_persist_fixes_the_result(tmp
         kept = sk.apply_gufunc(function, "()->()", sk.open_zarr("raw.zarr")).persist()
         path.write_text("4")
         assert (kept[5, 0], kept[1500, 0]) == (8, 1503)
+
+
+def test_two_reads_of_other_elements_meet_one_version_of_a_file(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2):
+        y = applied(function := plus_file(path := tmp_path / "offset", 1500))
+        assert y[5, 0] == 5
+        path.write_text("2")
+        for _ in range(2):
+            with pytest.raises(RuntimeError, match=r"offset, which has changed.*Apply it again"):
+                y[1500].to_numpy()
+        assert sk.apply_gufunc(function, "()->()", sk.open_zarr("raw.zarr"))[1500, 0] == 1502
+
+
+@pytest.mark.parametrize("opener", [netCDF4.Dataset, h5py.File])
+def test_so_they_do_if_the_file_is_opened_in_c(tmp_path, opener):
+    def offset():
+        with opener(path, "r") as file:
+            return file["offset"][()]
+
+    path = tmp_path / "offset.nc"
+    xr.Dataset({"offset": 1}).to_netcdf(path)
+    with sk.Mesh(1):
+        rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
+        sk.to_zarr(rows, tmp_path / "x", chunks=(100, 2000))
+        y = sk.apply_gufunc(
+            lambda line: line + offset() * (line[0] > 1000),
+            *("(n)->(n)", sk.open_zarr(tmp_path / "x")),
+            output_dtypes=float,
+            vectorize=True,
+        )
+        assert y[5, 0] == 5
+        xr.Dataset({"offset": 2}).to_netcdf(path)
+        with pytest.raises(RuntimeError, match=r"offset\.nc, which has changed"):
+            y[1500].to_numpy()
+
+
+def test_a_function_may_read_what_its_own_program_has_written(tmp_path, monkeypatch):
+    def modelled(line):
+        subprocess.run(f"echo {line[0]} > {os.getpid()}", shell=True, check=True)
+        return line + float(Path(str(os.getpid())).read_text())
+
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(1):
+        y = applied(modelled)
+        assert [y[k, 0].item() for k in (5, 1500, 7)] == [10, 3000, 14]
+
+
+def test_a_change_is_noticed_though_the_first_read_met_only_land(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2):
+        os.mkdir("folder")
+        y = applied(lambda line: np.where(line < 100, np.nan, line) + len(os.listdir("folder")))
+        assert np.isnan(y[5, 0].item()) and y[500, 0] == 500
+        Path("folder/new").touch()
+        with pytest.raises(RuntimeError, match=CHANGED):
+            y[1500].to_numpy()
+
+
+def test_a_recovery_holds_what_came_from_an_unstored_result(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sk.Mesh(2, on_failure="recover", memory_limit="12 MiB", spill=False) as mesh:
+        sums = applied(plus_file(path := tmp_path / "offset", 777)).sum(1)
+        assert sums.to_numpy()[777] == 778 * 2000
+        path.write_text("2")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        with pytest.raises(RuntimeError, match=f"{CHANGED}|another result"):
+            sums.to_numpy()
 
 
 def test_new_workers_are_held_to_what_the_old_ones_gave(tmp_path, monkeypatch):

@@ -296,22 +296,16 @@ class Analyst(Client):
 
     @episode(6)
     def dry_write(self):
-        """A write is sized, and then made.
-
-        An explained job may change only a few folders, so it runs in the one that has its files.
-        It is given the network if they are in a bucket.
-        """
+        """A write is sized, and then made."""
 
         def work():
-            network = "://" in write["path"]
             if dry == "explain":
-                with contextlib.chdir(self.place):
-                    sk.explain(lambda: writes.perform(write), show=False, network=network)
+                sk.explain(writes.perform, write, network="://" in write["path"], show=False)
             elif dry == "command":
                 (script := self.place / "job.py").write_text(EXPLAINED.format(os.getcwd(), write))
-                words = *SKERRY, "explain", script, "--mesh=2x2", *["--network"] * network
-                options = {"capture_output": True, "text": True, "start_new_session": True}
-                done = subprocess.run(words, cwd=self.place, **options)
+                words = *SKERRY, "explain", script, "--mesh=2x2"
+                words += ("--network",) * ("://" in write["path"])
+                done = subprocess.run(words, capture_output=True, text=True, start_new_session=True)
                 return {"status": done.returncode, "output": done.stderr[-600:]}
             else:
                 with sk.Mesh((4, 4), dry_run=True):

@@ -18,7 +18,7 @@ _MOST_ON_DRIVER = 256 * MiB  # of one dataset
 
 def take_unchunked_variables(whole: Dataset | DataTree) -> None:
     """Read the smaller ones on the driver. Move the rest to the mesh, to be persisted there."""
-    nodes = whole.subtree if isinstance(whole, DataTree) else [whole]
+    nodes: list[Any] = list(whole.subtree) if isinstance(whole, DataTree) else [whole]
     named = [item for node in nodes for item in node.variables.items()]
     backends = [innermost(variable._data) for _, variable in named]
     mesh, room = mesh_of(backends), _MOST_ON_DRIVER
@@ -28,7 +28,7 @@ def take_unchunked_variables(whole: Dataset | DataTree) -> None:
         if isinstance(innermost(variable._data), BackendArray) and (is_ours or not variable.ndim):
             room -= variable.nbytes
             try:
-                with loading() if is_ours else nullcontext():
+                with loading(nodes) if is_ours else nullcontext():
                     _take(variable, mesh, fits_driver=room >= 0)
             except MeshError:
                 raise
@@ -40,8 +40,8 @@ def take_unchunked_variables(whole: Dataset | DataTree) -> None:
 
 
 def _take(variable: Variable, mesh: Any, fits_driver: bool) -> None:
-    if fits_driver or variable.dtype.kind not in "biufcmM":  # A mesh cannot hold text or objects.
-        variable._data = variable.copy(data=unscrambled(variable._data)).load()._data
-    else:
+    if not fits_driver and variable.dtype.kind in "biufcmM":  # A mesh cannot hold text or objects.
         options: Any = {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": mesh}}
         variable._data = variable.chunk("auto", **options)._data
+    if isinstance(innermost(variable._data), BackendArray):  # Nor does it take a few dates.
+        variable._data = variable.copy(data=unscrambled(variable._data)).load()._data
