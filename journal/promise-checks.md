@@ -733,3 +733,75 @@ It names one folder at a time, so three abandoned saves took four repairs.
 With only former voters' records, or with a record from too old a backup, the repair is now refused and deletes nothing. A store that was given a blank fourth server after losing every roster was refused for that, and we did not recover it.
 
 No new bug was found. This check did not cut power, run the cases that are marked as known bugs, or try P11 at its size or P97.
+
+## The checks of format 2, declared imports and the sandbox
+
+A model ran these. It wrote none of the library, and no person has reviewed them. No seed was repeated. Worlds had all five drivers and one burner, unless a note says otherwise.
+*Upgraded* means that 1df7273 made the first saves, in format 1. *Longest to an error* is from a fault until the driver was told, or in the campaign the slowest error if that is longer.
+*Queued* is the mean wait for a core, and then that of the worst two seconds. It counts only each process's first thread.
+
+### While the changes were being read
+
+Each run had its own cores, though two short scripts and the planted runs shared some for a while. Other work ran on the computer's other cores.
+
+| Seed | Commit | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 10101 | bbb77f7a | `folder` | 3 | 478 | 42 | 15.8 | 2 | Not recorded | None |
+| 10102 | bbb77f7a | `standins` | 3 | 319 | 36 | 2.0 | 2 | Not recorded | P20: 1 |
+| 10103 | bbb77f7a | `bucket` | 3 | 377 | 36 | 6.6 | 2 | Not recorded | P20: 1 |
+| 10104 | 010f4569 | `cluster`, upgraded | 3 | 531 | 37 | 16.1 | 4 | 1.9, 8.2 | None |
+| 10105 | 010f4569 | `servers`, upgraded | 2.5 | 444 | 28 | 15.2 | 2 | 7.3, 20.7 | P14: 4 |
+| 10106 | 986d9d6d | `rivals` | 2 | 494 | 36 | 1.9 | 4 | 1.5, 3.9 | None |
+| 10107 | 986d9d6d | `pair`, upgraded | 2.5 | 309 | 25 | 15.6 | 2 | 11.1, 29.4 | None |
+| 10108 | 986d9d6d | `slurm` | 3 | 440 | 19 | 15.8 | 2 | 4.0, 10.0 | P7: 1 |
+| 10109 | 986d9d6d | `servers`, upgraded | 3 | 684 | 55 | 15.9 | 2 | 5.6, 16.1 | None |
+| 10110 | 986d9d6d | `bucket`, upgraded | 3 | 330 | 31 | 8.8 | 2 | 4.4, 27.5 | None |
+| 10111 | bbb77f7a | The campaign: `local` | 3 | 477 | 12 | 7.8 | 2 | Not recorded | None |
+| 10112 | a89dbb46 | The campaign: `s3`, upgraded | 3 | 297 | 8 | 22.6 | 2 | 1.2, 8.9 | `unreached`: 3 |
+| 10113 | b21b6639 | The campaign: `files`, upgraded | 3 | 499 | 8 | 0.9 | 2 | 2.4, 23.9 | `unreached`: 3 |
+| 10114 | 986d9d6d | The campaign: `spill` | 3 | 458 | 10 | 16.5 | 2 | 3.0, 25.5 | `unreached`: 1 |
+| 10115 | 986d9d6d | The campaign: `mpi` | 3 | 465 | 10 | 18.7 | 2 | 1.4, 24.9 | None |
+| 10116 | 986d9d6d | The campaign: `cluster` | 3 | 580 | 12 | 19.8 | 4 | 0.5, 1.7 | None |
+| 10117 | 986d9d6d | The campaign: `slurm` | 3 | 530 | 6 | 17.2 | 4 | 0.5, 3.8 | `unreached`: 1 |
+| 10118 | 986d9d6d | The campaign: `cluster-mpi` | 2.5 | 556 | 10 | 16.9 | 4 | 0.3, 2.4 | None |
+| 10120 | 986d9d6d | `standins`, upgraded | 3 | | | | | | Unfinished |
+| 10121 | 1df72730 | `slurm` | 0.01 | 5 | 1 | 0.0 | 2 | Not recorded | None |
+| 10122 | 986d9d6d | `slurm` | 0.01 | 5 | 2 | 0.0 | 2 | 0.2, 1.5 | P34: 1, P7: 1 |
+| 10123 | 986d9d6d | `folder`, upgraded | 3.5 | | | | | | Unfinished |
+| 10124 | 986d9d6d | `bucket` | 2.5 | 191 | 11 | 0.5 | 2 | 3.8, 10.6 | None |
+| 10125 | 79f9b66d | `slurm` | 0.01 | | | | | | Unfinished |
+
+- **Seed 10108 found a new bug: the audit kept a job from ending (P7, P34).** A step of 52 s, in Slurm jobs that last about 90 s, was killed as hung after 300 s. The script computed one block again, which took 52 s more, so the job ran out of time.
+  Each recovery replayed the step and audited it again. Seeds 10121, 10122 and 10125 played only that episode, with one driver and no burner: before the audit, with it, and after `"auto"` had been made to leave out blocks of over 20 s.
+  Below that the cost remained at 9d1d595c. A function of 8 s that was persisted and then read took 24.1 s, against 8.1 with `audit=0`.
+- **Seed 10102.** An explained job cleared its target, which lay outside the sandbox's overlays, and the error was not one of Skerry's. We first moved the job into its files' folder, in 986d9d6d, so the runs at that commit did not meet this.
+  That was the wrong end to change. The library now refuses such a write by name, and the job is back where it was.
+- **Seed 10103.** `skerry explain` could not reach S3, as its page now says. The job is now given the network. The same record showed a bug that the rules let pass as a refusal:
+  `sk.explain` raised `ValueError` for a store that the script made with obstore, even with `network=True`. Commit 803816d5 is its fix. Seed 10124 played only dry writes and the new episodes, with the two analysts.
+- **Seed 10105** played five episodes, under faults of disks. Its violations were a new episode's mistake. It changed a function's file, killed a worker, and demanded a recovery that P28 lets be refused.
+  The episode now demands the old values or that refusal. Note that the whole recovery is refused, and not only that result.
+- **The `unreached`.** Never drawn were `release` in seeds 10112, 10113 and 10117, `redistribution` in 10113 and 10114, and `update` in 10113. Two writes of seed 10112 were each drawn once: one lost its mesh, and one was cancelled.
+- In `pair`, 36 saves were refused while its servers were being replaced.
+
+### What changed in the checks
+
+- Blank machines may no longer say that nothing is saved, nor take a save, and `rivals` now removes names too. A persisted array may not need its file after a fault either.
+- Manifests are damaged and deleted, in both checks. Three episodes are new: a package's setting, a function whose file changes, and a source that is replaced.
+- Each lane and world has its own cores. Seed 9111's slow recoveries had come back when a lane was starved, so the wait for a core is now recorded.
+- `--upgrade-from` runs an earlier release first. The stores that the unit tests keep would have needed no second checkout, but they have other machines' names, and arrays that the drivers do not know.
+
+### Planted faults
+
+Two copies of a89dbb46 were broken. In *plantA* a manifest goes to one disk only, and `verify` does not say so. In *plantB* repair passes over format 1, and calls it whole.
+The histories had one driver and the lanes two, and each met only `lost_manifests`, `lose_manifests` or `empty_disk` among faults of machines. The first four shared two cores.
+
+| Seed | Commit | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 10191 | plantA | `standins`, upgraded | 0.6 | 133 | 6 | 0.0 | 2 | 6.4, 104.4 | P47: 58, P49: 3, P5: 24, P50: 57 |
+| 10192 | plantB | `standins`, upgraded | 0.6 | 121 | 6 | 0.7 | 2 | 9.0, 85.8 | P47: 54, P5: 23 |
+| 10193 | plantA | The campaign: `local`, upgraded | 1 | 103 | 0 | 0.7 | 2 | 10.6, 56.9 | `unreached`: 11 |
+| 10194 | plantB | The campaign: `local`, upgraded | 1 | 76 | 1 | 0.8 | 2 | 13.4, 67.4 | `unreached`: 9 |
+| 10195 | plantA | The campaign: `local`, upgraded | 2 | 279 | 1 | 0.9 | 1 | 4.4, 27.2 | `saved`: 21, `never_hangs`: 1, `unreached`: 8 |
+| 10196 | plantB | The campaign: `local`, upgraded | 2 | 268 | 4 | 3.6 | 1 | 7.5, 32.2 | `no_false_alarm`: 7, `unreached`: 1 |
+
+The history caught both. **The campaign's first two runs caught neither:** in seed 10193 the fault twice chose a disk with no manifest, and seed 10194 had time to empty only one disk. With two minutes each, it caught both.
