@@ -764,16 +764,18 @@ Each run had its own cores, though two short scripts and the planted runs shared
 | 10116 | 986d9d6d | The campaign: `cluster` | 3 | 580 | 12 | 19.8 | 4 | 0.5, 1.7 | None |
 | 10117 | 986d9d6d | The campaign: `slurm` | 3 | 530 | 6 | 17.2 | 4 | 0.5, 3.8 | `unreached`: 1 |
 | 10118 | 986d9d6d | The campaign: `cluster-mpi` | 2.5 | 556 | 10 | 16.9 | 4 | 0.3, 2.4 | None |
-| 10120 | 986d9d6d | `standins`, upgraded | 3 | | | | | | Unfinished |
+| 10120 | 986d9d6d | `standins`, upgraded | 3 | 659 | 51 | 15.7 | 2 | 10.3, 44.6 | None |
 | 10121 | 1df72730 | `slurm` | 0.01 | 5 | 1 | 0.0 | 2 | Not recorded | None |
 | 10122 | 986d9d6d | `slurm` | 0.01 | 5 | 2 | 0.0 | 2 | 0.2, 1.5 | P34: 1, P7: 1 |
-| 10123 | 986d9d6d | `folder`, upgraded | 3.5 | | | | | | Unfinished |
+| 10123 | 986d9d6d | `folder`, upgraded | 3.5 | 695 | 49 | 1.0 | 2 | 8.8, 29.1 | None |
 | 10124 | 986d9d6d | `bucket` | 2.5 | 191 | 11 | 0.5 | 2 | 3.8, 10.6 | None |
-| 10125 | 79f9b66d | `slurm` | 0.01 | | | | | | Unfinished |
+| 10125 | 79f9b66d | `slurm` | 0.01 | 4 | 2 | 0.1 | 2 | 0.2, 1.9 | P7: 1 |
+| 10126 | eedc3d15 | `slurm` | 0.01 | 5 | 1 | 0.0 | 2 | 0.0, 0.3 | None |
 
 - **Seed 10108 found a new bug: the audit kept a job from ending (P7, P34).** A step of 52 s, in Slurm jobs that last about 90 s, was killed as hung after 300 s. The script computed one block again, which took 52 s more, so the job ran out of time.
-  Each recovery replayed the step and audited it again. Seeds 10121, 10122 and 10125 played only that episode, with one driver and no burner: before the audit, with it, and after `"auto"` had been made to leave out blocks of over 20 s.
-  Below that the cost remained at 9d1d595c. A function of 8 s that was persisted and then read took 24.1 s, against 8.1 with `audit=0`.
+  Each recovery replayed the step and audited it again. Four runs then played only that episode, with one driver and no burner. It passed before the audit (10121), and failed twice with it (10122, 10125).
+  It passed (10126) once 901a15c9 had made `"auto"` leave out blocks of over 20 s. A shorter step that needs over half of its job's time was not tried, nor was `audit="all"`.
+  Below 20 s the cost remains. At 9d1d595c a function of 8 s that was persisted and then read took 24.1 s, against 8.1 with `audit=0`.
 - **Seed 10102.** An explained job cleared its target, which lay outside the sandbox's overlays, and the error was not one of Skerry's. We first moved the job into its files' folder, in 986d9d6d, so the runs at that commit did not meet this.
   That was the wrong end to change. The library now refuses such a write by name, and the job is back where it was.
 - **Seed 10103.** `skerry explain` could not reach S3, as its page now says. The job is now given the network. The same record showed a bug that the rules let pass as a refusal:
@@ -804,4 +806,5 @@ The histories had one driver and the lanes two, and each met only `lost_manifest
 | 10195 | plantA | The campaign: `local`, upgraded | 2 | 279 | 1 | 0.9 | 1 | 4.4, 27.2 | `saved`: 21, `never_hangs`: 1, `unreached`: 8 |
 | 10196 | plantB | The campaign: `local`, upgraded | 2 | 268 | 4 | 3.6 | 1 | 7.5, 32.2 | `no_false_alarm`: 7, `unreached`: 1 |
 
+All 59 violations that `plant.py` forged in the record of seed 10109 were found too.
 The history caught both. **The campaign's first two runs caught neither:** in seed 10193 the fault twice chose a disk with no manifest, and seed 10194 had time to empty only one disk. With two minutes each, it caught both.
