@@ -306,7 +306,7 @@ class Analyst(Client):
                 words = *SKERRY, "explain", script, "--mesh=2x2"
                 words += ("--network",) * ("://" in write["path"])
                 done = subprocess.run(words, capture_output=True, text=True, start_new_session=True)
-                return {"status": done.returncode, "output": done.stderr[-600:]}
+                return {"status": done.returncode, "output": done.stderr}
             else:
                 with sk.Mesh((4, 4), dry_run=True):
                     writes.perform(write)

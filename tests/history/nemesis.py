@@ -332,8 +332,9 @@ class Nemesis:
             is_content = until(lambda: world.tool("repair") and world.tool("verify"), 25)
             self.repair(forget=None if is_content else old)
             # Their addresses for the store name the old machine.
-            for _, driver in list(world.clients.values()) if restarted else ():
-                driver.terminate()
+            for who, driver in list(world.clients.values()) if restarted else ():
+                until(lambda who=who: who in self.open_calls or who in self.workers, 60)
+                driver.terminate()  # By its first call, it has its handler for this.
 
     def damaged_disk(self, k, rng):
         """A bit is flipped in each of its records, its chunks or its manifests."""
