@@ -808,3 +808,31 @@ The histories had one driver and the lanes two, and each met only `lost_manifest
 
 All 59 violations that `plant.py` forged in the record of seed 10109 were found too.
 The history caught both. **The campaign's first two runs caught neither:** in seed 10193 the fault twice chose a disk with no manifest, and seed 10194 had time to empty only one disk. With two minutes each, it caught both.
+
+### After the readers' fixes
+
+The library is that of 29981ace throughout. All eight worlds and five lanes began at once, each on its own cores. The whole computer's load passed 100, and we did not see how much of that was other work.
+
+| Seed | Commit | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 10201 | eedc3d15 | `cluster`, upgraded | 3.5 | 533 | 40 | 19.7 | 4 | 1.9, 6.2 | None |
+| 10201 | eedc3d15 | `servers`, upgraded | 3.5 | 556 | 47 | 1.1 | 2 | 7.2, 19.1 | None |
+| 10201 | eedc3d15 | `standins`, upgraded | 3.5 | 697 | 44 | 15.3 | 2 | 11.1, 45.5 | None |
+| 10201 | eedc3d15 | `folder`, upgraded | 3.5 | 533 | 31 | 16.0 | 2 | 9.0, 28.0 | None |
+| 10201 | eedc3d15 | `pair`, upgraded | 3.5 | 692 | 48 | 1.1 | 2 | 8.3, 22.2 | P20: 2, P34: 1 |
+| 10201 | eedc3d15 | `slurm`, upgraded | 3.5 | 525 | 15 | 15.7 | 2 | 4.7, 12.4 | P20: 2, P34: 1 |
+| 10201 | eedc3d15 | `bucket`, upgraded | 3.5 | 378 | 43 | 2.6 | 2 | 5.3, 28.8 | None |
+| 10201 | eedc3d15 | `rivals`, upgraded | 3.5 | 750 | 59 | 0.8 | 4 | 1.7, 3.7 | P20: 2, P34: 1 |
+| 10202 | 88550760 | `folder,pair` | 1.5 | | | | | | Unfinished |
+| 10211 | eedc3d15 | The campaign: `cluster`, `local`, `s3`, `files`, `spill`, upgraded | 2.75 | 1,724 | 41 | 20.8 | 4, 2, 2, 2, 2 | 0.5, 1.9; 2.8, 22.0; 1.8, 12.2; 2.8, 17.6; 3.9, 15.8 | `never_hangs`: 3, `complete`: 2 |
+| 10212 | eedc3d15 | `slurm` | 2.5 | | | | | | Unfinished |
+| 10213 | 88550760 | `files`, upgraded | 1.75 | | | | | | Unfinished |
+
+- **`slurm` broke P34, and that is open.** A driver that does not recover was suspended in a save, and stayed so past its job's time limit. Nothing was checkpointed, and the save raised `MeshError`.
+  Neither P21 nor P34 excepts that, so the rule stays. We did not try it at 1df7273.
+- **`rivals`** kept only the last 600 characters of an explanation's error, which lacked its name. The same kind of job, run by hand, gave `PlanError`. The whole text is now recorded.
+- **`pair`** sent SIGTERM to a driver that was 0.3 s old, and had no handler yet. It now waits for a driver's first call. Seed 10202 has both changes, with three drivers and only dry writes for episodes.
+- **Seed 10211's reports are all ours.** We killed its `files` and `spill` lanes after two minutes, as the runs together had passed the memory set aside for them. Their last calls never ended, so they count as hangs.
+  Its other three lanes had none. Seed 10213 replaces those two.
+
+These runs are short. They did not cut power, run the cases that are marked as known bugs, or try P11 at its size. Of P106 to P122, those whose row names only tests were not checked from outside.
