@@ -819,16 +819,18 @@ The library is that of 29981ace throughout. All eight worlds and five lanes bega
 | 10201 | eedc3d15 | `servers`, upgraded | 3.5 | 556 | 47 | 1.1 | 2 | 7.2, 19.1 | None |
 | 10201 | eedc3d15 | `standins`, upgraded | 3.5 | 697 | 44 | 15.3 | 2 | 11.1, 45.5 | None |
 | 10201 | eedc3d15 | `folder`, upgraded | 3.5 | 533 | 31 | 16.0 | 2 | 9.0, 28.0 | None |
-| 10201 | eedc3d15 | `pair`, upgraded | 3.5 | 692 | 48 | 1.1 | 2 | 8.3, 22.2 | P20: 2, P34: 1 |
-| 10201 | eedc3d15 | `slurm`, upgraded | 3.5 | 525 | 15 | 15.7 | 2 | 4.7, 12.4 | P20: 2, P34: 1 |
+| 10201 | eedc3d15 | `pair`, upgraded | 3.5 | 692 | 48 | 1.1 | 2 | 8.3, 22.2 | P20: 1 |
+| 10201 | eedc3d15 | `slurm`, upgraded | 3.5 | 525 | 15 | 15.7 | 2 | 4.7, 12.4 | P34: 1 |
 | 10201 | eedc3d15 | `bucket`, upgraded | 3.5 | 378 | 43 | 2.6 | 2 | 5.3, 28.8 | None |
-| 10201 | eedc3d15 | `rivals`, upgraded | 3.5 | 750 | 59 | 0.8 | 4 | 1.7, 3.7 | P20: 2, P34: 1 |
-| 10202 | 88550760 | `folder,pair` | 1.5 | | | | | | Unfinished |
+| 10201 | eedc3d15 | `rivals`, upgraded | 3.5 | 750 | 59 | 0.8 | 4 | 1.7, 3.7 | P20: 1 |
+| 10202 | 88550760 | `folder` | 1.5 | 312 | 8 | 0.0 | 2 | 4.2, 14.5 | None |
+| 10202 | 88550760 | `pair` | 1.5 | 242 | 14 | 0.1 | 2 | 4.0, 9.1 | None |
 | 10211 | eedc3d15 | The campaign: `cluster`, `local`, `s3`, `files`, `spill`, upgraded | 2.75 | 1,724 | 41 | 20.8 | 4, 2, 2, 2, 2 | 0.5, 1.9; 2.8, 22.0; 1.8, 12.2; 2.8, 17.6; 3.9, 15.8 | `never_hangs`: 3, `complete`: 2 |
-| 10212 | eedc3d15 | `slurm` | 2.5 | | | | | | Unfinished |
-| 10213 | 88550760 | `files`, upgraded | 1.75 | | | | | | Unfinished |
+| 10212 | eedc3d15 | The campaign: `slurm`, `cluster-mpi`, `mpi`, `local` | 2.5 | 2,064 | 42 | 19.7 | 4, 4, 2, 2 | 0.4, 3.5; 0.3, 2.5; 1.3, 24.2; 2.4, 16.9 | `saved`: 1 |
+| 10213 | 88550760 | The campaign: `files`, `spill`, upgraded | 1.75 | 605 | 17 | 16.8 | 2, 2 | 2.3, 12.7; 3.4, 27.9 | `unreached`: 5 |
 
-- **`slurm` broke P34, and that is open.** A driver that does not recover was suspended in a save, and stayed so past its job's time limit. Nothing was checkpointed, and the save raised `MeshError`.
+- **`slurm` broke P34, and that is open.** A driver that does not recover was suspended in a save, for 54 s, which passed its job's time limit. That fault lasts as long as a `repair`, and four of those took 44 to 67 s beside the busy drivers.
+  Nothing was checkpointed, and the save raised `MeshError`. `recover()` then worked.
   Neither P21 nor P34 excepts that, so the rule stays. We did not try it at 1df7273.
 - **`rivals`** kept only the last 600 characters of an explanation's error, which lacked its name. The same kind of job, run by hand, gave `PlanError`. The whole text is now recorded.
 - **`pair`** sent SIGTERM to a driver that was 0.3 s old, and had no handler yet. It now waits for a driver's first call. Seed 10202 has both changes, with three drivers and only dry writes for episodes.
