@@ -12,20 +12,20 @@ import random
 import re
 import shutil
 import signal
-import subprocess
 import threading
 import time
 import traceback
 
 import psutil
 
-from tests.history.world import DRIVERS, SKERRY, family, send, until
+from tests.history.world import DRIVERS, family, send, until
 
 LONG = 36  # seconds: long enough to see whether the error comes within 30
 HUNG = 300  # seconds in one call, after which a driver is killed so that the run can go on
 # Each of these has a method of its own.
 LONGER_FAULTS = "reboot_all", "blank_first", "replace_voter", "damaged_disk", "full_disk"
-LONGER_FAULTS += "pause_writer", "second_store"
+LONGER_FAULTS += "pause_writer", "second_store", "lost_manifests"
+MANIFESTS = "manifests/*/*"
 
 
 class Nemesis:
@@ -152,6 +152,7 @@ class Nemesis:
             return
         k, seconds = rng.randrange(world.machines), rng.choice([3, 6, 14, 19, LONG, LONG])
         kinds = ["snapshot", "empty_disk", "old_disk", "old_disk", "damaged_disk", "full_disk"]
+        kinds += ["damaged_disk", "lost_manifests"]
         if world.has_network:
             kinds += ["kill", "power_cut", "pause", "freeze", "cut", "cut_in", "cut_out"]
             kinds += ["cut_pair", "cut_from_drivers", "split", "reboot_all", "replace_voter"]
@@ -294,10 +295,12 @@ class Nemesis:
             world.rename(added)
             shutil.rmtree(world.disk(added), ignore_errors=True)
             with self.fault("apart"):
+                began = time.monotonic()
                 world.power_on(0)
                 world.power_on(added)
                 until(world.is_whole, 60)
                 self.probe(probe=[old], saves=[both, new], is_spared=True)
+                self.record.add("alone", began=began)
                 for x in range(1, world.machines):
                     world.power_on(x)
                     time.sleep(rng.choice([0, 0, 8]))
@@ -307,12 +310,8 @@ class Nemesis:
                 with self.loss_of(k := rng.randrange(added + 1), "kill"), self.switched_off(k):
                     pass
             self.repair()
-        listed = subprocess.run([*SKERRY, "store", "ls", *world.store], capture_output=True).stdout
-        found = re.findall(r"(skerry-kept/\S+)\t.*an earlier save of '(.*)'", listed.decode())
-        kept = {name for name, former in found if former in self.names}
-        self.names |= kept
-        self.probe(audit={"names": [*names, *sorted(kept)], "without": "nothing"}, is_spared=True)
-        self.record.add("joined", names=names)
+        self.probe(audit={"names": names, "without": "nothing"}, is_spared=True)
+        self.record.add("rejoined", names=names)
         self.retire(added)
 
     def replace_voter(self, k, _):
@@ -333,18 +332,25 @@ class Nemesis:
             is_content = until(lambda: world.tool("repair") and world.tool("verify"), 25)
             self.repair(forget=None if is_content else old)
             # Their addresses for the store name the old machine.
-            for _, driver in list(world.clients.values()) if restarted else ():
-                driver.terminate()
+            for who, driver in list(world.clients.values()) if restarted else ():
+                until(lambda who=who: who in self.open_calls or who in self.workers, 60)
+                driver.terminate()  # By its first call, it has its handler for this.
 
     def damaged_disk(self, k, rng):
-        """A bit is flipped in each of its records, or in each of its chunks."""
+        """A bit is flipped in each of its records, its chunks or its manifests."""
+        pattern = rng.choice(["records/*", "versions/*/*/c*", MANIFESTS])
+        self.spoil_files("damaged_disk", self.world.damage, k, pattern, rng)
 
+    def lost_manifests(self, k, rng):
+        self.spoil_files("lost_manifests", self.world.delete, k, MANIFESTS, rng)
+
+    def spoil_files(self, kind, spoil, k, pattern, rng):
         def left():
             return sum(contents(path) == data for path, data in damaged.items())
 
-        world, pattern = self.world, rng.choice(["records/*", "versions/*/*/c*"])
-        with self.fault("damaged_disk", machine=world.name(k), touches_store=True, files=pattern):
-            damaged = world.damage(k, pattern)
+        world = self.world
+        with self.fault(kind, machine=world.name(k), touches_store=True, files=pattern):
+            damaged = spoil(k, pattern)
             time.sleep(rng.choice([0, 5]))
             is_whole = world.tool("verify")
             self.record.add("verified", is_whole=is_whole, damaged=len(damaged), left=left())
