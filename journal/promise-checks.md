@@ -832,8 +832,9 @@ The library is that of 29981ace throughout. All eight worlds and five lanes bega
 - **`slurm` broke P34, and that is open.** A driver that does not recover was suspended in a save, for 54 s, which passed its job's time limit. That fault lasts as long as a `repair`, and four of those took 44 to 67 s beside the busy drivers.
   Nothing was checkpointed, and the save raised `MeshError`. `recover()` then worked.
   Neither P21 nor P34 excepts that, so the rule stays. We did not try it at 1df7273.
-- **Seed 10212 found something new, which is open (P50, P110).** In its `slurm` lane, after a repair and with no fault in force, `verify` said "AT RISK: too few machines have its manifest".
+- **Seed 10212 found something new (P50, P110).** In its `slurm` lane, after a repair and with no fault in force, `verify` said "AT RISK: too few machines have its manifest".
   A driver saved over that name meanwhile, and every load was right. Probably `manifest_risk` counted the copies of the version that had just been replaced. We did not repeat it, or rule out a new save with too few copies.
+  That order of events has since given the same words in `test_a_manifest_that_goes_with_its_version_raises_no_alarm`, and `verify` now goes on to the new version.
 - **`rivals`** kept only the last 600 characters of an explanation's error, which lacked its name. The same kind of job, run by hand, gave `PlanError`. The whole text is now recorded.
 - **`pair`** sent SIGTERM to a driver that was 0.3 s old, and had no handler yet. It now waits for a driver's first call. Seed 10202 has both changes, with three drivers and only dry writes for episodes.
 - **Seed 10211's reports are all ours.** We killed its `files` and `spill` lanes after two minutes, as the runs together had passed the memory set aside for them. Their last calls never ended, so they count as hangs.

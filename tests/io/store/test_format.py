@@ -25,6 +25,7 @@ from skerry.io.store.saving import Homes
 from skerry.layout import Layout, Spec
 from skerry.net import rpc, tls
 from skerry.tools.cli import main
+from skerry.tools.cli import store as commands
 from tests.io.store.test_crashes import load, save, store_at
 from tests.io.store.test_identity import mend, save_as
 from tests.io.store.test_standalone import SECRET, servers  # noqa: F401
@@ -83,6 +84,19 @@ def test_a_save_with_no_manifest_is_reported_and_can_be_saved_over(tmp_path, cap
     assert "x\t?\t?\tLOST" in capsys.readouterr().out
     save(store, 2)
     assert load(store) == 2 and main(["store", "verify", str(tmp_path)]) == 0
+
+
+def test_a_manifest_that_goes_with_its_version_raises_no_alarm(tmp_path, monkeypatch):
+    def save_first(catalog, version):
+        monkeypatch.undo()
+        save(store, 2)
+        return catalog.record_risk(version)
+
+    save(store := store_at(tmp_path, "ABC"), 1)
+    monkeypatch.setattr(Catalog, "record_risk", save_first)
+    with store.catalog() as catalog:
+        version, state = commands._look_at(catalog, catalog.find("x"), deep=True)
+        assert (state, version.folder) == (commands._SAFE, catalog.find("x").folder)
 
 
 def test_a_manifest_follows_its_record_to_new_voters(tmp_path):

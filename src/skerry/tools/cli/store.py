@@ -304,7 +304,7 @@ def _inspect(catalog: Catalog, version: Version, deep: bool) -> repair.Health:
 
 
 def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, str]:
-    """The chunks of a version that is saved over meanwhile go, but are not lost.
+    """The chunks and manifest of a version that is saved over meanwhile go, but are not lost.
 
     Its successor is pinned, since a job may well save faster than one machine can read.
     """
@@ -312,8 +312,10 @@ def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, s
         is_pinned = False
         for _ in range(_MOST_LOOKS):
             if (state := _state_of_files(catalog, version, deep)) == _SAFE:
-                return version, _state_of_record(catalog, version)
-            if is_pinned or (current := catalog.find(version.name)).folder == version.folder:
+                state = _state_of_record(catalog, version)
+            if state == _SAFE or is_pinned:
+                return version, state
+            if (current := catalog.find(version.name)).folder == version.folder:
                 return version, state
             version = current
             with contextlib.suppress(StoreError):  # The store may be full.
