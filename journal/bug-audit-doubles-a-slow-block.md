@@ -17,6 +17,8 @@ A function takes 52 s over each worker's only block, on a recovering mesh whose 
 Each sample says how long it took on its worker. `"auto"` leaves out one of over 20 s, unless that is within 1% of the function's time.
 So by default, a function with a few very slow blocks is not audited. A number, or `"all"`, still audits it.
 
+The same check found that a function of 8 s took 24 s: a second block was begun, since none of the budget had yet gone. One is now begun only if its own time fits.
+
 Remembering a passed audit, so that a replay skips it, was weighed too. Alone, it would have ended this job after about 200 s, and left the doubling.
 
 ## What is left

@@ -368,6 +368,17 @@ def test_a_slow_block_is_computed_again_only_if_that_is_asked_for(vectorize, tmp
         assert (tmp_path / str(os.getpid())).exists() == (audit == "all")
 
 
+def test_no_second_block_is_begun_that_would_pass_the_budget(mesh, tmp_path):
+    def slow(a):
+        with open(tmp_path / str(os.getpid()), "a") as log:
+            log.write("x")
+        time.sleep(2.1)
+        return a
+
+    assert applied(slow, rows()).sum() == 168
+    assert (tmp_path / str(os.getpid())).read_text() == "x"
+
+
 def stuck_in_the_script(act):
     script = os.getpid()
 
