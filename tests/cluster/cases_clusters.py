@@ -251,7 +251,7 @@ def function_on_a_cluster_sees_a_variable_set_before_the_import():
 
 @case("wrong", seconds=150)
 @isolated
-def workers_of_a_cluster_run_setup():
+def setup_is_run_by_the_workers_of_a_cluster():
     if not find_spec("ray"):
         raise Skipped("it needs Ray")
     os.environ["HOME"] = os.getcwd()
