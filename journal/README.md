@@ -296,6 +296,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [With xarray 2026.12, a replaced NetCDF file was unpacked by the old one's attributes](bug-shared-handle-of-a-replaced-file.md)
 - [Damage to a diagonal as it was spilled went unnoticed](bug-diagonal-spilled-unchecked.md)
 - [A dry run calls an impossible job free](bug-dry-run-calls-a-job-free.md)
 - [A dry run leaves out what is printed, or written to NetCDF](bug-dry-run-omits-printed-results.md)

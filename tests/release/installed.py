@@ -24,12 +24,15 @@ ROOT = Path(__file__).parents[2]
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
 EXTRAS = "xarray", "netcdf", "s3"
 EVERY_EXTRA = *EXTRAS, "bench", "dev", "examples", "mpi", "packages", "ray"
-TOOLS = "pytest pytest-timeout pytest-xdist hypothesis psutil scipy moto[s3] flask flask-cors"
+TOOLS = (
+    "pytest pytest-timeout pytest-xdist hypothesis psutil scipy fsspec moto[s3] flask flask-cors"
+)
 # What leans hardest on other libraries and on Python itself.
 SAMPLE = """
     tests/release/test_readme.py tests/test_main_job.py
     tests/io/store/test_round_trips.py tests/io/formats/test_files.py
     tests/api/functions/test_against_numpy.py
+    tests/io/formats/test_stale.py::test_a_replaced_netcdf_file_is_noticed_as_it_is_chunked
 """
 WITH_NO_EXTRAS = """
 import skerry as sk

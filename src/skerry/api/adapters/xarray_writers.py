@@ -33,7 +33,7 @@ from skerry.api.files import (
 )
 from skerry.driver import interrupts
 from skerry.driver.data import sinks
-from skerry.io.formats import errands, file_drafts, groups, openers, zarrs
+from skerry.io.formats import errands, file_drafts, groups, openers, versions, zarrs
 from skerry.io.formats.base import location_of_file
 from skerry.io.store import kinds
 
@@ -290,6 +290,8 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
         is_original = kwargs.get("manager_id") is None  # Copies share the original's open file.
         if is_original and isinstance(args[0], openers.Opener) and args[0].draft:
             args[0].draft.closers.append(manager.close)
+        if is_original and kwargs.get("share"):  # xarray would share by the name alone.
+            kwargs["manager_id"] = f"shared {versions.of_path(args[1])}"
     return original(manager, *args, **kwargs)
 
 
