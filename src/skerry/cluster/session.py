@@ -97,6 +97,8 @@ class Session:
                 self._thread.start()
             try:
                 rooms = self.wait().values()
+                if not all(isinstance(x, tuple) and [*map(type, x)] == [int, int] for x in rooms):
+                    raise MeshError("a worker's first reply made no sense")
                 self.disk_per_worker: int = min((x[0] for x in rooms), default=0)  # to spill to
                 self.mappable_per_worker: int = min((x[1] for x in rooms), default=0)
             except MeshError as error:
