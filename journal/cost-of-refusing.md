@@ -18,4 +18,12 @@ The main job had one checksum in all ten runs, and its ranges overlap.
 **The quantile and the rolling window were slower, and we do not know why.** On a busier machine and a later commit, the quantile took 1.9 and 1.7 s,
 beside 2.1 and 1.8 s for 1df7273. Dask's side of these jobs did not run, for want of a package.
 
+**Run again at ccdec938, neither was slower.** Its one slow run had waited 111 s for the host's processors, where the others waited 6 to 42 s.
+
+| Job | 1df7273 | ccdec938 |
+|---|---|---|
+| The quantile | 1.22, 1.57, 1.18, 1.36 | 2.17, 1.22, 1.26, 1.24 |
+| Resampling | 1.29, 1.45, 1.27, 1.25 | 2.26, 1.22, 1.25, 1.15 |
+| The rolling window | 2.57, 4.10, 2.57, 2.43 | 3.10, 2.66, 2.52, 2.46 |
+
 **Other costs** are in their own entries: [the audit](audit-of-functions.md), [the checksums](checksums-of-functions.md) and [the sandbox](sandbox.md).

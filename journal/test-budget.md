@@ -44,6 +44,8 @@ with up to 150 threads ready to run. On 10 jobs the measured stage took 233 s. N
 "Simulated" means that xdist's work stealing was replayed 20 times on each test's time in those
 runs, varied by 30% each way. It overstates the time on 12 jobs, where each test would be quicker.
 From these figures we **estimate** 17 to 22 minutes for CI. At e0d0f72e, in a fresh clone, the set-up then took under three minutes and the first stage 710 s.
+At ccdec938 all of CI took 18 minutes. One measured test failed: as a mesh's first workload, `ffill` takes 25 MiB that it has not declared, where 24 are allowed.
+It does at 1df7273 too, and takes 20 MiB after a small `ffill`. That mesh now begins with one, so the order no longer decides.
 
 **`make quick`** leaves out the cases, the measured tests and the folders of faults and campaigns. So
 a new test or folder is in it unless somebody takes it out. Its 5,395 tests and the lint took 4,690

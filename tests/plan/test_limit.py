@@ -58,6 +58,8 @@ def keep(*values):
 @pytest.fixture(scope="module")
 def ample():
     with sk.Mesh(2, memory_limit=4 * GiB) as mesh:
+        # Or whichever workload came first would also pay for what any first steps load.
+        xr.DataArray(noise(2**20) * 2 + 1, dims="t").ffill("t").data.sum().item()
         yield mesh
 
 
