@@ -171,7 +171,7 @@ def main():
     parser.add_argument("--input", help="keep the generated data here, for later runs")
     parser.add_argument("--settings", type=int, help="try only this many of Dask's")
     # This shows the time when memory is short. It is off since it adds runs; use it after a change
-    # to spill or streaming. It has no gain to measure. See journal/reading-by-chunks.md.
+    # to spill or streaming. It has no gain to measure. See journal/readings/by-chunks.md.
     parser.add_argument("--tight", action="store_true", help="also with a third of the memory")
     parser.add_argument("--child", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -15,7 +15,7 @@ import numpy as np
 import tensorstore
 import zarr
 
-from skerry.io.formats.zarr_files import ZarrFile
+from skerry.io.formats.zarr.arrays import ZarrFile
 
 _ZARRS = {"codec_pipeline.path": "zarrs.ZarrsCodecPipeline"}
 

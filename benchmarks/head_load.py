@@ -20,9 +20,9 @@ import psutil
 
 import skerry as sk
 from skerry.cluster.remote import finding, secret
-from skerry.net import watchdog
 from skerry.node import daemon
 from skerry.node.config import Config
+from skerry.system import watchdog
 
 HEAD, SECONDS, PROCESSES, PATIENCE = ("127.0.0.1", 11400), 20, 4, 150
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A write that was [refused when its batch left](bug-write-refused-late.md) had already cost its array. The first fix planned only some writes, to spare loops the time: none on a mesh that can spill,
+A write that was [refused when its batch left](bugs/write-refused-late.md) had already cost its array. The first fix planned only some writes, to spare loops the time: none on a mesh that can spill,
 to a small array, from a file, or after 64 calls. It also accepted a result of which only an end could be read. Each exemption was a way to lose an array.
 
 ## The rule

@@ -49,7 +49,7 @@ The first version, 4ae9262f, allowed every job 0.2 s. That was 0.26 to 0.29 s in
 - A function that ends its process, or calls Skerry from a thread of its own, only in the script, is not guarded against.
 - A script on another processor was imitated by changing last bits, and not run.
 
-[A later reading](reading-audit.md) closed the second and third of these, and narrowed what excuses a difference.
+[A later reading](readings/audit.md) closed the second and third of these, and narrowed what excuses a difference.
 
 ## A read from another thread
 

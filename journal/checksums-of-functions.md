@@ -3,7 +3,7 @@
 ## The problem
 
 A result that is not stored is computed by each read, and a file or a server may change between them. Workers watched the function's files and sockets, and
-kept the last 8,192 digests. That missed changes, refused harmless ones, and was lost with the worker: see [bug-element-read-twice.md](bug-element-read-twice.md).
+kept the last 8,192 digests. That missed changes, refused harmless ones, and was lost with the worker: see [bug-element-read-twice.md](bugs/element-read-twice.md).
 
 ## The design
 
@@ -33,4 +33,4 @@ A sort of each of 50,000 lines, 8 GB in all, streamed on four workers of a loade
 
 - A package's ufunc in C is audited, but gets no checksums. Its cells would make one time series of `erf(x)` read whole rows of the file.
 - A streamed function that gives two results for equal operands at different places is refused, though no element has changed.
-- With `spill=False`, tiles can still be smaller than a chunk; see [bug-function-called-for-every-tile.md](bug-function-called-for-every-tile.md). That is the scheduler's doing.
+- With `spill=False`, tiles can still be smaller than a chunk; see [bug-function-called-for-every-tile.md](bugs/function-called-for-every-tile.md). That is the scheduler's doing.

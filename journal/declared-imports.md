@@ -26,7 +26,7 @@ a finder refuse the rest. Neither reads bytecode or stack frames.
 - What a listed or declared package imports is allowed. An `ImportError` there would send it down its other path in silence, and a refusal would stop
   ordinary work for anyone who has cartopy or numexpr. Entry points are loaded by name, so they are recognised from their metadata.
 - `importlib` does not say who asks. So a package that loads an unlisted one by name, after its own import, is refused with the usual advice. And a function
-  could fetch by `importlib` an unlisted package that a listed one had already loaded, until [a reading](reading-declared-imports.md) closed that.
+  could fetch by `importlib` an unlisted package that a listed one had already loaded, until [a reading](readings/declared-imports.md) closed that.
 - Six optional packages change how xarray and pandas compute. A worker must have each just if the script has.
 
 `setup` travels in the message that starts a worker, so local, Ray and Slurm meshes, recoveries and `release()` need nothing of their own. It is pickled once, as the mesh opens.

@@ -3,7 +3,7 @@
 ## The problem
 
 A dead script's deletion of metadata was taken to have landed after 20 s, and that of a chunk after an hour. One that landed later spoiled a write that had returned.
-But if such a lease never expires, a job that is killed as it replaces a store cannot be run again without a person. [The bug's entry](bug-late-copy-in-an-object-store.md) has the earlier attempts.
+But if such a lease never expires, a job that is killed as it replaces a store cannot be run again without a person. [The bug's entry](bugs/late-copy-in-an-object-store.md) has the earlier attempts.
 
 ## Options
 

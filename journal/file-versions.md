@@ -4,8 +4,8 @@
 
 xarray describes a file, and our workers read it later by its name. We first heard of the file in between, so we compared what xarray held with what was stored.
 That meant finding xarray's dataset in its callers' frames, guessing its last variable, and searching Dask's graphs by the names of their layers.
-Each guess had exceptions that mixed two versions in silence: [other engines](bug-replaced-while-opening.md), [servers with no ETag](bug-server-tells-no-version.md),
-[delayed functions](bug-dask-array-read-unchecked.md), [scalars](bug-scalars-read-unchecked.md) and [virtual datasets](bug-virtual-source-reads-as-fill.md).
+Each guess had exceptions that mixed two versions in silence: [other engines](bugs/replaced-while-opening.md), [servers with no ETag](bugs/server-tells-no-version.md),
+[delayed functions](bugs/dask-array-read-unchecked.md), [scalars](bugs/scalars-read-unchecked.md) and [virtual datasets](bugs/virtual-source-reads-as-fill.md).
 
 ## What was chosen
 
@@ -26,7 +26,7 @@ None of these was built, so they have no figures.
 | Put a layer of ours in each lazy variable | Dask's workers would need Skerry for datasets that never meet a mesh |
 | Read another engine's file lazily, by its path's version | The engine may read other files, such as an index or the tiles of a mosaic |
 | Have the workers read a source with no version | It could be larger than the driver's memory, but would need a copy for recoveries. The driver's read needs nothing new |
-| Refuse every file that is newer than the process, if it was opened before the wrappers | It stops a script that writes a file and opens it with no `Mesh`. That opening was checked as it ended, at `set_close`. [What was left, and its fix](bug-opened-before-any-mesh.md) |
+| Refuse every file that is newer than the process, if it was opened before the wrappers | It stops a script that writes a file and opens it with no `Mesh`. That opening was checked as it ended, at `set_close`. [What was left, and its fix](bugs/opened-before-any-mesh.md) |
 
 ## Figures
 
@@ -52,4 +52,4 @@ In a profile, a third of the time went to the thread that is started for each va
 
 Its reads are Dask's own. Those through xarray's engines are checked against their records, and zarr's own arrays against their metadata, unless they were inlined in the tasks.
 It is read through any cache that it was opened with, and a chunk that is rewritten during the move is not noticed.
-[The second reader](reading-sources.md) has since closed all three.
+[The second reader](readings/sources.md) has since closed all three.

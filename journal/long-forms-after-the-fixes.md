@@ -12,18 +12,18 @@
 | 300 random programs | 8863be6 | Five failed, all in a dry run's counts |
 | 1,075 random programs | 33832c6 | None failed |
 | 910 of the tests in `tests/ops/rules`, in 82 minutes on four processes | cb794ee | `test_operator[ipow]` failed, for a scalar exponent |
-| 1,904 random programs, from seed 71000000 | cb794ee | Two failed, both in a dry run's counts ([one](bug-dry-run-missed-a-writers-passes.md), [the other](bug-product-recomputes-flattened-maps.md)) |
+| 1,904 random programs, from seed 71000000 | cb794ee | Two failed, both in a dry run's counts ([one](bugs/dry-run-missed-a-writers-passes.md), [the other](bugs/product-recomputes-flattened-maps.md)) |
 | 1,240 random programs, from seed 72000000 | 9deafc8 | None failed |
-| Over 600 random programs, from seed 81000000, until their machine was shut down | About 2a58c4d | Two failed, both in a dry run's counts. [One is fixed](bug-block-of-rows-not-counted.md). Seed 81000022 spilled 1 KiB more than its bound, and 13 replays did not |
+| Over 600 random programs, from seed 81000000, until their machine was shut down | About 2a58c4d | Two failed, both in a dry run's counts. [One is fixed](bugs/block-of-rows-not-counted.md). Seed 81000022 spilled 1 KiB more than its bound, and 13 replays did not |
 | 536 random programs, from seed 83000000, in 17 minutes on five processes | 440e02f | None failed |
 
-Not run in their long forms: much of the rule checker, 182 of the 263 in the sweep of writes (but see [the writers' reading](reading-writers-again.md)), and the tests that measure.
+Not run in their long forms: much of the rule checker, 182 of the 263 in the sweep of writes (but see [the writers' reading](readings/writers-again.md)), and the tests that measure.
 
 | Failure | Cause |
 |---|---|
-| `test_a_cut_before_there_is_a_link_while_the_peer_computes` | [A fix of ours](bug-probe-dropped-by-its-listener.md) had let a cut go unreported |
-| `test_operator[ipow]`, and the five programs | [The handlers of errors in data](bug-errors-that-never-came.md) |
-| `test_a_mesh_that_hears_nonsense_from_its_driver` | Probably [a second order to start](bug-second-start.md) |
+| `test_a_cut_before_there_is_a_link_while_the_peer_computes` | [A fix of ours](bugs/probe-dropped-by-its-listener.md) had let a cut go unreported |
+| `test_operator[ipow]`, and the five programs | [The handlers of errors in data](bugs/errors-that-never-came.md) |
+| `test_a_mesh_that_hears_nonsense_from_its_driver` | Probably [a second order to start](bugs/second-start.md) |
 | `test_a_damaged_message_is_never_believed` | The test. In 7 of 500,000 trials the damage copied a whole message, which is rightly believed. Each message must now be a whole one that was sent, in its place. A second reader checked that, and saw it fail without checksums |
 
 The short forms pass in all of these, so run the long ones after any change to deadlines or links.

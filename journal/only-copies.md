@@ -2,8 +2,8 @@
 
 ## The problem
 
-Three known losses had one cause. [`persist()` only warned](bug-persist-is-a-cache.md) when no copy had room, [it left large variables in their files](bug-persist-leaves-a-plain-variable.md),
-and [Ctrl-C lost an upload](bug-ctrl-c-lost-an-asarray.md) that a step had begun to write over. Each had been left open so as not to refuse anything.
+Three known losses had one cause. [`persist()` only warned](bugs/persist-is-a-cache.md) when no copy had room, [it left large variables in their files](bugs/persist-leaves-a-plain-variable.md),
+and [Ctrl-C lost an upload](bugs/ctrl-c-lost-an-asarray.md) that a step had begun to write over. Each had been left open so as not to refuse anything.
 The rule is now that Skerry never gives up a value that it cannot make again.
 
 ## `persist()`

@@ -19,8 +19,8 @@ Three of the seven were a kind that nobody had seen: `where` and `clip` call `np
 - *Reading at the entrances* was chosen. There are two short wrappers, one for arguments and one for results, over ten functions. They replace two earlier ones.
 
 **Cost,** in any script that has opened a mesh, as the least of five runs on a busy machine. `s + 1` on 100 numbers takes 54 microseconds against 31 to 38, and a column of a million strings as objects 37 ms against 12 to 20.
-More of pandas's warnings [name our wrapper](bug-pandas-warnings-name-our-wrapper.md).
+More of pandas's warnings [name our wrapper](bugs/pandas-warnings-name-our-wrapper.md).
 
 **Left.** `case_when`, and `t[["a", "b"]] = [date, date]`, raise. The functions are private, so `tests/api/adapters/test_pandas.py` keeps the matrix.
 
-[Its reader](reading-keeping.md) added arrays of no dimensions, and a refusal to find gaps in a dry run's table.
+[Its reader](readings/keeping.md) added arrays of no dimensions, and a refusal to find gaps in a dry run's table.

@@ -48,7 +48,7 @@ exactly those writable.
   was donated, and a kernel wrote over an array that was still live under its other name. A step that
   may return its operand must say so.
 - **Another**, found in review: a reduction that was to be computed again, and was read by a whole step,
-  gave only its first tile. See [the review](reading-the-stages.md).
+  gave only its first tile. See [the review](readings/the-stages.md).
 - **Ctrl-C between two counts** left a value with too few holds. Interrupts are now held back while a batch is sent.
 - **Ending a batch at the newest call** stored every temporary that was in scope. A long batch now sends
   its older half, cut where the least is live.

@@ -113,4 +113,4 @@ run waits for the check of an index, and so ends a batch there, where a dry run 
 1 of 360 differed, for a third place at which a real run waits, in `lstsq`; that is mended too.
 
 `x = x + x.T` took 2.06 shards, since each element is needed both where it is and across the diagonal. It now has
-[a step of its own](bug-move-read-as-a-view.md).
+[a step of its own](bugs/move-read-as-a-view.md).

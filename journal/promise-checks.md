@@ -65,8 +65,8 @@ Seed 4505 says little about saving: 62 saves were refused and 8 acknowledged. Ea
 forgotten. Saves went on after each of the four `repair --forget`.
 
 - **Seed 5004 is the harness's fault.** The first form of `bucket` gave xarray a URL, which needs s3fs, so the analysts ended with `ImportError`.
-- **Seed 5005 found two bugs of the library's.** Its P6 is [a write that waited past a dead worker](bug-write-waits-past-a-dead-worker.md).
-  Its P5 and P14 are one load by [a driver that was suspended](bug-suspended-driver-blames-the-bucket.md), which 4615ba0 has the fix for.
+- **Seed 5005 found two bugs of the library's.** Its P6 is [a write that waited past a dead worker](bugs/write-waits-past-a-dead-worker.md).
+  Its P5 and P14 are one load by [a driver that was suspended](bugs/suspended-driver-blames-the-bucket.md), which 4615ba0 has the fix for.
   The first needs a rare moment, so the clean run of `bucket` at seed 5012 says nothing about it.
 - Seed 5008 again says little about saving in `pair`: 6 saves were acknowledged and 36 refused, while voters were replaced six times.
 
@@ -81,7 +81,7 @@ forgotten. Saves went on after each of the four `repair --forget`.
 | 5002 | bcafee6 | 8 | 39, 123 | 929 | 16 | `never_hangs`: 2, `unreached`: 1 |
 | 5009 | 2679af9 | 7 | 409, 76 | 1,705 | 41 | None |
 
-- **`failed_is_silent` is the library's fault:** [a mesh said that it had failed, and then carried on](bug-failed-mesh-carries-on-after-a-cancel.md). The values were right.
+- **`failed_is_silent` is the library's fault:** [a mesh said that it had failed, and then carried on](bugs/failed-mesh-carries-on-after-a-cancel.md). The values were right.
 - **`unreached` comes of so short a campaign.** A plain `write_file xarray new consolidated` was drawn only once, and Ctrl-C struck it.
   The same write was finished twice on disks with little room. The campaign was not run again.
 - **Seed 5002 had too few cores.** Its lanes were `local`, `s3`, `files` and `spill`, and two worlds of histories shared their four cores, so 22 drivers
@@ -109,10 +109,10 @@ These are as their authors reported them, and do not count as checks from outsid
 | Two appends; two replacements | P56 | 4406 | `a_write_that_returned_is_not_overwritten_by_a_slower_one`, `two_replacements_at_once_leave_the_one_that_returned` |
 | Two jobs that add variables | P70 | 4406 | `two_jobs_that_add_variables_keep_the_dates_right` |
 | A writer that is killed | P77 | 4408 | `a_script_killed_as_it_replaces_a_store_leaves_one_of_the_two` |
-| A writer that is suspended | P56 | 4406 | **None: [a new bug](bug-region-write-into-a-replaced-store.md)** |
+| A writer that is suspended | P56 | 4406 | **None: [a new bug](bugs/region-write-into-a-replaced-store.md)** |
 | A paused machine that wakes | P71 | 4407 | `a_paused_machine_writes_nothing_when_it_wakes` |
 | A signal that raises, in a write of Zarr | P54 | 4406 | `no_worker_goes_on_writing_once_a_timeout_has_been_raised` |
-| The same, of NetCDF | P7 | 4404 | **None: [a new bug](bug-signal-leaves-netcdf-lock-held.md)** |
+| The same, of NetCDF | P7 | 4404 | **None: [a new bug](bugs/signal-leaves-netcdf-lock-held.md)** |
 | Blank machines that start first | P4, P5, P47, P49, P50 | 4404 | `blank_machines_that_start_first_found_no_second_store`, `blank_head_does_not_say_that_nothing_is_saved` |
 | A replaced voter, of two | P5, P47, P49, P50 | 4412 | `store_that_verifies_outlives_its_next_lost_machine` |
 | A full disk | P47 | 4403 | `one_full_disk_that_is_behind_does_not_stop_every_save` |
@@ -127,8 +127,8 @@ These are as their authors reported them, and do not count as checks from outsid
 | A long plan | P6 | 4409 | `long_plan_hides_a_dead_worker` |
 | A hung file | P87 | 4402 | `hung_file_hides_a_dead_worker` |
 | A Slurm job that runs out of time | P34 | 4405 | `chain_of_short_operations_outlives_the_time_limit`, `recovery_late_in_a_job_does_not_make_the_next_job_futile` |
-| A dry run with `compute=False`; `skerry explain`; a script that clears its target | P42 | 5006 | Those of [writes in a look](bug-looking-writes.md) |
-| `persist`, a removed file, and then Ctrl-C in a move or a lost worker | P14, P57 | 5006 | Those of [persisted arrays](bug-persist-is-a-cache.md) |
+| A dry run with `compute=False`; `skerry explain`; a script that clears its target | P42 | 5006 | Those of [writes in a look](bugs/looking-writes.md) |
+| `persist`, a removed file, and then Ctrl-C in a move or a lost worker | P14, P57 | 5006 | Those of [persisted arrays](bugs/persist-is-a-cache.md) |
 | A dry run of a write to S3, and two appends there | P42, P56 | 5006 | As on a file system |
 
 The P50 of seed 4413 has the signs of `verify_does_not_call_lost_a_version_that_nobody_reads`. The matches were made by reading the errors and the files, and not by trial fixes.
@@ -164,7 +164,7 @@ of writing was copied before every rename, and so was the undoing of each cut-of
 was then taken away, or lost its metadata or a chunk, or had a chunk cut short or made old. All 138 such forgeries were caught.
 
 The rule was still looser than at 212931b in one state: it excused a draft that opens and reads as blanks, because its chunks have
-moved up before its metadata. That state is [a bug](bug-cut-off-swap-leaves-a-draft-that-reads-as-blanks.md). A draft that opens is now
+moved up before its metadata. That state is [a bug](bugs/cut-off-swap-leaves-a-draft-that-reads-as-blanks.md). A draft that opens is now
 judged as it stands, which refuses that state and no other. Neither form of the rule asks for the metadata of a draft's *group*.
 
 A second reader checked the last change to `_holds_in_draft`: it only takes an excuse away.
@@ -180,7 +180,7 @@ These were read by someone who had not written them. None had to be put back.
 | A refusal is excused if the refused *step* is a transform, and no longer if the program has one | Stricter. The bound on its size is the same |
 | `signal_on_a_busy_machine_leaves_no_netcdf_lock_held` strikes from any thread, and asserts that it struck | As strict. At 212931b it still hangs on xarray's lock |
 | Three cases lost the mark of a known bug | Their bodies are unchanged |
-| P62 gained a note of an exception | [A broken promise](bug-two-hops-send-more.md), since fixed. The note is gone, and no row's sentence has changed |
+| P62 gained a note of an exception | [A broken promise](bugs/two-hops-send-more.md), since fixed. The note is gone, and no row's sentence has changed |
 
 ## The check at dec3227
 
@@ -202,7 +202,7 @@ No run was repeated.
 
 **Seed 5108 broke P34**, in one of two plays of `lost_worker_near_the_time_limit`. A worker was killed about 20 s before the limit, as a step of 52 s began.
 49 s later the call raised "Slurm job 8 ran out of time, and none of its work could be checkpointed, so the next would get no further".
-These are the signs of [a late recovery that is taken for futile](bug-late-recovery-taken-for-futile.md), which is marked as fixed. It has no case of its own yet.
+These are the signs of [a late recovery that is taken for futile](bugs/late-recovery-taken-for-futile.md), which is marked as fixed. It has no case of its own yet.
 The likely cause, from reading and not from a trial: Slurm ended the job about 29 s after its limit, and `look` in `driver/recovery/time_limit.py` counts that overtime
 as work at risk. So 49 s passed `_BUSY` (0.8) of a whole job, though the step would have fitted in the next. The existing case is open to the same chance.
 
@@ -222,7 +222,7 @@ while voters were replaced eleven times.
 
 ### Seed 5108 again, at ce2e7bc
 
-After [the fix](bug-late-recovery-taken-for-futile.md), its author ran the same command once: 11 calls, 4 faults, both plays of that episode, and no violation.
+After [the fix](bugs/late-recovery-taken-for-futile.md), its author ran the same command once: 11 calls, 4 faults, both plays of that episode, and no violation.
 How late Slurm ends a job is a matter of chance, so the test of the fix gives it 29 s. Nobody else has tried to break that fix.
 
 ## The check at 8863be6, and of the fixes after it
@@ -256,9 +256,9 @@ It was made by someone who wrote none of the library. Up to five runs at a time 
 | 6022 | Trial, b62a9c7 | `folder` | 5 | 86, 78 | Both analysts, with delayed writes | 454 | 88 | None |
 | 6023 | 1c0d429 | `standins` | 3 | 73, 75 | `tight`, `recover`, `analyst` | 1,046 | 58 | None |
 
-- **Seed 6008 found [a delayed write that fills another program's store](bug-delayed-write-into-a-replaced-store.md).** The run itself printed no violation, since the first form of the rule
+- **Seed 6008 found [a delayed write that fills another program's store](bugs/delayed-write-into-a-replaced-store.md).** The run itself printed no violation, since the first form of the rule
   allowed that. The documents do not, so the rule was made stricter, and the count is that of the same record checked again. The P56 of seed 6016 is what was left of that bug in an object store.
-- **The P76 of seed 6016 is [a delayed write that goes on after a timeout](bug-delayed-write-goes-on.md).** Seed 6022 ran after its fix. Scripts that then tried to break the fix found three ways in which it still goes on.
+- **The P76 of seed 6016 is [a delayed write that goes on after a timeout](bugs/delayed-write-goes-on.md).** Seed 6022 ran after its fix. Scripts that then tried to break the fix found three ways in which it still goes on.
 - At seed 6007 the new episodes asked for the truth of a `Delayed`, which raises. At seed 6009 the harness loaded a set-aside save as if it had other arrays than it had.
   Its audit also left the added machine with a list of heads that were all off, so two machines were away at once. Seed 6011 had that second flaw too, and was stopped as it
   reached it, after four joins and the loading of every name.
@@ -316,7 +316,7 @@ It was made by someone who wrote none of the library. About three runs at a time
 | 6113 | bd40415 | `folder`, `bucket` | 5 | 112, 56 | `analyst` | 379 | 77 | None |
 | 6114 | ac9e370 | `standins` | 4 | 56, 53 | `tight`, the analyst that recovers | 591 | 80 | None |
 
-- **The P56 of seed 6103 was already known:** [a delayed write that fills another program's store](bug-delayed-write-into-a-replaced-store.md), in a bucket.
+- **The P56 of seed 6103 was already known:** [a delayed write that fills another program's store](bugs/delayed-write-into-a-replaced-store.md), in a bucket.
 - **Each `unreached` comes of so short a campaign.** Seeds 6102 and 6111 drew no `redistribution`, and 6111 no `release`. The one plain overwrite of 6102 met a full spill disk, and the one `release` of 6105 a Ctrl-C.
 - In `pair`, 8 saves were acknowledged and 32 refused, while voters were replaced seven times.
 
@@ -334,9 +334,9 @@ on two workers under a limit of 4 MiB. It is not in the repository. Its flips go
 | 6154 | f4519be | An anomaly | 193 | 83 | 108 | 0 | **2** |
 | 6155 to 6157 | 75d620a | An anomaly, and a sort | 159 | 53 | 104 | 0 | **2** |
 
-The five `MeshError`s are [a damaged index](bug-damaged-index-fails-the-mesh.md), whose fix seed 6153 did not break. One wrong value of seed 6152 is [damaged totals](bug-damaged-totals-go-unnoticed.md), whose fix seed 6154 did not break.
+The five `MeshError`s are [a damaged index](bugs/damaged-index-fails-the-mesh.md), whose fix seed 6153 did not break. One wrong value of seed 6152 is [damaged totals](bugs/damaged-totals-go-unnoticed.md), whose fix seed 6154 did not break.
 The other was a sorted row. It came again when a bit was flipped between the writing of a cell and the adding up of its bits. The two of seed 6154 are single elements of a large result, and look the same.
-Those cells had 2 MB, a fifth of their file, so that gap is longer than an instant. It is [still open](bug-spill-damaged-meanwhile.md), and the last seeds sorted two more such rows.
+Those cells had 2 MB, a fifth of their file, so that gap is longer than an instant. It is [still open](bugs/spill-damaged-meanwhile.md), and the last seeds sorted two more such rows.
 
 ### A second reading of the changes since 8863be6
 
@@ -344,7 +344,7 @@ Only `tests/history` had changed. Every new rule has a forged violation that it 
 
 | Change | Verdict |
 |---|---|
-| A load may say that nothing is saved while a second store is apart | **Looser than it need be.** It also excused a second store that forgot a save of its own. Now only older saves are excused, and the records of seeds 6009, 6011 and 6014 break P4 no more than before. What is excused still breaks P4, so it now has [an entry](bug-blank-cluster-says-nothing-is-saved.md) and a case |
+| A load may say that nothing is saved while a second store is apart | **Looser than it need be.** It also excused a second store that forgot a save of its own. Now only older saves are excused, and the records of seeds 6009, 6011 and 6014 break P4 no more than before. What is excused still breaks P4, so it now has [an entry](bugs/blank-cluster-says-nothing-is-saved.md) and a case |
 | `skerry-kept/…` may hold a version of another name | Needed. The version must still be whole, and no other world has such names |
 | `joins_keep_every_save` | It can fail. It covers three names in each join, and only saves that returned. That the loser of a driver's own name is kept is not checked |
 | Templates and fillings in `files.py` | No weaker for other writes. A failed filling may leave blanks in Zarr, as its template did. Only a timeout was followed by a later write that must stay; now Ctrl-C is too |
@@ -359,7 +359,7 @@ All that the last check could not. Neither harness damages spill during an opera
 ## The check at 22c3623, and of the last fixes
 
 It was made by someone who wrote none of the library, with the harness unchanged. Two or three runs at a time shared four cores, with no burners, and no run was repeated.
-The first row is the exception: it comes from [a reading of the writers](reading-writers-again.md), and shares only its seed with the earlier run 6103.
+The first row is the exception: it comes from [a reading of the writers](readings/writers-again.md), and shares only its seed with the earlier run 6103.
 
 | Seed | Commit | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -506,7 +506,7 @@ or to a quarter, answers late, or carries out a write and answers 500. Those fau
 - Of the 65 cases that are marked as known bugs at d6be74a9, 63 still fail, so the promises that they touch are still broken. The two that pass are those of expired snapshots and of a link that is set back, which that commit fixed.
 
 **P45 is still broken, within a quarter of a second.** A save that had to wait for its workers replaced one that began 0.1 s later, and had returned, in 5 of 5 plays, as at 212931b. With a gap of 1 s, or with no wait, it did so in none of 5.
-[The fix](bug-waiting-save-lost-its-place.md) names that window as a cost, but saving.md does not. The last check's script gave the later save in 10 of its 12 plays at d6be74a9; the other two have a gap of 0.2 s.
+[The fix](bugs/waiting-save-lost-its-place.md) names that window as a cost, but saving.md does not. The last check's script gave the later save in 10 of its 12 plays at d6be74a9; the other two have a gap of 0.2 s.
 At 4418e2c0, under a load of about 120, it gave the later save in five plays, no verdict in two, and was then stopped. In those two a wait of 45 s ran out, and the cause was not found, as the script kept no evidence. Neither recurred.
 
 This record says nothing of the promises for which the last check had no evidence, nor of commits after d6be74a9.
@@ -530,8 +530,8 @@ Another person who wrote none of the fixes ran these side by side, once each, fo
 | 7202 | The campaign: `local`, `local`, `files` | 1,884 | 44 |
 | 7202 | The campaign: `cluster` | 845 | 11 |
 
-Slurm, MPI, spill, `pair` and `rivals` were last run at d6be74a9. Probes of the last commit's three changes found [a wrong answer that is left](bug-option-taken-for-a-note.md),
-[a function that now raises](bug-note-of-a-load-is-sent.md), and [an import that still fails](bug-enable-after-dask-alone.md).
+Slurm, MPI, spill, `pair` and `rivals` were last run at d6be74a9. Probes of the last commit's three changes found [a wrong answer that is left](bugs/option-taken-for-a-note.md),
+[a function that now raises](bugs/note-of-a-load-is-sent.md), and [an import that still fails](bugs/enable-after-dask-alone.md).
 
 ## The check at e7555b1
 
@@ -720,8 +720,8 @@ All 16 were run again. Two stopped at a refusal that is new, and were then run w
 
 | What still happens | Where it is recorded |
 |---|---|
-| A very long window that is written over its own array is refused late, and the array cannot be read. That script's three writes with `spill=False` are now refused on their line, and keep the array | [A known issue](bug-write-refused-late.md) |
-| `x[i, j, k] = values` adds 1.07 shards, and is refused on a spilled array | [A known issue](bug-points-take-a-table.md) |
+| A very long window that is written over its own array is refused late, and the array cannot be read. That script's three writes with `spill=False` are now refused on their line, and keep the array | [A known issue](bugs/write-refused-late.md) |
+| `x[i, j, k] = values` adds 1.07 shards, and is refused on a spilled array | [A known issue](bugs/points-take-a-table.md) |
 | With flox, a grouped `any` of NaN is True, where NumPy's arrays give False. That differs from P41 | [It was left on purpose](testers.md), and has no expected failure and no line in the README |
 
 ### The refusal of a salvage

@@ -30,6 +30,6 @@ operation are now common subexpressions, so the data moves once. An EOF analysis
 processor time to 1.0 to 1.1 (four runs each, on a busy machine). A symmetric kernel would halve the arithmetic too, but it has other bits, and
 whether two operands are one array is known only to a pass, which must change no bit.
 
-**Missed.** `x + x.T` reads its source twice, and had to wait for [a step of its own](bug-move-read-as-a-view.md). A permutation whose index is on the workers, or of short rows or of
+**Missed.** `x + x.T` reads its source twice, and had to wait for [a step of its own](bugs/move-read-as-a-view.md). A permutation whose index is on the workers, or of short rows or of
 columns, still holds two shards, and the memory limit counts two for any permutation. A result much smaller than
 its operand, such as a median, still goes by panels.

@@ -1,7 +1,7 @@
 # Explaining a job in the kernel's sandbox
 
 **Problem.** A dry run told its job that writes had happened, and an explanation gave it zeros. To keep the job from acting on that, 3,020 lines
-imitated a file system. C libraries, open files, running servers and daemon threads all [got past them](bug-looking-writes.md), and they swallowed writes that were meant.
+imitated a file system. C libraries, open files, running servers and daemon threads all [got past them](bugs/looking-writes.md), and they swallowed writes that were meant.
 
 **Rule.** A job is told something false only inside the kernel's sandbox, or where it has asked for that. Elsewhere a write is counted and then raises.
 

@@ -1,6 +1,6 @@
 # Carrying the state of packages, and not the lines that set it
 
-This replaces the preambles of [an earlier fix](reading-preamble-fixes.md), which guessed which lines of a module to run again.
+This replaces the preambles of [an earlier fix](readings/preamble-fixes.md), which guessed which lines of a module to run again.
 
 ## The rule
 
@@ -14,7 +14,7 @@ packages are not followed, and their options go through their own getters and se
 A flag that says that something has been started would be a lie on a worker. So a package keeps what its own code sets to a constant or
 counts up, unless a public setter that the function does not reach does that. It keeps addresses, process numbers, descriptors,
 paths into its installation, credentials that the code does not name, random generators and whatever cannot be pickled. A collection beside a flag is only added to.
-It keeps [its notes of what it has done, and the names that it made up](bug-set-up-on-first-use.md).
+It keeps [its notes of what it has done, and the names that it made up](bugs/set-up-on-first-use.md).
 These are judgements, and the tests in `tests/api/test_state_of_packages.py` pin each.
 
 We ran 41 functions that use SciPy, scikit-learn, statsmodels, gsw, cftime, pint, xclim, flox, xeofs, netCDF4, Zarr and others, twice
@@ -25,7 +25,7 @@ is known by its name in its class's module, and a list that only has another ord
 ## Where it stops
 
 It follows 600 functions, and objects six deep. A call through an object that the code does not name is not followed. State in
-compiled code cannot be read at all; see [the bug](bug-options-set-at-import.md).
+compiled code cannot be read at all; see [the bug](bugs/options-set-at-import.md).
 
 | Option | Why not |
 |---|---|

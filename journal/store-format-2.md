@@ -9,8 +9,8 @@ The figures are from the studies that preceded this entry, and were not measured
 
 | Finding | Figure |
 |---|---|
-| Every listing and change of voters reads every list ([a bug](bug-huge-records-slow-repair.md)) | 104 MB of one person's records held a colleague's save up for 32 s |
-| Only the roster says whose a disk is ([a bug](bug-old-disk-shares-no-stamp.md)) | |
+| Every listing and change of voters reads every list ([a bug](bugs/huge-records-slow-repair.md)) | 104 MB of one person's records held a colleague's save up for 32 s |
+| Only the roster says whose a disk is ([a bug](bugs/old-disk-shares-no-stamp.md)) | |
 | The record of 24 TB on 4,096 workers is too long for one message | |
 | A file for each chunk, through the page cache | 3.4 to 4.0 processor seconds a GB, against 1.7 to 2.2 for one direct file a rank. The disk took 189 MB/s, against 1,039 |
 | A block's second copy goes to one peer, in any rack | 35 MB/s from one peer, and 190 from fifteen. A patch of 5 MB took about 40 s |
@@ -21,7 +21,7 @@ The figures are from the studies that preceded this entry, and were not measured
 and removals, reservations and records of format 1 get it too. See [store-identity.md](store-identity.md).
 
 **The manifest** never changes, so it needs no vote. It goes to a majority of the voters before the record is offered. The model checker has that step, and catches a manifest on fewer disks.
-[A later reading](reading-store-format-2.md) lowered that majority to two, as full disks refused saves that they used to allow.
+[A later reading](readings/store-format-2.md) lowered that majority to two, as full disks refused saves that they used to allow.
 
 | Where it could lie | Verdict |
 |---|---|
@@ -71,7 +71,7 @@ Ranged reads and streamed writes will raise the protocol's number. That costs a 
 
 ## What the built part costs
 
-Processor time for a tiny save and load in one process, with [the changes for NFS](bug-folder-store-stale-on-nfs.md) included. Each is the median of 25, from two runs on a very busy machine, so only the size of the cost can be told.
+Processor time for a tiny save and load in one process, with [the changes for NFS](bugs/folder-store-stale-on-nfs.md) included. Each is the median of 25, from two runs on a very busy machine, so only the size of the cost can be told.
 
 | ms | 1df7273 | Format 2 |
 |---|---|---|

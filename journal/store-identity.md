@@ -26,10 +26,10 @@ Writing the model's scenario showed another hole. A stranger's disk that had los
 A disk with no roster now shows the identity in its entries. `test_it_catches_a_disk_that_is_known_only_by_its_roster` has the old behaviour.
 
 A copy of a whole store has the same identity, so its disks must not be mixed with the original's. That was already so, unless one of them had been salvaged.
-[A later reading](reading-store-format-2.md) made that case a refusal again, and stopped checkpoints and stray chunks from passing for a store.
+[A later reading](readings/store-format-2.md) made that case a refusal again, and stopped checkpoints and stray chunks from passing for a store.
 
 Each mesh's workers read the identity in its first save to a folder or a bucket, and not only in the save that begins the store. Otherwise a script that was refused would pass when run again.
 
 ## NFS
 
-Read against the Linux client's caches, a folder store had four faults; see [the bug](bug-folder-store-stale-on-nfs.md).
+Read against the Linux client's caches, a folder store had four faults; see [the bug](bugs/folder-store-stale-on-nfs.md).

@@ -6,4 +6,4 @@
 - **A group-by's chunks went from 30 days to 5.** Not a fault. A chunk of 30 days has 538 MiB, and the plan allows four times that for decoding it. With the
   result and one panel that is 3.07 GiB, under a limit of 3. The allowance is true: a zlib array in Fortran order took 4.03 chunks by `VmHWM`, though zstd took 2.03. More panels would
   fit, but would change the order of a group's sum. Just before 8e34e53, the plan that fitted read the file 16 times. The test now has the 30 days again, beside the 5, under 3.1 GiB.
-- **`test_three_dimensions_on_an_odd_mesh[6]`** was settled before: see [huge pages](bug-huge-pages-in-a-redistribution.md). The first link's 4 MiB of code is now in docs/memory.md.
+- **`test_three_dimensions_on_an_odd_mesh[6]`** was settled before: see [huge pages](bugs/huge-pages-in-a-redistribution.md). The first link's 4 MiB of code is now in docs/memory.md.

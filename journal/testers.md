@@ -28,11 +28,11 @@ A second reader, who wrote neither change, found that both tests were wrong, and
   Every other run, and one in which nothing misses, has the limits, timing, harms and random numbers that it had before.
 
 A third, `test_no_worker_waits_for_a_silent_disk_to_time_out`, paused a disk that in one save of three nobody needed. It now picks one from the save's homes.
-A second reader found its workload and its assertions unchanged. [A bug of the library's](bug-load-waits-out-a-silent-disk.md) can still fail it, rarely.
+A second reader found its workload and its assertions unchanged. [A bug of the library's](bugs/load-waits-out-a-silent-disk.md) can still fail it, rarely.
 
 ## Leads that were tried
 
-- `equals` against an array of objects was wrong, and [is fixed](bug-equality-with-dask-is-false.md).
+- `equals` against an array of objects was wrong, and [is fixed](bugs/equality-with-dask-is-false.md).
 - A grouped `any` of NaN is True for us, as it is in xarray without flox. flox gives False for NumPy's arrays.
 - xarray's median of `float32` is `float32` for us, as NumPy's is. With NumPy's arrays it was `float64` here, probably through numbagg.
 - `nanpercentile(axis=())` with a 2-D `q` puts the dimensions of `q` first for us. NumPy 2.4 parts them, against its own documentation.
@@ -100,7 +100,7 @@ Three more spent about 50 minutes each, on the same terms.
 | The operator's tools, and [the promises](promise-checks.md) | 4 | 13,747 calls under 656 faults, 53 of them power cuts |
 
 The runs under load again showed no lost data and no wrong value. But the readings found four ways to lose data and six wrong answers, most of them in plain use and nearly all in 212931b too.
-One of those, the grouped `any` of NaN, is [the difference from flox](bug-grouped-any-of-gaps.md) that is described above, and was left. Several of the fixes again made bugs, which their own testers found. **The list has still not converged.**
+One of those, the grouped `any` of NaN, is [the difference from flox](bugs/grouped-any-of-gaps.md) that is described above, and was left. Several of the fixes again made bugs, which their own testers found. **The list has still not converged.**
 
 ## Leads that nobody has followed up
 

@@ -5,14 +5,17 @@ import threading
 
 import pytest
 
-from skerry.io.formats import sandbox
+from skerry.io.formats.reading import reader_process
 from skerry.layout import Layout, interned
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 @pytest.mark.parametrize(
     ("module", "use"),
-    [(interned, lambda: Layout.replicated((1,), (12345,))), (sandbox, lambda: sandbox.call(int))],
+    [
+        (interned, lambda: Layout.replicated((1,), (12345,))),
+        (reader_process, lambda: reader_process.call(int)),
+    ],
 )
 def test_a_lock_is_free_in_the_child(module, use):
     def hold():

@@ -29,6 +29,7 @@ include_patterns = [
     "docs/*",
     "examples/README.md",
     "journal/*.md",
+    "journal/*/*.md",
 ]
 myst_heading_anchors = 4
 smartquotes = False  # it would turn --mesh into a dash

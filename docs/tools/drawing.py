@@ -3,7 +3,7 @@
 import numpy as np
 from IPython.display import HTML
 
-from skerry.driver.forms.pictures import COLOURS
+from skerry.driver.display.forms.pictures import COLOURS
 from tests.support.arrays import shards_of
 
 CELL, GAP, TITLE = 25, 22, 18

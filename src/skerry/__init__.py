@@ -34,5 +34,6 @@ else:
         return list(_public())
 
     def _public():
+        import_module("skerry.integrations")
         packages = map(import_module, ("skerry.api", "skerry.tools.public"))
         return {name: getattr(package, name) for package in packages for name in package.__all__}

@@ -2,6 +2,7 @@
 
 import sys
 
+import skerry.integrations  # noqa: F401  No array may be made without them.
 from skerry.api import linalg as _real
 from skerry.api.linalg import *  # noqa: F403  For type checkers.
 

@@ -12,7 +12,7 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 @ChunkManagerEntrypoint.register
 class LazyManager:
-    """Stands for `api.adapters.xarray_manager.SkerryManager`."""
+    """Stands for `integrations.xarray.manager.SkerryManager`."""
 
     available = True
 
@@ -35,9 +35,10 @@ class Bystander:
 
 @functools.cache
 def _manager() -> Any:
-    from skerry.api.adapters import for_xarray, xarray_manager, xarray_opening
+    from skerry.integrations import for_xarray
+    from skerry.integrations.xarray import manager, opening
 
     if not for_xarray.is_on:
-        xarray_opening.notice_call(is_opening=False)
+        opening.notice_call(is_opening=False)
     for_xarray.turn_on(for_good=True)
-    return xarray_manager.SkerryManager()
+    return manager.SkerryManager()

@@ -410,7 +410,7 @@ def test_a_cancel_waits_while_a_functions_surroundings_are_put_in_place(tmp_path
     """Each would otherwise be left there for every later function, if the signal came just then."""
 
     def make_that_slow(comm):
-        from skerry.ops.shipping import snapshots
+        from skerry.shipping import snapshots
 
         def use_filters(*arguments, original=snapshots._use_filters):
             if not (tmp_path / "left").exists():

@@ -146,7 +146,7 @@ def workers_do_not_fill_a_file_that_is_swapped_for_a_netcdf_draft():
     has a link to a file of Ann's."""
     need("netCDF4")
     code = """
-from skerry.io.formats.targets import NetcdfTarget
+from skerry.io.formats.writing.targets import NetcdfTarget
 def begin(*args, real=NetcdfTarget.__init__):
     print(); input()
     real(*args)

@@ -457,7 +457,7 @@ def failed_write_deletes_no_closed_folder_when_its_owner_is_out_of_the_group():
         lab.shell(ANN, f"mkdir -m 700 {results}/ann; echo text > {results}/ann/one.tex")
         assert "denied" in lab.shell(BOB, f"rm -r {results}/ann")
         code = """
-            from skerry.io.formats.replacing import Replacement
+            from skerry.io.formats.zarr.publish.replacing import Replacement
             Replacement.swap_in = lambda *_: (print(), input(), 1 / 0)
             sk.Mesh(1); sk.to_zarr(sk.ones(3), "out.zarr")
             """
@@ -1213,7 +1213,7 @@ def workers_icechunk_receipt_is_not_unpickled():
     forged = session._session.as_bytes()
 
     def take_over(_, shard):
-        from skerry.io.formats.targets import IcechunkTarget
+        from skerry.io.formats.writing.targets import IcechunkTarget
 
         IcechunkTarget.receipt = lambda _: (forged, (0,))
         return shard

@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 import skerry as sk
-from skerry.linux import ProcessTree
+from skerry.system.linux import ProcessTree
 from tests.support import faults, network
 from tests.support.processes import script
 

@@ -4,8 +4,8 @@ import subprocess
 import sys
 
 from skerry.io.store.disks.link import DiskAddress, disk_secret
-from skerry.linux import ProcessTree
 from skerry.node import processes
+from skerry.system.linux import ProcessTree
 from tests.io.store.support import eventually
 from tests.support.clusters import command, free_ports
 

@@ -12,10 +12,10 @@ import pytest
 
 import skerry as sk
 from skerry.cluster.remote import secret
-from skerry.linux import allow_many_files
 from skerry.net import seal, tls
 from skerry.net.connections import Acceptor, Connector, calling, dial, listen
 from skerry.net.wire import header_for
+from skerry.system.linux import allow_many_files
 from skerry.units import MiB
 from tests.support import faults
 

@@ -11,7 +11,7 @@ import re
 from pathlib import Path
 
 from skerry import compat
-from skerry.api.adapters import for_hdf5, for_old_files, for_pandas, for_scipy, for_xarray, patching
+from skerry.integrations import for_hdf5, for_old_files, for_pandas, for_scipy, for_xarray, patching
 
 
 def installed():

@@ -5,7 +5,7 @@ import sys
 import textwrap
 from pathlib import Path
 
-from skerry.api.adapters import patching
+from skerry.integrations import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
 MOST_PATCHES = 72
@@ -54,7 +54,7 @@ def test_each_step_changes_only_what_it_says():
         assert {m for m in sys.modules if "skerry" in m} == {"skerry", "skerry.xarray_plugin"}
 
         import skerry as sk
-        from skerry.api.adapters import for_pandas, for_scipy, for_xarray
+        from skerry.integrations import for_pandas, for_scipy, for_xarray
         assert sk.Mesh and not changed() and sys.meta_path == hooks, changed()
         sk.Mesh(2).__enter__()
         hooks[:0] = for_scipy, for_xarray, for_pandas
@@ -85,7 +85,7 @@ def test_a_mesh_changes_only_these_functions_of_pandas_or_none_if_it_is_interrup
         """
         from unittest import mock
         import pytest, skerry as sk
-        from skerry.api.adapters import patching
+        from skerry.integrations import patching
         WATCHED.add("pandas")
         before = snapshot()
         with mock.patch.object(patching, "fingerprint", side_effect=["", "", KeyboardInterrupt]):
@@ -132,7 +132,7 @@ def test_patching_that_is_interrupted_is_undone_and_tried_again():
         SNAPSHOT,
         """
         import itertools, pytest, skerry as sk
-        from skerry.api.adapters import for_pandas, patching
+        from skerry.integrations import for_pandas, patching
         fingerprint, calls = patching.fingerprint, itertools.count()
 
         def interrupted(functions):

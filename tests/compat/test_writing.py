@@ -9,8 +9,8 @@ import zarr
 from icechunk.xarray import to_icechunk
 
 import skerry as sk
-from skerry.api.adapters import writing
-from skerry.io.formats import targets
+from skerry.integrations import writing
+from skerry.io.formats.writing import targets
 from tests.compat.support import field
 from tests.io.store.conftest import s3  # noqa: F401
 

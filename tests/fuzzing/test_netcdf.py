@@ -9,7 +9,8 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import classic, sandbox
+from skerry.io.formats.netcdf import classic
+from skerry.io.formats.reading import reader_process
 from tests.fuzzing.harm import damaged
 from tests.fuzzing.reading import DATA, netcdf_gives, replaced
 
@@ -32,7 +33,7 @@ def written(folder, form, rows=None, others=("f8",), **options):
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("version", [3, 4])
 def test_any_damage(reader, trials, tmp_path, monkeypatch, version):
-    monkeypatch.setattr(sandbox, "PATIENCE", 3.0)
+    monkeypatch.setattr(reader_process, "PATIENCE", 3.0)
     packings = {}, {"zlib": True, "chunksizes": (4, 20)}, {"fletcher32": True}
     kinds = [(form, {}) for form in CLASSIC] if version == 3 else [("NETCDF4", x) for x in packings]
     paths = [written(tmp_path, form, rows, **more) for form, more in kinds for rows in (None, 16)]
@@ -53,7 +54,7 @@ def test_any_damage(reader, trials, tmp_path, monkeypatch, version):
             # Nothing can check HDF5's index of chunks but HDF5. See docs/data.md.
             assert version == 4 and "killed by signal" in str(error)
             with pytest.raises(RuntimeError, match="crashed"):
-                sandbox.call(netcdf_gives, path)
+                reader_process.call(netcdf_gives, path)
         finally:
             path.unlink()
 
@@ -72,7 +73,7 @@ def test_a_classic_file_is_refused_if_it_lacks_even_one_byte(tmp_path, form):
 
 
 def test_files_that_crash_or_spin_the_netcdf_library(reader, tmp_path, monkeypatch):
-    monkeypatch.setattr(sandbox, "PATIENCE", 1.0)
+    monkeypatch.setattr(reader_process, "PATIENCE", 1.0)
     old, new = (written(tmp_path, form) for form in ("NETCDF3_CLASSIC", "NETCDF4"))
     heap = new.read_bytes().index(b"GCOL")
     for path, at, junk, words in [
@@ -114,7 +115,7 @@ def answer_with_a_pickle(path):
 
 def test_the_driver_unpickles_nothing_from_its_reader(tmp_path):
     with pytest.raises(RuntimeError, match="crashed"):
-        sandbox.call(answer_with_a_pickle, str(tmp_path / "sprung"))
+        reader_process.call(answer_with_a_pickle, str(tmp_path / "sprung"))
     assert not (tmp_path / "sprung").exists()
 
 

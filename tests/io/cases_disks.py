@@ -27,7 +27,7 @@ import zarr
 
 import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
-from skerry.io.formats import errands
+from skerry.io.formats.writing import publish_steps
 from skerry.plan.steps import Task
 from skerry.worker import shields
 from skerry.worker.spill import Spill, pages_of
@@ -602,7 +602,7 @@ WRITES = {
 def a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new():
     """It freezes just before the write would be published, or just after that has begun. The write
     raises, and says truly what will be there after the thaw."""
-    errands.PATIENCE, begin = 1.0, errands.begin_publishing
+    publish_steps.PATIENCE, begin = 1.0, publish_steps.begin_publishing
     with drive(), sk.Mesh((1,)):
         for (name, write), is_late in itertools.product(WRITES.items(), (False, True)):
             path = f"drive/{is_late}-{name}"
@@ -613,10 +613,10 @@ def a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new()
                     if is_late:
                         begin()
                     freeze()
-                    errands.probe("drive")  # it stands for any call that changes a file
+                    publish_steps.probe("drive")  # it stands for any call that changes a file
                     begin()
 
-                with mock.patch.object(errands, "begin_publishing", frozen):
+                with mock.patch.object(publish_steps, "begin_publishing", frozen):
                     try:
                         write(path)
                         raise AssertionError("the write returned")
@@ -628,7 +628,7 @@ def a_file_system_that_freezes_during_a_write_leaves_the_old_values_or_the_new()
 @case("hang", seconds=120)
 def a_file_system_that_freezes_as_netcdf_takes_the_values_is_given_up():
     """Those of a compressed variable go through the driver, on a thread of their own."""
-    errands.PATIENCE, wrapper = 1.0, xr.backends.netCDF4_.NetCDF4ArrayWrapper
+    publish_steps.PATIENCE, wrapper = 1.0, xr.backends.netCDF4_.NetCDF4ArrayWrapper
     put = wrapper.__setitem__
     with drive(), sk.Mesh((1,)), ThreadPoolExecutor() as threads:
         holding(1).to_netcdf("drive/a.nc")

@@ -10,9 +10,8 @@ import time
 from pathlib import Path
 
 import skerry as sk
-from skerry import linux
-from skerry.net import watchdog
-from skerry.net.threads import in_background
+from skerry.system import linux, watchdog
+from skerry.system.threads import in_background
 from tests.support import network
 from tests.support.cases import Skipped, case, main
 

@@ -8,7 +8,7 @@ import textwrap
 import pytest
 
 from skerry.errors import Cancelled
-from skerry.net.catching import would_swallow
+from skerry.system.catching import would_swallow
 
 SHAPES = [
     "{}",

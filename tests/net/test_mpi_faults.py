@@ -19,8 +19,8 @@ import pytest
 
 import skerry as sk
 from skerry.cluster.remote import secret
-from skerry.net import watchdog
 from skerry.net.mpi.runtime import Runtime
+from skerry.system import watchdog
 from tests.support import faults, network
 from tests.support.clusters import command, has, wait_for
 from tests.support.faults import strike

@@ -3,8 +3,8 @@
 import socket
 import time
 
-from skerry.linux import is_readable
-from skerry.net import watchdog
+from skerry.system import watchdog
+from skerry.system.linux import is_readable
 from tests.support import network
 
 

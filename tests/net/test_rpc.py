@@ -9,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from skerry.net import rpc, tls, watchdog, wire
+from skerry.net import rpc, tls, wire
 from skerry.net.connections import connect, dial, listen, listen_locally, with_process
 from skerry.net.quotas import Limits
+from skerry.system import watchdog
 from tests.io.store.support import eventually
 from tests.support.clock import FakeClock
 

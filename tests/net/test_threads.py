@@ -5,7 +5,7 @@ import sys
 import numpy as np
 import pytest
 
-from skerry.net.threads import in_parallel
+from skerry.system.threads import in_parallel
 
 
 def test_calls_keep_the_callers_settings_for_floating_point_errors():

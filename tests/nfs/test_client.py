@@ -18,8 +18,9 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.api.adapters import writing
-from skerry.io.formats import archives, netcdf
+from skerry.integrations import writing
+from skerry.io.formats.netcdf import reader as netcdf
+from skerry.io.formats.reading import archives
 
 pytestmark = [
     pytest.mark.skipif(not os.path.ismount("/mnt/client-8"), reason="`make nfs` runs it"),

@@ -19,8 +19,8 @@ import pytest
 import zarr
 
 import skerry as sk
-from skerry import linux
 from skerry.plan.steps import Task
+from skerry.system import linux
 from tests.support.cases import Skipped, case, known_bug, main
 
 MiB = 2**20

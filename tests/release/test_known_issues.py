@@ -4,7 +4,7 @@ import re
 
 from tests.support.collecting import ROOT, cases_in
 
-ENTRIES = {path.name: path.read_text() for path in (ROOT / "journal").glob("bug-*.md")}
+ENTRIES = {path.name: path.read_text() for path in (ROOT / "journal/bugs").glob("*.md")}
 UNFIXED = {name for name, text in ENTRIES.items() if "State: fixed." not in text}
 FAILING = {
     case.name
@@ -28,12 +28,13 @@ def test_each_bug_that_is_not_fixed_has_an_expected_failure():
 
 def test_one_page_lists_the_bugs_that_are_not_fixed():
     page = (ROOT / "docs/open-bugs.md").read_text()
-    assert set(re.findall(r"journal/(bug-[\w-]+\.md)", page)) == UNFIXED
+    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", page)) == UNFIXED
 
 
 def test_every_entry_of_the_journal_is_in_its_index():
-    indexed = set(re.findall(r"\(([\w-]+\.md)\)", (ROOT / "journal/README.md").read_text()))
-    assert {path.name for path in (ROOT / "journal").glob("*.md")} - indexed == {"README.md"}
+    journal = ROOT / "journal"
+    indexed = set(re.findall(r"\(([\w/-]+\.md)\)", (journal / "README.md").read_text()))
+    assert {str(x.relative_to(journal)) for x in journal.rglob("*.md")} - indexed == {"README.md"}
 
 
 def test_every_bug_says_who_found_it():

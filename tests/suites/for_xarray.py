@@ -11,7 +11,7 @@ from xarray.namedarray.parallelcompat import guess_chunkmanager
 from xarray.namedarray.pycompat import is_chunked_array
 
 import skerry as sk
-from skerry.api.adapters.wrapping import mesh_of
+from skerry.integrations.wrapping import mesh_of
 
 XARRAY = """
     accessor_dt coarsen coding coding_times combine computation concat conventions dask dataarray

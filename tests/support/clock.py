@@ -1,6 +1,6 @@
 """A clock that moves only when it is told to, for every deadline in this process."""
 
-from skerry.net import watchdog
+from skerry.system import watchdog
 
 
 class FakeClock:

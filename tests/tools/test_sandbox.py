@@ -25,7 +25,7 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from skerry.net.watchdog import comes_true
+from skerry.system.watchdog import comes_true
 from skerry.tools.explaining.sandbox import Unavailable, kernel, process
 from tests.tools.harmful_jobs import DATASET, JOBS, WRITE, contents, namespace, ours, total
 

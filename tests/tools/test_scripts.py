@@ -12,7 +12,7 @@ import time
 import types
 
 import skerry as sk
-from skerry.driver import progress
+from skerry.driver.display import progress
 
 SKERRY = [sys.executable, "-m", "skerry"]
 JOB = """\

@@ -25,12 +25,12 @@ from skerry.api.handle import Handle
 from skerry.api.wrappers import PLAIN
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh
+from skerry.driver.program.graph import Value
 from skerry.errors import PlanError
 from skerry.layout import Placement
-from skerry.net.catching import insist, keep_from_compiled_code
 from skerry.plan.operation import Rule
+from skerry.system.catching import insist, keep_from_compiled_code
 from skerry.units import MiB, format_bytes
 
 if TYPE_CHECKING:

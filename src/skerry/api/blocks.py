@@ -23,8 +23,8 @@ from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.errors import PlanError
 from skerry.layout import Shard
-from skerry.ops.captured import Casting, WithConstants
 from skerry.ops.per_block import Blocks, Grid, Names, Positioned, Result
+from skerry.shipping.capture import Casting, WithConstants
 
 _LONGEST_INDEX = 2**20  # that is made on the driver
 _SINGLE = "<the only block>"  # a dimension along which even one block can be given to one worker

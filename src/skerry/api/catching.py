@@ -19,9 +19,9 @@ from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FrameType, MethodType
 from typing import Any
 
-from skerry.driver import sites
 from skerry.driver.data import transfers
-from skerry.driver.program import running
+from skerry.driver.program import sites
+from skerry.driver.program.program import running
 
 Names = tuple[str, ...]
 

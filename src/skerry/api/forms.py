@@ -11,9 +11,9 @@ import numpy as np
 from skerry.api.calls import operation, running
 from skerry.api.handle import Handle
 from skerry.driver import unfinished
-from skerry.driver.forms import facts, pictures
-from skerry.driver.forms.meshes import card
-from skerry.driver.forms.text import grid, placed
+from skerry.driver.display.forms import facts, pictures
+from skerry.driver.display.forms.meshes import card
+from skerry.driver.display.forms.text import grid, placed
 from skerry.layout import Shard
 from skerry.layout.dims import Factor
 from skerry.units import format_bytes

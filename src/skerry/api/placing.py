@@ -15,8 +15,8 @@ from skerry.driver import operations
 from skerry.errors import PlanError
 from skerry.layout import Layout, Placement
 from skerry.ops import placing
-from skerry.ops.captured import Captured, WithConstants
 from skerry.ops.placing import Placements
+from skerry.shipping.capture import Captured, WithConstants
 
 
 def layout_for(shape: tuple[int, ...], dtype: np.dtype, placements: Placements) -> Layout:

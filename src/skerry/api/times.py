@@ -12,7 +12,6 @@ from typing import Any
 import numpy as np
 
 from skerry.api import blocks, files, wrappers
-from skerry.api.adapters.wrapping import is_dasks
 from skerry.api.arguments import Function
 from skerry.api.array import Array
 from skerry.api.files import from_dask
@@ -34,7 +33,8 @@ from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.api.placing import redistribute
 from skerry.api.time_array import as_numpys, held_as, ticks_of, time_dtype, with_dtype
 from skerry.api.ufuncs import array_ufunc
-from skerry.ops.captured import WithConstants
+from skerry.api.wrappers import is_dasks
+from skerry.shipping.capture import WithConstants
 
 _NAT = np.iinfo(np.int64).min
 

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from types import TracebackType
 from typing import Any
 
-from skerry.driver import sites
+from skerry.driver.program import sites
 
 _log = logging.getLogger("skerry.tracebacks")
 # What we raise on purpose. Anything else is a bug, whose report needs every frame.

@@ -21,8 +21,8 @@ from skerry.api.memory_order import set_order
 from skerry.api.protocols import dtype_for
 from skerry.driver import operations
 from skerry.layout import MONOID_OF, MONOIDS
-from skerry.ops.captured import Captured
 from skerry.ops.elementwise import Output
+from skerry.shipping.capture import Captured
 
 _PRODUCTS: dict[np.ufunc, Callable[..., Array]] = {
     np.matmul: products.matmul,

@@ -120,3 +120,7 @@ def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..
             _deferred.discard(key)
 
     return through_numpy
+
+
+def is_dasks(x: Any) -> bool:
+    return type(x).__module__ == "dask.array.core"

@@ -34,12 +34,20 @@ from skerry.cluster.messages import (
 from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
 from skerry.cluster.relay import Child, Relay
-from skerry.linux import ProcessTree, adopt_orphans, allow_many_files, can_read_memory, is_stopped
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
 from skerry.net.transport import Endpoint
-from skerry.net.watchdog import (
+from skerry.net.wire import frame
+from skerry.shipping.environment.surroundings import use_path
+from skerry.system.linux import (
+    ProcessTree,
+    adopt_orphans,
+    allow_many_files,
+    can_read_memory,
+    is_stopped,
+)
+from skerry.system.watchdog import (
     TICK,
     Ticker,
     Watchdog,
@@ -48,8 +56,6 @@ from skerry.net.watchdog import (
     is_unanswered,
     retry_in_time,
 )
-from skerry.net.wire import frame
-from skerry.ops.shipping.surroundings import use_path
 from skerry.worker import interrupts
 from skerry.worker.context import Slot
 from skerry.worker.loops import compiler

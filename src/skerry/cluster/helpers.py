@@ -12,9 +12,9 @@ from collections.abc import Callable, Collection
 from typing import Any
 
 from skerry.booting import python_command
-from skerry.linux import is_readable, is_stopped
 from skerry.net.channel import Channel
-from skerry.net.watchdog import TICK, Watchdog, attempts, comes_true
+from skerry.system.linux import is_readable, is_stopped
+from skerry.system.watchdog import TICK, Watchdog, attempts, comes_true
 
 COLD_START = 900.0  # seconds for Python to start, on a busy machine or from a cold file system
 PATIENCE = 22.0  # seconds for which a helper may be stopped as it starts

@@ -12,9 +12,9 @@ from skerry.cluster import helpers, numerics
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.errors import MeshError
-from skerry.net.signals import held_back
-from skerry.ops.shipping.current_folder import open_folders
-from skerry.ops.shipping.surroundings import import_path
+from skerry.shipping.current_folder import open_folders
+from skerry.shipping.environment.surroundings import import_path
+from skerry.system.signals import held_back
 from skerry.units import MiB
 
 # One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make

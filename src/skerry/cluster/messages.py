@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from skerry.net.connections import Address
 from skerry.net.transport import Endpoint
-from skerry.ops.shipping.current_folder import OpenFolder
+from skerry.shipping.current_folder import OpenFolder
 
 DRIVER = -1  # its place in the control tree; an agent's is its machine's number
 

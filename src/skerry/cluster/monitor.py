@@ -12,9 +12,9 @@ from collections.abc import Collection
 from pathlib import Path
 
 from skerry.cluster.messages import Failed, Heartbeat, Reading
-from skerry.linux import ProcessTree, Semaphore, is_dumping_core, stat_of, waits_to_print
-from skerry.net import watchdog
-from skerry.net.watchdog import TICK, Watchdog
+from skerry.system import watchdog
+from skerry.system.linux import ProcessTree, Semaphore, is_dumping_core, stat_of, waits_to_print
+from skerry.system.watchdog import TICK, Watchdog
 from skerry.units import GiB, MiB, format_bytes
 from skerry.worker.context import Slot, State
 

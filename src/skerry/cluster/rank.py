@@ -22,7 +22,6 @@ from skerry.cluster.cuts import TIME_TO_DOUBT
 from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
 from skerry.cluster.monitor import WorkerMonitor
 from skerry.errors import MeshError, misuse
-from skerry.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
 from skerry.net import values
 from skerry.net.channel import Channel
 from skerry.net.mpi.joining import join
@@ -31,7 +30,8 @@ from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
-from skerry.ops.shipping.snapshots import Snapshot
+from skerry.shipping.snapshots import Snapshot
+from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
 from skerry.worker import interrupts
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor

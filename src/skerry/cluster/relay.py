@@ -21,9 +21,9 @@ from skerry.cluster.messages import (
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import connect, dial, with_process
-from skerry.net.threads import in_parallel
-from skerry.net.watchdog import TICK, Watchdog, retry_in_time
 from skerry.net.wire import Bytes, frame
+from skerry.system.threads import in_parallel
+from skerry.system.watchdog import TICK, Watchdog, retry_in_time
 
 
 @dataclass(eq=False)

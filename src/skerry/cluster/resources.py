@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from skerry.cluster import numerics
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.local import LocalLauncher
-from skerry.linux import account_name
+from skerry.system.linux import account_name
 
 if TYPE_CHECKING:
     from skerry.cluster.remote.finding import Finder

@@ -27,11 +27,12 @@ from skerry.cluster.messages import (
 )
 from skerry.cluster.relay import Child, Relay
 from skerry.errors import Cancelled, MeshError, misuse
-from skerry.net import values, watchdog
-from skerry.net.signals import held_back
-from skerry.net.threads import in_background
-from skerry.net.watchdog import TICK, Ticker, Watchdog
+from skerry.net import values
 from skerry.net.wire import Garbled
+from skerry.system import watchdog
+from skerry.system.signals import held_back
+from skerry.system.threads import in_background
+from skerry.system.watchdog import TICK, Ticker, Watchdog
 from skerry.worker.context import State
 
 Payload = tuple[Sequence[int], Any]  # some ranks, and what only they need

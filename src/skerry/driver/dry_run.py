@@ -18,14 +18,14 @@ from functools import cache, partial
 from typing import TYPE_CHECKING, Any
 
 from skerry.driver import hooks
-from skerry.driver.graph import next_serial
 from skerry.driver.old_files import EVENTS, OldFiles
+from skerry.driver.program.graph import next_serial
 from skerry.errors import PlanError
 
 if TYPE_CHECKING:
-    from skerry.driver.graph import Value
     from skerry.driver.mesh import Mesh
-    from skerry.driver.program import Program
+    from skerry.driver.program.graph import Value
+    from skerry.driver.program.program import Program
 
 # It tells the programs that an explained job starts that their meshes are dry runs too.
 _VARIABLE = "SKERRY_EXPLAINING"

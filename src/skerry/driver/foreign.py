@@ -25,14 +25,14 @@ from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar, cast
 
 from skerry.driver import current, hooks
 from skerry.errors import Cancelled, MeshError, Unwinding
-from skerry.linux import end_awaited_program
-from skerry.net.catching import insist, would_swallow
-from skerry.net.signals import held_back_at_locks, is_at_a_lock
-from skerry.net.threads import in_background, stacks_of_others
-from skerry.net.watchdog import TICK, Ticker, Watchdog
+from skerry.system.catching import insist, would_swallow
+from skerry.system.linux import end_awaited_program
+from skerry.system.signals import held_back_at_locks, is_at_a_lock
+from skerry.system.threads import in_background, stacks_of_others
+from skerry.system.watchdog import TICK, Ticker, Watchdog
 
 if TYPE_CHECKING:
-    from skerry.driver.program import Program
+    from skerry.driver.program.program import Program
 
 _T = TypeVar("_T")
 _P = ParamSpec("_P")
@@ -40,7 +40,7 @@ Look = Callable[[], object]
 
 _OURS = f"{Path(__file__).parents[1]}/"
 # The modules that only read users' objects. Writers and the store must finish what they have begun.
-_READERS = re.compile(r"api/(?!adapters/|files|storage)|ops/shipping/|driver/data/sources")
+_READERS = re.compile(r"api/(?!files|storage)|shipping/|driver/data/sources")
 _NUDGE = signal.SIGURG  # It is ignored unless there is a handler, and few libraries use it.
 _FORBEARANCE = 5 * TICK  # for code that is better left to end by itself
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import numpy as np
 
 if TYPE_CHECKING:
-    from skerry.driver.program import Program
+    from skerry.driver.program.program import Program
     from skerry.plan.plans import Plan
     from skerry.plan.steps import Step
 

@@ -6,9 +6,10 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from skerry.driver import operations, sites
-from skerry.driver.graph import Value
-from skerry.driver.program import Program
+from skerry.driver import operations
+from skerry.driver.program import sites
+from skerry.driver.program.graph import Value
+from skerry.driver.program.program import Program
 from skerry.errors import MeshError
 from skerry.layout import Dim, Layout, Placement, Spec
 from skerry.layout.layout import parts_by_rank

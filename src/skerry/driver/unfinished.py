@@ -6,10 +6,10 @@ reads it in a dry run, whose figures would then leave the whole job out.
 
 from collections.abc import Sequence
 
-from skerry.driver.graph import Node, Value, ancestors
-from skerry.driver.ledger import Ledger
-from skerry.driver.program import Program
-from skerry.io.formats.writers import Write
+from skerry.driver.memory.ledger import Ledger
+from skerry.driver.program.graph import Node, Value, ancestors
+from skerry.driver.program.program import Program
+from skerry.io.formats.writing.writers import Write
 from skerry.plan.exchange import Exchange
 from skerry.worker.shards import CHECK
 

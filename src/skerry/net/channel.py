@@ -10,8 +10,8 @@ from typing import Any
 
 from skerry.net import wire
 from skerry.net.tls import Tls
-from skerry.net.watchdog import Watchdog
 from skerry.net.wire import Bytes, Garbled
+from skerry.system.watchdog import Watchdog
 from skerry.units import KiB
 
 _SHORT_READ = 64 * KiB  # a longer one costs more to allocate than a short message does to read

@@ -16,13 +16,14 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import partial
 from typing import Generic, TypeVar
 
-from skerry.linux import is_readable
-from skerry.net import tls, watchdog
+from skerry.net import tls
 from skerry.net.channel import Channel
-from skerry.net.threads import in_background
 from skerry.net.tls import Credentials
-from skerry.net.watchdog import TICK, Ticker, Watchdog
 from skerry.net.wire import Garbled
+from skerry.system import watchdog
+from skerry.system.linux import is_readable
+from skerry.system.threads import in_background
+from skerry.system.watchdog import TICK, Ticker, Watchdog
 from skerry.units import KiB
 
 _T = TypeVar("_T")

@@ -12,10 +12,10 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import MeshError
-from skerry.linux import read_memory
 from skerry.net.connections import Connector
 from skerry.net.seal import RECORD, Opened, Seal, records
 from skerry.net.transport import Tag
+from skerry.system.linux import read_memory
 
 _HEADER = struct.Struct("<QQQQ")  # sequence, fingerprint, size, address for a direct copy
 _RECORD_HEADER = struct.Struct("<QQQ")  # sequence, fingerprint, bytes left of the message

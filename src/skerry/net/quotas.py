@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from skerry.net.channel import Channel
-from skerry.net.watchdog import TICK
+from skerry.system.watchdog import TICK
 from skerry.units import MiB
 
 _THREADS = 32

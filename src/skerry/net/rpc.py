@@ -18,14 +18,14 @@ from concurrent.futures import wait
 from functools import partial
 from typing import Any, NamedTuple
 
-from skerry.linux import is_readable
 from skerry.net.channel import Channel
 from skerry.net.connections import DROPPED, Address, acceptor, connect
 from skerry.net.quotas import Account, Limits
-from skerry.net.threads import in_background
 from skerry.net.tls import Credentials
-from skerry.net.watchdog import TICK, Watchdog
 from skerry.net.wire import Bytes, Garbled, frame, parse
+from skerry.system.linux import is_readable
+from skerry.system.threads import in_background
+from skerry.system.watchdog import TICK, Watchdog
 
 SILENCE = 8.0  # seconds, after which a client gives a server up
 _LONGEST_IDLE = 300.0  # and a server a client, who will call again if it needs to

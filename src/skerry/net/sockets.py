@@ -14,9 +14,9 @@ import numpy as np
 from skerry.net import seal
 from skerry.net.connections import DROPPED, Acceptor, Connector
 from skerry.net.link import Backlog, Link, LocalLink, RemoteLink
-from skerry.net.threads import in_background
 from skerry.net.transport import DOUBT, LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
-from skerry.net.watchdog import (
+from skerry.system.threads import in_background
+from skerry.system.watchdog import (
     TICK,
     Ticker,
     Watchdog,

@@ -7,7 +7,7 @@ import numpy as np
 
 from skerry.errors import MeshError
 from skerry.net import wire
-from skerry.net.watchdog import TICK, Probe, Watchdog
+from skerry.system.watchdog import TICK, Probe, Watchdog
 
 Message = tuple[int, np.ndarray]  # a peer's rank, and a contiguous buffer that is not empty
 

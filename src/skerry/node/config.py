@@ -15,7 +15,7 @@ from pathlib import Path
 from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, DISK_OFFSET, Place
 from skerry.io.store.disks.volume import NODE_FILE, Folder, Folders, NotPrivate, is_further_drive
-from skerry.linux import interfaces
+from skerry.system.linux import interfaces
 
 _log = logging.getLogger(__name__)
 

@@ -15,13 +15,14 @@ from skerry.cluster import numerics
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import CROWDED, NodeLink, ask_nodes, best_head
 from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus, Place
-from skerry.linux import adopt_orphans, allow_many_files, is_readable
-from skerry.net import connections, tls, watchdog
+from skerry.net import connections, tls
 from skerry.net.channel import Channel
-from skerry.net.threads import in_parallel
 from skerry.node import processes
 from skerry.node.config import Config, Port, claim_address
 from skerry.node.membership import Membership
+from skerry.system import watchdog
+from skerry.system.linux import adopt_orphans, allow_many_files, is_readable
+from skerry.system.threads import in_parallel
 
 _log = logging.getLogger(__name__)
 

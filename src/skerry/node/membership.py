@@ -18,9 +18,9 @@ from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.holder import WITHOUT_UV
 from skerry.cluster.remote.placement import software_label
 from skerry.cluster.remote.protocol import GATEWAY, NODE_VARIABLE, Place, connect
-from skerry.linux import end_with_parent
 from skerry.node import ray_keys
 from skerry.node.config import Config, Port
+from skerry.system.linux import end_with_parent
 from skerry.units import MiB
 
 _FIRST_ANSWER = 300.0  # seconds for Ray to start, on a busy machine or from a cold file system

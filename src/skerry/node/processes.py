@@ -6,8 +6,8 @@ import os
 import signal
 from collections.abc import Collection
 
-from skerry.linux import ProcessTree, stat_of
-from skerry.net.watchdog import attempts
+from skerry.system.linux import ProcessTree, stat_of
+from skerry.system.watchdog import attempts
 
 
 def reap() -> None:

@@ -12,9 +12,9 @@ import ray
 
 from skerry.cluster.remote import holder, probes, ray_group, secret
 from skerry.cluster.remote.protocol import GATEWAY, AskMeshes, Meshes, Request
-from skerry.linux import allow_many_files
 from skerry.net import connections, tls
 from skerry.net.channel import Channel
+from skerry.system.linux import allow_many_files
 
 
 def _serve(driver: Channel) -> None:

@@ -13,8 +13,8 @@ from typing import Any
 
 import numpy as np
 
-from skerry.ops.captured import Restored, WithConstants, name_of
-from skerry.ops.shipping.namespaces import OrderedSet
+from skerry.shipping.capture import Restored, WithConstants, name_of
+from skerry.shipping.pickling.namespaces import OrderedSet
 
 
 def own_copy(x: Any) -> Any:

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.ops.arguments import own_copy, with_own_constants
-from skerry.ops.captured import Casting, Guarded, WithConstants, as_results, name_of
+from skerry.shipping.capture import Casting, Guarded, WithConstants, as_results, name_of
 
 Names = tuple[Hashable, ...]
 Grid = Mapping[Hashable, tuple[int, ...]]  # the lengths of each dimension's blocks

@@ -4,7 +4,7 @@ import contextlib
 from typing import Any
 
 from skerry.driver import hooks
-from skerry.driver.program import Program
+from skerry.driver.program.program import Program
 from skerry.errors import PlanError
 from skerry.plan.steps import Step
 from skerry.units import format_bytes

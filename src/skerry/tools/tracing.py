@@ -12,8 +12,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from typing import Any
 
-from skerry.driver import hooks, sites
+from skerry.driver import hooks
 from skerry.driver.mesh import Mesh, default_mesh
+from skerry.driver.program import sites
 from skerry.errors import MeshError
 from skerry.plan.steps import Task
 from skerry.worker import timeline

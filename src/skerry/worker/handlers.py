@@ -10,7 +10,6 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import Box, inside, tiles
 from skerry.net.mailbox import Slot
-from skerry.ops.shipping.checks.observing import checksumming
 from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
@@ -20,6 +19,7 @@ from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
+from skerry.worker.observing import checksumming
 from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree

@@ -8,10 +8,10 @@ from pathlib import Path
 import zarr
 
 import skerry as sk
-from skerry.driver import graph
 from skerry.driver.passes import schedule
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.liveness import Schedule
+from skerry.driver.program import graph
 
 SHAPE = 4096, 2048
 SHARD = math.prod(SHAPE) * 8 // 4

@@ -88,7 +88,7 @@ def test_the_main_job_works_in_place_after_small_changes(tmp_path, name):
 @pytest.mark.parametrize("spill", [False, None])
 @pytest.mark.parametrize("length", [2048, 150, 61])
 def test_more_room_is_never_refused_wherever_the_batches_end(tmp_path, monkeypatch, length, spill):
-    monkeypatch.setattr("skerry.driver.program.BATCH_LENGTH", length)
+    monkeypatch.setattr("skerry.driver.program.program.BATCH_LENGTH", length)
     for limit in (6.5, 8, 11, 16):
         peak = main_job_peak(tmp_path, CHANGES["unchanged"], int(limit * GiB), spill)
         assert peak <= limit * GiB

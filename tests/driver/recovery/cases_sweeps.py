@@ -25,7 +25,7 @@ import pytest
 import zarr
 
 import skerry as sk
-from skerry.net.watchdog import comes_true
+from skerry.system.watchdog import comes_true
 from tests.driver.recovery.cases_hangs import ROWS, kill_a_worker, runs, shared_store, signal_at
 from tests.support.cases import case, main
 
@@ -304,7 +304,7 @@ def alarm_that_was_lost_in_a_finaliser_is_not_sent_again_once_its_handler_has_go
     def handle(*_):
         raise TimeIsUp
 
-    with sk.Mesh(1), mock.patch("skerry.net.signals._PAUSE", 1.0):
+    with sk.Mesh(1), mock.patch("skerry.system.signals._PAUSE", 1.0):
         signal.signal(signal.SIGALRM, handle)
         with contextlib.suppress(TimeIsUp):
             sk.asarray(Argument())
@@ -316,7 +316,7 @@ def _at_each_moment_of_wrapping(handler, x):
     """Yields after each operation in which an alarm has come, as handlers were being changed."""
 
     def is_moment(frame, _):
-        return frame.f_code.co_filename.endswith("net/signals.py")
+        return frame.f_code.co_filename.endswith("system/signals.py")
 
     for skip in itertools.count():
         signal.signal(signal.SIGALRM, handler)

@@ -19,7 +19,7 @@ import pytest
 import skerry as sk
 from skerry.driver import current, foreign
 from skerry.driver.recovery.replay import Replay
-from skerry.net.threads import in_background
+from skerry.system.threads import in_background
 from tests.chaos.test_cancelling import cut_short
 from tests.driver.recovery.test_caught_failures import Swallowing
 

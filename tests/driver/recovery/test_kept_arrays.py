@@ -13,7 +13,7 @@ import pytest
 import skerry as sk
 from skerry.driver import local_map
 from skerry.driver.recovery import copies, lineage, supervisor
-from skerry.net.watchdog import comes_true
+from skerry.system.watchdog import comes_true
 from tests.chaos.test_cancelling import DATA, ROWS, cut_short, gated
 
 

@@ -208,7 +208,7 @@ def test_a_function_that_changes_its_answer_is_refused():
 def test_with_no_store_the_lineage_is_bounded_and_then_refuses(monkeypatch):
     monkeypatch.setattr("skerry.driver.recovery.copies.MOST_ON_DISK", 0)  # nor room on the driver
     monkeypatch.setattr(lineage, "MOST_NODES", 400)
-    monkeypatch.setattr("skerry.driver.program.BATCH_LENGTH", 512)
+    monkeypatch.setattr("skerry.driver.program.program.BATCH_LENGTH", 512)
     with sk.Mesh((2,)) as mesh:
         small, large, kept = sk.zeros(10), sk.zeros(10**6), mesh._program.checkpoints.lineage
         for _ in range(3000):

@@ -9,7 +9,7 @@ import zarr
 
 import skerry as sk
 from skerry.driver.data import transfers
-from skerry.driver.graph import Value
+from skerry.driver.program.graph import Value
 
 
 @pytest.mark.parametrize("kills", [False, True])

@@ -204,7 +204,7 @@ def test_a_full_lineage_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
         return [x, gram, flat, sk.broadcast_to(flat, (3, 190))], bad
 
     monkeypatch.setattr(lineage, "MOST_NODES", 400)
-    monkeypatch.setattr("skerry.driver.program.BATCH_LENGTH", 512)
+    monkeypatch.setattr("skerry.driver.program.program.BATCH_LENGTH", 512)
     monkeypatch.setattr(checkpoints, "_SMALL", 0)
     with sk.Mesh((2, 2), store=tmp_path, shard_above=0) as mesh:
         (arrays, bad), kept = job(mesh), mesh._program.checkpoints.lineage

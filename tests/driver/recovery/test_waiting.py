@@ -16,9 +16,9 @@ import zarr
 import skerry as sk
 from skerry.api import handle
 from skerry.driver.data import saving
-from skerry.io.formats import sandbox, silence
+from skerry.io.formats.reading import reader_process, timeouts
 from skerry.net import connections
-from skerry.net.watchdog import comes_true
+from skerry.system.watchdog import comes_true
 
 
 @contextlib.contextmanager
@@ -34,7 +34,7 @@ def silent(path):
 
 @pytest.mark.measured
 def test_a_silent_zarr_array_is_given_up(tmp_path, monkeypatch):
-    monkeypatch.setattr(silence, "PATIENCE", 3)
+    monkeypatch.setattr(timeouts, "PATIENCE", 3)
     zarr.create_array(tmp_path / "z", data=np.ones(3))
     (tmp_path / "z/zarr.json").unlink()
     with sk.Mesh(1), silent(tmp_path / "z/zarr.json"):
@@ -51,7 +51,7 @@ def test_a_silent_netcdf_file_is_given_up_and_does_not_hold_up_the_next(tmp_path
         file.createVariable("v", "f8", ["x"])[:] = 1
     with sk.Mesh(1), silent(tmp_path / "stuck.nc") as stuck:
         with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="not answered"):
-            patch.setattr(silence, "PATIENCE", 3)
+            patch.setattr(timeouts, "PATIENCE", 3)
             sk.open_netcdf(stuck, "v")
         assert float(sk.open_netcdf(tmp_path / "good.nc", "v").sum()) == 3
 
@@ -97,10 +97,10 @@ def test_what_a_function_started_ends_with_the_mesh(agent_is_killed):
 @pytest.mark.measured
 def test_a_slow_file_that_keeps_answering_is_not_given_up(monkeypatch):
     """Each of its reads takes the sandbox far less than one of the kernel's ticks."""
-    sandbox.call(exec, "")
-    monkeypatch.setattr(silence, "PATIENCE", 3)
+    reader_process.call(exec, "")
+    monkeypatch.setattr(timeouts, "PATIENCE", 3)
     reads = "import time\nfor _ in range(14): time.sleep(0.5)"
-    silence.unless_silent("slow.nc", lambda: sandbox.call(exec, reads), bool)
+    timeouts.unless_silent("slow.nc", lambda: reader_process.call(exec, reads), bool)
 
 
 def test_a_worker_whose_prints_nobody_reads_for_a_while_is_not_lost():

@@ -934,7 +934,8 @@ def a_copy_that_was_sent_before_a_pause_spoils_no_later_write():
     """A script that is paused as it publishes to S3 changes nothing once its lease has lapsed."""
     import obstore
 
-    from skerry.io.formats import folders, trees
+    from skerry.io.formats.writing import folders
+    from skerry.io.formats.zarr.publish import trees
 
     is_paused, woken, copy = threading.Event(), threading.Event(), trees.Objects._copy
 

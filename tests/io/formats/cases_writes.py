@@ -23,9 +23,12 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.api.adapters import writing
-from skerry.io.formats import contents, errands, folders, leases, trees, zarrs
-from skerry.net.watchdog import comes_true
+from skerry.integrations import writing
+from skerry.io.formats.netcdf import contents
+from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr.publish import leases, trees
+from skerry.system.watchdog import comes_true
 from tests.io.formats.cases_files import dataset, noise, s3_server, stored
 from tests.support.cases import case, known_bug, main
 
@@ -360,7 +363,7 @@ def a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises():
     thaw = threading.Event()
     with (
         sk.Mesh(1),
-        mock.patch.object(errands, "PATIENCE", 1),
+        mock.patch.object(publish_steps, "PATIENCE", 1),
         mock.patch.object(folders, "sync", lambda _: thaw.wait()),
         ThreadPoolExecutor(1) as thread,
     ):
@@ -391,7 +394,7 @@ def leave_lease(store, **told):
 def a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody():
     """Cause: where a store ignores conditions, a late deletion would spoil any write."""
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
-        store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
+        store = stores.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, is_final=True, process=["another machine"])
         dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")
 
@@ -408,7 +411,7 @@ def a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write():
     """Its request lands after its lease has been silent for 20 s, and has been taken over."""
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
-        store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
+        store = stores.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, deleted=["sst/c/0/0"], process=process)
         with contextlib.suppress(sk.StoreError):
             dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")
@@ -422,7 +425,7 @@ def a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again():
     """Cause: its template deletes the very chunks that it then fills, so those are spared."""
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
-        store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
+        store = stores.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, deleted=["sst/c/0/0"], process=process)
         dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w", compute=False).compute()
 
@@ -432,7 +435,7 @@ def a_dead_scripts_slow_deletion_of_metadata_spoils_no_write():
     """It could not be fenced, and lands after its lease has been silent for 20 s."""
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
-        store = zarrs.store_at("s3://ocean/sst", None, read_only=False)
+        store = stores.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, is_final=True, process=process)
         with contextlib.suppress(sk.StoreError):
             dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")

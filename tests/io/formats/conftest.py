@@ -3,8 +3,8 @@ import os
 
 import pytest
 
-from skerry import linux
 from skerry.driver.data import transfers
+from skerry.system import linux
 from tests.io.store.conftest import s3  # noqa: F401
 
 

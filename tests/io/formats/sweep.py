@@ -21,9 +21,10 @@ from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.local import LocalFileSystem
 
 import skerry as sk
-from skerry import linux
 from skerry.driver.data import sinks
-from skerry.io.formats import errands, folders, leases, trees
+from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.zarr.publish import leases, trees
+from skerry.system import linux
 
 LEASE = 4.0  # seconds after which the script's leases may be taken over
 OLD = np.arange(1.0, 9).reshape(4, 2)
@@ -137,7 +138,7 @@ class Steps:
             self.watch(trees.Objects, name, lambda *keys: folders.OURS not in keys[-1])
         self.watch(linux, "exchange", self.is_exchange)
         self.watch(sinks, "write")
-        self.watch(errands, "begin_publishing")
+        self.watch(publish_steps, "begin_publishing")
 
     def watch(self, owner, name, is_step=lambda *_, **__: True):
         function = getattr(owner, name)
@@ -152,7 +153,7 @@ class Steps:
 
     def is_outside_drafts(self, *_, **options):
         folder = options.get("dst_dir_fd", options.get("dir_fd"))
-        if folder is None or not errands.is_under_way():
+        if folder is None or not publish_steps.is_under_way():
             return False
         return folders.OURS not in os.readlink(f"/proc/self/fd/{folder}")
 

@@ -23,10 +23,11 @@ from fsspec.implementations.local import LocalFileSystem
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.api.adapters import writing
 from skerry.driver.data import sinks
-from skerry.io.formats import errands, folders, trees
-from skerry.net.watchdog import comes_true
+from skerry.integrations import writing
+from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.zarr.publish import trees
+from skerry.system.watchdog import comes_true
 from tests.io.formats.test_failed_writes import MAPS, SKERRY, damaged, overlapping  # noqa: F401
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 from tests.io.formats.test_replacing import files
@@ -200,7 +201,7 @@ def test_a_claim_holds_where_locks_reach_no_other_machine(tmp_path, monkeypatch)
 def test_a_dead_writers_claim_is_taken_over(tmp_path, monkeypatch, is_here):
     """At once if it ran on this machine, and otherwise once it has been silent for long enough."""
     script = (
-        "import os; from skerry.io.formats import folders\n"
+        "import os; from skerry.io.formats.writing import folders\n"
         "with folders.claimed(os.open('.', os.O_RDONLY)): os._exit(0)"
     )
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
@@ -424,7 +425,7 @@ def test_ctrl_c_as_a_template_is_made_brings_the_old_file_back(mesh, tmp_path, m
     def interrupted(*arguments, **options):
         dump(*arguments, **options)
         signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
-        assert comes_true(lambda: errands._current.get()._is_given_up, 60)
+        assert comes_true(lambda: publish_steps._current.get()._is_given_up, 60)
 
     monkeypatch.setattr(xr.backends.writers, "dump_to_store", interrupted)
     earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -485,7 +486,7 @@ def test_ctrl_c_stops_dasks_part_of_a_netcdf_write(mesh, tmp_path, monkeypatch):
         if target.variable_name in others:
             if not written:
                 signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
-                assert comes_true(lambda: errands._current.get()._is_given_up, 60)
+                assert comes_true(lambda: publish_steps._current.get()._is_given_up, 60)
             written.append(target.variable_name)
         put(target, *arguments)
 

@@ -25,13 +25,13 @@ from xarray.backends.locks import CombinedLock
 from zarr.storage import LocalStore
 
 import skerry as sk
-from skerry.api.adapters import writing
 from skerry.driver.data import sinks
-from skerry.io.formats.file_drafts import draft_of_file
-from skerry.io.formats.metadata_last import MetadataLast
-from skerry.io.formats.staging import SyncedStore
-from skerry.io.formats.targets import ZarrTarget
-from skerry.io.formats.trees import Objects, buffer_of
+from skerry.integrations import writing
+from skerry.io.formats.netcdf.drafts import draft_of_file
+from skerry.io.formats.writing.targets import ZarrTarget
+from skerry.io.formats.zarr.publish.staging import SyncedStore
+from skerry.io.formats.zarr.publish.transaction import MetadataLast
+from skerry.io.formats.zarr.publish.trees import Objects, buffer_of
 from tests.io.formats.test_replacing import files
 
 SKERRY = {"chunked_array_type": "skerry"}

@@ -11,7 +11,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.ops.captured import Captured
+from skerry.shipping.capture import Captured
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from skerry.io.formats import sandbox
+from skerry.io.formats.reading import reader_process
 
 DYING = """
 import os, pathlib
@@ -30,7 +30,7 @@ def test_only_a_reader_that_was_killed_gets_another_try(tmp_path, number, deaths
     code = DYING.format(tries=os.fspath(tries), deaths=deaths, number=int(number))
     if error:
         with pytest.raises(RuntimeError, match=error):
-            sandbox.call(exec, code)
+            reader_process.call(exec, code)
     else:
-        sandbox.call(exec, code)
+        reader_process.call(exec, code)
     assert len(tries.read_text()) == count

@@ -21,7 +21,9 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import errands, folders, leases, metadata_last, trees, zarrs
+from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr.publish import leases, transaction, trees
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
@@ -66,9 +68,9 @@ def test_a_late_copy_of_a_replacement_spoils_nothing(mesh, objects, monkeypatch,
     archive(objects)
     write = partial(ours(-OLD).to_zarr, objects, mode="w")
     with paused(monkeypatch, "_copy", key.__eq__, write) as (_, wake):
-        second, make_parents = iter([wake]), metadata_last.make_parents
+        second, make_parents = iter([wake]), transaction.make_parents
         monkeypatch.setattr(
-            metadata_last, "make_parents", lambda *x: (next(second, int)(), make_parents(*x))
+            transaction, "make_parents", lambda *x: (next(second, int)(), make_parents(*x))
         )
         ours(OLD[:3]).to_zarr(objects, mode="w")
     xr.testing.assert_identical(stored(objects), dataset(OLD[:3]))
@@ -159,7 +161,7 @@ def test_a_writer_that_stops_as_it_deletes_chunks_keeps_others_only_from_those(
 def test_chunks_whose_deletion_got_no_answer_are_not_written(mesh, objects, monkeypatch, unrenewed):
     async def unanswered(tree, key, delete=trees.Objects._delete):
         if key == "sst/c/2/0":
-            raise zarrs.Unanswered("the request may still land")
+            raise stores.Unanswered("the request may still land")
         await delete(tree, key)
 
     archive(objects)
@@ -190,7 +192,7 @@ def test_a_request_that_timed_out_while_the_script_was_suspended_is_made_again(
 ):
     archive(objects)
     monkeypatch.setattr(trees.Objects, "_fences", lambda *_: False)
-    slept, delete, now = [0], zarrs.delete_key, folders.now
+    slept, delete, now = [0], stores.delete_key, folders.now
 
     async def timed_out(store, key):
         if key == "zarr.json" and not slept[0]:
@@ -198,8 +200,8 @@ def test_a_request_that_timed_out_while_the_script_was_suspended_is_made_again(
             raise obstore.exceptions.GenericError("error sending request")
         await delete(store, key)
 
-    monkeypatch.setattr(zarrs, "delete_key", timed_out)
-    for module in folders, zarrs:
+    monkeypatch.setattr(stores, "delete_key", timed_out)
+    for module in folders, stores:
         monkeypatch.setattr(module, "now", lambda: now() + slept[0], raising=False)
     ours(-OLD).to_zarr(objects, mode="w")
     assert slept[0]
@@ -338,7 +340,11 @@ def test_a_writer_that_was_paused_as_it_waited_does_not_get_in_beside_another(
     first, second = (leases.Lease(trees.tree_of(store), "") for _ in range(2))
     first._names, second._names = ["a"], ["b"]
     is_paused, woken, is_in, may_leave = (threading.Event() for _ in range(4))
-    wait, fence_off, main = errands.wait_for_claim, second._fence_off, threading.current_thread()
+    wait, fence_off, main = (
+        publish_steps.wait_for_claim,
+        second._fence_off,
+        threading.current_thread(),
+    )
 
     def pause(seconds):
         if threading.current_thread() is not main and not woken.is_set():
@@ -368,7 +374,7 @@ def test_a_writer_that_was_paused_as_it_waited_does_not_get_in_beside_another(
 
     is_alone = []
     monkeypatch.setattr(folders, "now", lambda: now() + slept[0])
-    monkeypatch.setattr(errands, "wait_for_claim", pause)
+    monkeypatch.setattr(publish_steps, "wait_for_claim", pause)
     monkeypatch.setattr(second, "_fence_off", wake_and_fence_off)
     monkeypatch.setattr(second, "_delete", delete_then_look)
     first._tree.write(earlier := f"{leases.LEASES}/c", b"")

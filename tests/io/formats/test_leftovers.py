@@ -24,7 +24,8 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.driver.data import sinks
-from skerry.io.formats import folders, identity, trees
+from skerry.io.formats.writing import folders
+from skerry.io.formats.zarr.publish import identity, trees
 from tests.io.formats import sweep
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
@@ -118,7 +119,7 @@ def test_a_file_is_not_taken_for_the_template_whose_number_it_has_been_given(mes
 def test_a_new_template_that_could_not_be_filled_may_be_filled_again(mesh, tmp_path, monkeypatch):
     later = ours(OLD).to_netcdf(path := tmp_path / "new.nc", compute=False)
     with monkeypatch.context() as patch, pytest.raises(TypeError):
-        patch.setattr("skerry.api.adapters.writing.write_into", None)
+        patch.setattr("skerry.integrations.writing.write_into", None)
         later.compute()
     later.compute()
     xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))
@@ -151,7 +152,7 @@ def test_dask_writes_nothing_in_an_old_file_that_has_come_back(mesh, tmp_path, m
 
     slow = dask.array.from_array(-OLD).map_blocks(late, meta=OLD[:0])
     later = ours(-OLD).assign(salt=(("time", "x"), slow * 2)).to_netcdf(path, compute=False)
-    monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
+    monkeypatch.setattr("skerry.integrations.writing.write_into", None)
     with dask.threaded.ContextAwareThreadPoolExecutor(4) as pool:
         with pytest.raises(TypeError):
             later.compute(pool=pool)
@@ -250,7 +251,7 @@ def test_the_marks_of_a_template_go_when_its_script_ends(s3):
     script = (
         "import sys, json, skerry as sk\n"
         "from tests.io.formats import sweep\n"
-        "from skerry.io.formats import identity\n"
+        "from skerry.io.formats.zarr.publish import identity\n"
         "identity._AT_EXIT = 60\n"
         "with sk.Mesh(1):\n"
         "    store = sweep.store_at('s3', sys.argv[1], json.loads(sys.argv[2]))\n"
@@ -267,7 +268,7 @@ def test_the_marks_of_a_template_go_though_no_thread_can_start_at_exit(tmp_path)
     """As in Python 3.12."""
     script = (
         "import atexit, glob, threading, skerry as sk, xarray as xr\n"
-        "from skerry.io.formats import identity\n"
+        "from skerry.io.formats.zarr.publish import identity\n"
         "identity._AT_EXIT, identity._FS_IOC_GETVERSION = 60, 0\n"
         "with sk.Mesh(1):\n"
         "    xr.Dataset({'sst': ('time', sk.ones(4))}).to_zarr('out', compute=False)\n"
@@ -302,8 +303,8 @@ def test_a_delayed_write_is_made_where_a_signal_can_stop_it(
 def test_a_delayed_write_works_with_an_older_dask(mesh, tmp_path, monkeypatch, lacks):
     if lacks == "task_spec":
         monkeypatch.setitem(sys.modules, "dask.task_spec", None)
-        monkeypatch.delitem(sys.modules, "skerry.api.adapters.dask_graph", raising=False)
-        monkeypatch.delattr("skerry.api.adapters.dask_graph", raising=False)
+        monkeypatch.delitem(sys.modules, "skerry.integrations.dask.graph", raising=False)
+        monkeypatch.delattr("skerry.integrations.dask.graph", raising=False)
     else:
         monkeypatch.delattr(dask.threaded, lacks)
     mixed = ours(OLD).assign(salt=dataset(OLD).salt.chunk())
@@ -381,7 +382,7 @@ def test_files_that_were_to_be_filled_with_one_that_failed_come_back(
         later = xr.save_mfdataset([ours(-OLD)] * 3, paths, compute=False)
     else:
         later = dask.delayed([ours(-OLD).to_netcdf(path, compute=False) for path in paths])
-    monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
+    monkeypatch.setattr("skerry.integrations.writing.write_into", None)
     with pytest.raises(TypeError):
         later.compute(scheduler="synchronous")
     for path in paths:
@@ -422,7 +423,7 @@ def test_an_old_netcdf_file_in_a_zarr_group_is_not_taken_for_litter(mesh, tmp_pa
     dataset(OLD).to_netcdf(path := tmp_path / "old.nc")
     later = ours(-OLD).to_netcdf(path, compute=False)
     sk.to_zarr(sk.ones(2), tmp_path, "b")
-    monkeypatch.setattr("skerry.api.adapters.writing.write_into", None)
+    monkeypatch.setattr("skerry.integrations.writing.write_into", None)
     with pytest.raises(TypeError):
         later.compute()
     xr.testing.assert_identical(xr.load_dataset(path), dataset(OLD))

@@ -10,8 +10,8 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from skerry import linux
-from skerry.api.adapters import writing
+from skerry.integrations import writing
+from skerry.system import linux
 from tests.io.formats.test_leftovers import FORMATS
 from tests.io.formats.test_publishing import OLD, dataset, ours
 

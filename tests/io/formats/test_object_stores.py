@@ -15,7 +15,9 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import folders, leases, trees, zarrs
+from skerry.io.formats.writing import folders
+from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr.publish import leases, trees
 from tests.io.formats.test_leases import stored, unrenewed  # noqa: F401
 from tests.io.formats.test_publishing import OLD, archive, dataset, ours
 
@@ -62,7 +64,7 @@ def gateway(s3):
 
         def store(self, below=""):
             options = s3 | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.server_port}"}
-            return zarrs.store_at(f"s3://ocean/{self.prefix}{below}", options, read_only=False)
+            return stores.store_at(f"s3://ocean/{self.prefix}{below}", options, read_only=False)
 
     with Server(("127.0.0.1", 0), Request) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
@@ -136,11 +138,11 @@ def test_a_late_deletion_of_metadata_is_fenced_or_keeps_others_out(
 @pytest.mark.usefixtures("unrenewed")
 def test_our_own_deletion_of_metadata_that_got_no_answer_keeps_us_out(monkeypatch):
     async def unanswered(*_):
-        raise zarrs.Unanswered("the request may still land")
+        raise stores.Unanswered("the request may still land")
 
     tree = trees.tree_of(zarr.storage.ObjectStore(obstore.store.MemoryStore()))
     monkeypatch.setattr(trees.Objects, "_delete", unanswered)
-    with pytest.raises(zarrs.Unanswered), tree.claimed(""):
+    with pytest.raises(stores.Unanswered), tree.claimed(""):
         tree.delete("", ["zarr.json"])
     with pytest.raises(sk.StoreError, match="may yet delete"), tree.claimed(""):
         pass

@@ -19,7 +19,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.io.formats import archives, sandbox
+from skerry.io.formats.reading import archives, reader_process
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore:Consolidated", "ignore::zarr.errors.UnstableSpecificationWarning"
@@ -429,8 +429,8 @@ def test_a_new_file_is_not_opened_again_for_each_of_its_variables(mesh, tmp_path
     """Each opening takes a time in proportion to all the variables."""
     group = xr.Dataset({f"v{k}": ("x", np.ones(3)) for k in range(20)})
     xr.DataTree.from_dict({"/": group, "/a/b": group}).to_netcdf(path := tmp_path / "ocean.nc")
-    call, calls = sandbox.call, []
-    monkeypatch.setattr(sandbox, "call", lambda *args: calls.append(args) or call(*args))
+    call, calls = reader_process.call, []
+    monkeypatch.setattr(reader_process, "call", lambda *args: calls.append(args) or call(*args))
     xr.open_datatree(path, **SKERRY).close()
     assert len(calls) < 10
 

@@ -9,8 +9,8 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.io.formats import errands
-from skerry.net.watchdog import comes_true
+from skerry.io.formats.writing import publish_steps
+from skerry.system.watchdog import comes_true
 from skerry.units import GiB
 
 SHAPE = (720, 96, 128)
@@ -196,8 +196,8 @@ def test_a_mesh_starts_nothing_unasked_while_a_write_is_published(
         while_publishing.append(len(flushes))
         publish()
 
-    flushes, while_publishing, publish = [], [], errands.begin_publishing
-    monkeypatch.setattr(errands, "begin_publishing", slowly)
+    flushes, while_publishing, publish = [], [], publish_steps.begin_publishing
+    monkeypatch.setattr(publish_steps, "begin_publishing", slowly)
     with sk.Mesh(2) as mesh:
         flush = mesh._program.flush
         monkeypatch.setattr(mesh._program, "flush", lambda: flushes.append(flush()))

@@ -193,7 +193,7 @@ def test_without_a_copy_it_only_caches(mesh, tmp_path):
 def test_xarray_refuses_alike_and_takes_the_same_argument(mesh, tmp_path, monkeypatch, kind):
     monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
     monkeypatch.setattr(mesh._program.checkpoints, "_shelve", None)
-    monkeypatch.setattr("skerry.api.adapters.xarray_persisting._MOST_ON_DRIVER", 0)
+    monkeypatch.setattr("skerry.integrations.xarray.persisting._MOST_ON_DRIVER", 0)
     data = np.arange(2**21).astype("M8[ns]" if kind == "dates" else float)
     xr.Dataset({"sst": ("x", data)}).to_zarr(tmp_path, consolidated=False)
     ds = xr.open_zarr(tmp_path, consolidated=False, chunked_array_type="skerry")
@@ -388,7 +388,7 @@ def test_an_empty_array_is_persisted_though_the_drivers_memory_has_its_fill(tmp_
 
 
 def test_dates_that_stay_on_the_driver_outlast_their_file_too(mesh, tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.api.adapters.xarray_persisting._MOST_ON_DRIVER", 0)
+    monkeypatch.setattr("skerry.integrations.xarray.persisting._MOST_ON_DRIVER", 0)
     dates, path = np.arange(2**16 + 1).astype("M8[ns]"), tmp_path / "floats"
     xr.Dataset({"time": ("n", dates), "sst": ("x", [1.0])}).to_zarr(path, consolidated=False)
     kept = xr.open_zarr(path, consolidated=False, chunked_array_type="skerry").persist()

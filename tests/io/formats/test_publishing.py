@@ -22,10 +22,11 @@ from fsspec.implementations.local import LocalFileSystem
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import errands, folders, trees
-from skerry.io.formats.exchanging import Lobby
-from skerry.io.formats.metadata_last import MetadataLast
-from skerry.io.formats.targets import ZarrTarget
+from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.writing.targets import ZarrTarget
+from skerry.io.formats.zarr.publish import trees
+from skerry.io.formats.zarr.publish.exchanging import Lobby
+from skerry.io.formats.zarr.publish.transaction import MetadataLast
 from tests.io.formats.test_failed_writes import SKERRY, overlapping
 from tests.io.formats.test_replacing import files
 
@@ -382,7 +383,7 @@ def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(
             target, steps = archive(tmp_path / str(moment)), itertools.count()
 
             def strike(steps=steps, moment=moment):
-                if errands.is_under_way() and next(steps) == moment:
+                if publish_steps.is_under_way() and next(steps) == moment:
                     signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
                     assert has_rung.acquire(timeout=60)
 

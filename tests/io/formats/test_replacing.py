@@ -13,8 +13,9 @@ from numpy.testing import assert_array_equal
 from zarr.storage import LocalStore
 
 import skerry as sk
-from skerry import linux
-from skerry.io.formats import folders, metadata_last, replacing, trees
+from skerry.io.formats.writing import folders
+from skerry.io.formats.zarr.publish import replacing, transaction, trees
+from skerry.system import linux
 
 OLD, NEW = np.arange(48.0).reshape(8, 6), -np.arange(30)
 cloudpickle.register_pickle_by_value(sys.modules[__name__])  # workers lack `tests`
@@ -110,7 +111,7 @@ def test_whatever_opens_while_members_move_is_whole(
 
     monkeypatch.setattr(os, "rename", look_and_rename)
     if is_undone:
-        monkeypatch.setattr(metadata_last, "make_parents", lambda *_: 1 / 0)
+        monkeypatch.setattr(transaction, "make_parents", lambda *_: 1 / 0)
     with pytest.raises(sk.StoreError) if is_undone else contextlib.nullcontext():
         sk.to_zarr(sk.asarray(NEW), tmp_path, chunks=(5,), overwrite=True, **options)
     assert len(moments) > 8
@@ -128,7 +129,7 @@ def test_an_exchange_that_fails_is_undone(mesh, tmp_path, monkeypatch):
         seen.append((place.stat().st_ino, zarr.open_array(place)[...]))
         raise ZeroDivisionError
 
-    monkeypatch.setattr(metadata_last, "make_parents", fail)
+    monkeypatch.setattr(transaction, "make_parents", fail)
     folder = place.stat().st_ino
     with pytest.raises(sk.StoreError, match="is as it was"):
         sk.to_zarr(sk.asarray(NEW), tmp_path / "g", "a", overwrite=True)
@@ -153,7 +154,7 @@ def test_no_other_writer_gets_into_a_folder_whose_exchange_is_yet_to_be_undone(
         exchange(*arguments)
 
     monkeypatch.setattr(linux, "exchange", watched)
-    monkeypatch.setattr(metadata_last, "make_parents", lambda *_: 1 / 0)
+    monkeypatch.setattr(transaction, "make_parents", lambda *_: 1 / 0)
     before = files(place)
     with pytest.raises(sk.StoreError, match="is as it was"):
         sk.to_zarr(sk.asarray(NEW), place, overwrite=True)

@@ -17,10 +17,10 @@ import pytest
 import zarr
 
 import skerry as sk
-from skerry import linux
 from skerry.layout.tiles import tiles
-from skerry.net.watchdog import comes_true
 from skerry.plan.steps import Task
+from skerry.system import linux
+from skerry.system.watchdog import comes_true
 from skerry.units import GiB, MiB
 from skerry.worker.spill import Spill
 

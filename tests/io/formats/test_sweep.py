@@ -21,9 +21,9 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry import linux
-from skerry.io.formats import folders
-from skerry.net.watchdog import comes_true
+from skerry.io.formats.writing import folders
+from skerry.system import linux
+from skerry.system.watchdog import comes_true
 from tests.io.formats import sweep
 from tests.io.formats.sweep import WRITES
 

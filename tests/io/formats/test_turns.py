@@ -10,7 +10,7 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from skerry.io.formats import errands
+from skerry.io.formats.writing import publish_steps
 
 VALUES = np.arange(12.0).reshape(3, 4)
 
@@ -51,14 +51,14 @@ def held(tmp_path, monkeypatch):
 
 
 def once_waiting(monkeypatch, call):
-    wait, calls = errands.wait_for_claim, [call]
+    wait, calls = publish_steps.wait_for_claim, [call]
 
     def call_and_wait(seconds):
         if calls:
             calls.pop()()
         wait(seconds)
 
-    monkeypatch.setattr(errands, "wait_for_claim", call_and_wait)
+    monkeypatch.setattr(publish_steps, "wait_for_claim", call_and_wait)
 
 
 def test_a_write_waits_for_another_threads(held, tmp_path, monkeypatch):
@@ -100,7 +100,7 @@ def test_a_write_waits_for_one_that_ctrl_c_has_left_running(mesh, tmp_path, monk
         return prepare(*arguments, **options)
 
     monkeypatch.setattr(xr.backends.NetCDF4DataStore, "prepare_variable", prepare_slowly)
-    monkeypatch.setattr(errands, "_TO_STOP", 0)
+    monkeypatch.setattr(publish_steps, "_TO_STOP", 0)
     earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         with pytest.raises(KeyboardInterrupt):

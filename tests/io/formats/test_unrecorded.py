@@ -10,8 +10,9 @@ import xarray as xr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.api import adapters
-from skerry.io.formats import versions, zarrs
+from skerry import integrations
+from skerry.io.formats import versions
+from skerry.io.formats.zarr import stores
 from tests.io.formats.test_versions import SIZE, by_another_engine, run, web_server
 from tests.support.servers import Server
 
@@ -44,7 +45,7 @@ def early(mesh, monkeypatch):
 
     def call(opener, *args, **kwargs):
         with monkeypatch.context() as patch:
-            patch.setattr(adapters.for_xarray, "is_on", False)
+            patch.setattr(integrations.for_xarray, "is_on", False)
             opened.append(opener(*args, **kwargs))
         return opened[-1]
 
@@ -277,7 +278,7 @@ def test_another_engines_file_must_be_older_than_the_process(early, restart, tmp
 def test_a_store_in_s3_is_compared_or_is_old(early, s3, monkeypatch):
     for name, value in s3.items():
         monkeypatch.setenv(name, value)
-    store = zarrs.store_at("s3://ocean/unrecorded", None, read_only=False)
+    store = stores.store_at("s3://ocean/unrecorded", None, read_only=False)
     write(forecast(), store, "zarr")
     ds = early(xr.open_zarr, store)
     assert ds.chunk(**SKERRY).sst.mean() == 13.5

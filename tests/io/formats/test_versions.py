@@ -134,7 +134,7 @@ def test_so_is_one_that_a_function_holds(mesh, tmp_path, monkeypatch):
     early = applied()
     write(tmp_path, 2)
     assert_array_equal(early, 1)
-    monkeypatch.setattr("skerry.api.adapters.held_files._MOST_WITHOUT_VERSION", SIZE)
+    monkeypatch.setattr("skerry.integrations.xarray.held_files._MOST_WITHOUT_VERSION", SIZE)
     with pytest.raises(sk.StoreError, match="unchanging=True"):
         applied().to_numpy()
     assert_array_equal(applied(unchanging=True), 2)

@@ -18,7 +18,7 @@ from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import Conflict, Folder
 from skerry.io.store.places import Store
 from skerry.io.store.saving import Draft
-from skerry.net.threads import in_parallel
+from skerry.system.threads import in_parallel
 from skerry.tools.cli import main
 from tests.io.store.conftest import s3_server
 from tests.io.store.support import chunk_files, field, same_bits

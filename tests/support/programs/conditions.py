@@ -10,9 +10,9 @@ from typing import Any, NamedTuple
 from unittest import mock
 
 import skerry as sk
-from skerry.driver.ledger import Ledger
+from skerry.driver.memory.ledger import Ledger
 from skerry.driver.passes.spilling import SLACK
-from skerry.io.formats.writers import Write
+from skerry.io.formats.writing.writers import Write
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 from skerry.worker.chunked import Read

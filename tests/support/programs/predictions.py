@@ -14,7 +14,7 @@ from unittest import mock
 
 import skerry as sk
 from skerry.driver.passes.spilling import SLACK
-from skerry.driver.program import Program as MeshProgram
+from skerry.driver.program.program import Program as MeshProgram
 from skerry.errors import UpperBoundWarning
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Task

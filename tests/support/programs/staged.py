@@ -229,7 +229,7 @@ def examine_staged(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> bool:
 
     def attempt(limit: int | None, disk: int | None) -> int:
         with _counted(fused, limit, disk, slack) as ledger:
-            with mock.patch("skerry.driver.program.BATCH_LENGTH", length):
+            with mock.patch("skerry.driver.program.program.BATCH_LENGTH", length):
                 got = run(program, fused, disturb)
             assert_same_bits(want, got, nan_payloads=True)
         return ledger.peak

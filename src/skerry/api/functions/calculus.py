@@ -19,7 +19,7 @@ from skerry.api.functions.padding import pad
 from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.api.wrappers import unmasked
 from skerry.driver import operations
-from skerry.driver.deferred import detached
+from skerry.driver.program.deferred import detached
 
 _ORDERS_AT_ONCE = 4  # each one more doubles the length of the formula
 

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api import chunks, files, memory_order
-from skerry.api.adapters.wrapping import is_dasks
 from skerry.api.arguments import DType, integers
 from skerry.api.array import Array, by_rule, caller, is_called_by, read_number, refuse_overflow
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
@@ -17,14 +16,14 @@ from skerry.api.functions.elementwise import floor, where
 from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack, standing
 from skerry.api.memory_order import checked_order, set_order
 from skerry.api.placing import Placements, layout_for
-from skerry.api.wrappers import unmasked
+from skerry.api.wrappers import is_dasks, unmasked
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh
+from skerry.driver.program.graph import Value
 from skerry.ops import creation, placing
-from skerry.ops.captured import Captured
 from skerry.ops.creation import Generator
+from skerry.shipping.capture import Captured
 from skerry.worker.functions import Cast
 
 Shape = int | Sequence[int]

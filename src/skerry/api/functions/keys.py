@@ -11,7 +11,7 @@ from skerry.api.calls import value_of
 from skerry.api.handle import View
 from skerry.api.wrappers import unmasked
 from skerry.driver import operations
-from skerry.driver.graph import Value
+from skerry.driver.program.graph import Value
 from skerry.ops import views
 
 _PLAIN = frozenset({int, type(None), type(Ellipsis)})

@@ -18,7 +18,7 @@ from skerry.api.handle import View
 from skerry.api.memory_order import checked_order
 from skerry.driver import operations
 from skerry.driver.data import sources
-from skerry.driver.graph import Value
+from skerry.driver.program.graph import Value
 from skerry.ops import views
 
 Axes = int | Sequence[int]

@@ -11,7 +11,7 @@ from skerry.api.calls import operation_with, publish
 from skerry.api.functions.creation import linspace
 from skerry.api.functions.elementwise import rint
 from skerry.api.functions.manipulation import broadcast_to, concat, flip, stretch
-from skerry.driver.deferred import detached
+from skerry.driver.program.deferred import detached
 from skerry.ops import creation
 
 _STATISTICS = {"maximum": np.max, "minimum": np.min, "mean": np.mean, "median": np.median}

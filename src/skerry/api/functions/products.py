@@ -21,7 +21,7 @@ from skerry.api.functions.manipulation import moveaxis, permute_dims, stack, wit
 from skerry.api.functions.padding import pad
 from skerry.api.handle import View
 from skerry.driver import operations
-from skerry.driver.graph import Value
+from skerry.driver.program.graph import Value
 from skerry.ops import products
 from skerry.plan.operation import Labels
 

@@ -17,7 +17,7 @@ from skerry.api.functions import elementwise
 from skerry.api.functions.keys import Selection
 from skerry.api.functions.manipulation import expand_dims
 from skerry.driver import operations
-from skerry.driver.graph import Value
+from skerry.driver.program.graph import Value
 from skerry.layout import MONOIDS, Shard
 from skerry.ops import magnitudes, reductions, views
 from skerry.ops.grouping import GroupReduce, group_reduction, runs_long

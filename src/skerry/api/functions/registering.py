@@ -13,9 +13,9 @@ from skerry.api.calls import operation, value_of
 from skerry.driver import operations
 from skerry.layout import MONOIDS
 from skerry.ops import blockwise
-from skerry.ops.captured import Captured, Guarded, name_of
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Labels
+from skerry.shipping.capture import Captured, Guarded, name_of
 
 __all__ = ["register_rule"]
 Shape = tuple[int, ...]

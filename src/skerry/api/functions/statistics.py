@@ -17,7 +17,7 @@ from skerry.api.functions.elementwise import fmax, fmin, isnan, sqrt, unless
 from skerry.api.functions.manipulation import broadcast_to, concat, expand_dims
 from skerry.api.functions.reducing import axes_of, over_windows, reduce, reduced_once, widened
 from skerry.driver import operations
-from skerry.driver.graph import Value
+from skerry.driver.program.graph import Value
 from skerry.layout import MONOIDS
 from skerry.ops import creation, scans
 from skerry.ops.moments import SHORT_RUN, are_single, halves, scatter_from_sums

@@ -13,7 +13,7 @@ from skerry.api.functions.keys import Selection, fitted, put_back, rearranged, s
 from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.data.repeated import repeated
-from skerry.driver.graph import Value
+from skerry.driver.program.graph import Value
 from skerry.ops import indexing, masks, placing
 from skerry.ops.indexing import check_bounds
 

@@ -16,7 +16,7 @@ from skerry.api.functions.creation import arange, asarray, ones
 from skerry.api.functions.keys import rearranged
 from skerry.api.functions.manipulation import concat, standing
 from skerry.driver import operations
-from skerry.driver.graph import Value
+from skerry.driver.program.graph import Value
 from skerry.errors import PlanError
 from skerry.ops import blockwise, elementwise, views
 from skerry.ops.blockwise import WithOptions

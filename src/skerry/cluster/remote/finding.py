@@ -26,8 +26,8 @@ from skerry.cluster.remote.protocol import (
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
 from skerry.net.connections import address_of
-from skerry.net.threads import in_parallel
-from skerry.net.watchdog import Watchdog
+from skerry.system.threads import in_parallel
+from skerry.system.watchdog import Watchdog
 
 AUTO = "auto"  # as Ray has it: whichever cluster this machine is in
 _ANSWER = 2.0  # seconds for one node

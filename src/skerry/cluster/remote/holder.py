@@ -17,11 +17,11 @@ from skerry.cluster.remote.protocol import (
     Starting,
     Waiting,
 )
-from skerry.linux import is_readable
-from skerry.net import watchdog
 from skerry.net.channel import Channel
-from skerry.net.threads import in_background
-from skerry.net.watchdog import Watchdog
+from skerry.system import watchdog
+from skerry.system.linux import is_readable
+from skerry.system.threads import in_background
+from skerry.system.watchdog import Watchdog
 
 PATIENCE = 20.0  # seconds for a message to be read or written
 # Under `uv run`, Ray would otherwise upload the current folder, which for a holder is the root.

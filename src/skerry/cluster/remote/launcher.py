@@ -31,12 +31,13 @@ from skerry.cluster.remote.protocol import (
     connect,
 )
 from skerry.errors import Cancelled, MeshError, misuse
-from skerry.linux import allow_many_files, is_readable
-from skerry.net import watchdog, wire
+from skerry.net import wire
 from skerry.net.channel import Channel
-from skerry.net.threads import in_parallel
-from skerry.ops.shipping.current_folder import open_folders
-from skerry.ops.shipping.surroundings import import_path
+from skerry.shipping.current_folder import open_folders
+from skerry.shipping.environment.surroundings import import_path
+from skerry.system import watchdog
+from skerry.system.linux import allow_many_files, is_readable
+from skerry.system.threads import in_parallel
 
 _log = logging.getLogger("skerry")
 

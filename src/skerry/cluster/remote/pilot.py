@@ -19,9 +19,9 @@ from skerry.cluster.messages import AgentSettings, Failed
 from skerry.cluster.remote.protocol import PILOT, Offer, Starting
 from skerry.cluster.remote.seating import measure_speed
 from skerry.errors import MeshError
-from skerry.linux import is_readable
 from skerry.net import connections, tls
 from skerry.net.channel import Channel
+from skerry.system.linux import is_readable
 
 _PATIENCE = 600.0  # seconds; the driver gives up far sooner, and closes the link
 

@@ -10,7 +10,7 @@ import socket
 from collections.abc import Collection
 
 from skerry.cluster.remote.protocol import Place
-from skerry.net.watchdog import Watchdog
+from skerry.system.watchdog import Watchdog
 
 
 def answering(places: Collection[Place], patience: float) -> set[Place]:

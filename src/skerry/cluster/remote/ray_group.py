@@ -42,7 +42,7 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.cluster.remote.turns import Claim, going_first, waiting_helps
 from skerry.net import wire
-from skerry.net.watchdog import Watchdog, comes_true
+from skerry.system.watchdog import Watchdog, comes_true
 
 _T = TypeVar("_T")
 _PROBE = 2.0  # seconds for a machine to answer

@@ -9,8 +9,8 @@ from typing import Self, cast
 import numpy as np
 
 from skerry.driver import operations
-from skerry.driver.deferred import Deferred
-from skerry.driver.graph import Value
+from skerry.driver.program.deferred import Deferred
+from skerry.driver.program.graph import Value
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.ops.creation import pick

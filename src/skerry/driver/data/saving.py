@@ -13,9 +13,10 @@ from typing import Any
 
 import numpy as np
 
-from skerry.driver import dry_run, operations, progress
-from skerry.driver.graph import Value, ancestors
-from skerry.driver.program import Program
+from skerry.driver import dry_run, operations
+from skerry.driver.display import progress
+from skerry.driver.program.graph import Value, ancestors
+from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import StoreError
@@ -30,10 +31,10 @@ from skerry.io.store.versions import Label, Version
 from skerry.layout import Layout, Spec
 from skerry.layout.chunks import decoded_in
 from skerry.layout.tiles import extent
-from skerry.net.threads import in_background
 from skerry.ops import placing
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Reading, Task
+from skerry.system.threads import in_background
 from skerry.units import MiB
 from skerry.worker.chunked import Read
 from skerry.worker.shards import CHECK

@@ -17,10 +17,12 @@ import numpy as np
 
 from skerry.cluster.local import machine_memory
 from skerry.cluster.session import Payload
-from skerry.driver import hooks, operations, progress, sites
-from skerry.driver.deferred import Formula
-from skerry.driver.graph import Value
-from skerry.driver.program import Program
+from skerry.driver import hooks, operations
+from skerry.driver.display import progress
+from skerry.driver.program import sites
+from skerry.driver.program.deferred import Formula
+from skerry.driver.program.graph import Value
+from skerry.driver.program.program import Program
 from skerry.errors import MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, extent, inside, tiles

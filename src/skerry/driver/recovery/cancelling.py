@@ -7,9 +7,9 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
-from skerry.driver import interrupts, sites
-from skerry.driver.graph import Node, Value, ancestors, next_serial
-from skerry.driver.program import Program
+from skerry.driver.program import interrupts, sites
+from skerry.driver.program.graph import Node, Value, ancestors, next_serial
+from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import is_safe
 from skerry.driver.recovery.replay import SourceGone, fetched
 from skerry.errors import PlanError

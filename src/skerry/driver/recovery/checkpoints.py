@@ -10,8 +10,8 @@ from collections.abc import Callable, Collection
 from functools import lru_cache, partial
 
 from skerry.driver.data import transfers
-from skerry.driver.graph import Node, Value
-from skerry.driver.program import Program
+from skerry.driver.program.graph import Node, Value
+from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import MOST_BYTES, Fetch, Lineage, Source
 from skerry.errors import MeshError
 from skerry.layout import Dim, Layout, Spec

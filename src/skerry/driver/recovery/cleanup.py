@@ -24,7 +24,7 @@ from skerry.io.store import standalone
 from skerry.io.store.cluster import choose_store
 from skerry.io.store.disks.keys import CHECKPOINTS
 from skerry.io.store.places import Store
-from skerry.net.watchdog import comes_true
+from skerry.system.watchdog import comes_true
 
 _PAUSES = (0, 2, 10, 60, 600)  # seconds before each attempt
 _LONGEST_LIFE = 900  # seconds from the driver's end, whatever the store does

@@ -18,11 +18,11 @@ import google_crc32c
 import numpy as np
 
 from skerry.driver.data import transfers
-from skerry.driver.graph import Value
-from skerry.driver.program import Program
+from skerry.driver.program.graph import Value
+from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.errors import StoreError
-from skerry.linux import map_over
+from skerry.system.linux import map_over
 from skerry.units import GiB, MiB, format_bytes
 from skerry.worker.spill import default_folder
 

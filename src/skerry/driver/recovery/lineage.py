@@ -5,8 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from skerry.driver.graph import Graph, Node, Value, ancestors
-from skerry.driver.program import Program
+from skerry.driver.program.graph import Graph, Node, Value, ancestors
+from skerry.driver.program.program import Program
 from skerry.units import MiB
 
 MOST_BYTES = 256 * MiB

@@ -9,9 +9,9 @@ import contextlib
 from collections import Counter
 from collections.abc import Collection
 
-from skerry.driver import interrupts
-from skerry.driver.graph import Node, Value, ancestors, by_serial
-from skerry.driver.program import Program
+from skerry.driver.program import interrupts
+from skerry.driver.program.graph import Node, Value, ancestors, by_serial
+from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Lineage, is_safe, reads_files
 from skerry.errors import MeshError, PlanError
 from skerry.worker.shards import CHECK

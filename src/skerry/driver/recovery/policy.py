@@ -11,8 +11,8 @@ from functools import partial
 import numpy as np
 
 from skerry.cluster.session import Session
-from skerry.driver.graph import Node, Value, ancestors
-from skerry.driver.program import Program
+from skerry.driver.program.graph import Node, Value, ancestors
+from skerry.driver.program.program import Program
 from skerry.driver.recovery import copies, lineage
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
 from skerry.driver.recovery.lineage import Lineage, Source, is_safe, reads_files

@@ -7,9 +7,9 @@ from itertools import groupby
 from operator import attrgetter
 
 from skerry.cluster.session import Session
-from skerry.driver import interrupts, sites
-from skerry.driver.graph import Node, Value, ancestors
-from skerry.driver.program import Program
+from skerry.driver.program import interrupts, sites
+from skerry.driver.program.graph import Node, Value, ancestors
+from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.errors import DamagedFileError, MeshError, PlanError, StoreError, misuse
 from skerry.io.store.chunks import Unanswered

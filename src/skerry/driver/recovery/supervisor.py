@@ -15,8 +15,8 @@ from skerry.cluster import pace
 from skerry.cluster.launcher import FalseStart, Homes
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, Payload, Session
-from skerry.driver import interrupts
-from skerry.driver.program import Program
+from skerry.driver.program import interrupts
+from skerry.driver.program.program import Program
 from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone

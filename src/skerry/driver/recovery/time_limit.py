@@ -8,8 +8,8 @@ from collections.abc import Callable, Sequence
 
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.session import Session
-from skerry.driver.graph import Node, ancestors
-from skerry.driver.program import BATCH_LENGTH, Program
+from skerry.driver.program.graph import Node, ancestors
+from skerry.driver.program.program import BATCH_LENGTH, Program
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import PlanError

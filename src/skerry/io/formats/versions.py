@@ -14,8 +14,8 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
-from skerry.io import nfs
-from skerry.linux import has_lasting_inodes
+from skerry.system import nfs
+from skerry.system.linux import has_lasting_inodes
 
 _T = TypeVar("_T")
 

@@ -23,7 +23,7 @@ from skerry.io.store.protocol.voter import is_blank
 from skerry.layout import Layout
 from skerry.layout.tiles import Box, extent, inside, intersect, relative
 from skerry.net import values
-from skerry.net.threads import in_parallel
+from skerry.system.threads import in_parallel
 from skerry.worker import lazy, memory
 from skerry.worker.chunked import Chunked
 from skerry.worker.context import Slot, Worker

@@ -12,7 +12,7 @@ from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress, disk_secret
 from skerry.io.store.places import Served, Store, open_store
 from skerry.io.store.standalone import SCHEME, Standalone
-from skerry.net.threads import attended
+from skerry.system.threads import attended
 
 _GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is asked only if it is needed
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.protocol.terms import Document
-from skerry.linux import account_name
+from skerry.system.linux import account_name
 
 VARIABLE = "SKERRY_USER"
 EVERYONE = "*"

@@ -23,7 +23,7 @@ from skerry.io.store.catalog import RESTARTS, Catalog, nonce
 from skerry.io.store.disks.keys import pin_name
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.versions import Label, Version
-from skerry.net.threads import attended, in_background
+from skerry.system.threads import attended, in_background
 
 if TYPE_CHECKING:
     from skerry.io.store.chunks import Source

@@ -20,7 +20,7 @@ from skerry.io.store.protocol import records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.versions import Version, mend_manifest
-from skerry.net.threads import in_background, in_parallel
+from skerry.system.threads import in_background, in_parallel
 
 _log = logging.getLogger("skerry")
 

@@ -30,7 +30,7 @@ from skerry.io.store.owners import Person, checked_user
 from skerry.io.store.places import Served
 from skerry.net import tls
 from skerry.net.connections import address_of
-from skerry.net.threads import in_background, in_parallel
+from skerry.system.threads import in_background, in_parallel
 
 _log = logging.getLogger("skerry")
 

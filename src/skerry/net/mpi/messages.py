@@ -10,14 +10,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import MeshError
-from skerry.linux import Semaphore
 from skerry.net.mpi.joining import job_order
 from skerry.net.mpi.pings import OnTurn, Pings, Responder
 from skerry.net.seal import RECORD, Seal, records
-from skerry.net.threads import in_background
 from skerry.net.transport import Message, OnWait, Peers, Probes, Tag
-from skerry.net.watchdog import Ticker
 from skerry.net.wire import Garbled
+from skerry.system.linux import Semaphore
+from skerry.system.threads import in_background
+from skerry.system.watchdog import Ticker
 from skerry.units import GiB, KiB
 
 _LONGEST = GiB  # MPI counts in 32 bits

@@ -19,8 +19,8 @@ from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 from skerry.booting import python_command
-from skerry.linux import Semaphore
-from skerry.net.threads import in_background
+from skerry.system.linux import Semaphore
+from skerry.system.threads import in_background
 
 # Told at each turn of the oldest ping that has had no answer: to whom, and its number, or else 0.
 OnTurn = Callable[[int, int], None]

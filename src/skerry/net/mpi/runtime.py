@@ -20,9 +20,9 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from skerry.errors import MeshError, misuse
-from skerry.linux import interfaces
 from skerry.net.connections import listen
-from skerry.net.watchdog import Watchdog
+from skerry.system.linux import interfaces
+from skerry.system.watchdog import Watchdog
 
 _AGENT = 'to="${0%/*}/$1"; shift; printf %s "$*" >"$to.part" && mv "$to.part" "$to.command"'
 _PLACEHOLDER = (

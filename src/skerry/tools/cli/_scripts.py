@@ -9,7 +9,7 @@ from typing import Any
 
 import click
 
-from skerry.driver import sites
+from skerry.driver.program import sites
 from skerry.errors import MeshError, PlanError, StoreError
 from skerry.tools.cli._options import option, size
 

@@ -3,7 +3,7 @@
 import click
 
 from skerry.cluster.remote.finding import Finder
-from skerry.driver.forms.text import table
+from skerry.driver.display.forms.text import table
 from skerry.errors import MeshError
 from skerry.tools.cli import _options
 from skerry.units import format_bytes

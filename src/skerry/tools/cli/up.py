@@ -14,8 +14,8 @@ from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
 from skerry.io.store.cluster import ClusterStore
-from skerry.linux import end_with_parent
-from skerry.net.watchdog import attempts
+from skerry.system.linux import end_with_parent
+from skerry.system.watchdog import attempts
 from skerry.tools.cli import _options
 from skerry.tools.cli._options import count, option
 

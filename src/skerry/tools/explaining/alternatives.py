@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from skerry.driver.forms.text import brief, placed, table
+from skerry.driver.display.forms.text import brief, placed, table
 from skerry.layout import Spec
 from skerry.plan.engine import Candidate, candidates
 from skerry.plan.operation import Operation

@@ -7,10 +7,10 @@ from typing import Any
 
 from skerry.driver import dry_run, unfinished
 from skerry.driver.data.sinks import unread_files
-from skerry.driver.graph import Node, Value
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
-from skerry.driver.program import Program, Replies
+from skerry.driver.program.graph import Node, Value
+from skerry.driver.program.program import Program, Replies
 from skerry.layout import Spec
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy

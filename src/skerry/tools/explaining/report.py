@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cache
 
-from skerry.driver import sites
-from skerry.driver.forms.text import brief, grid, placed, table
+from skerry.driver.display.forms.text import brief, grid, placed, table
+from skerry.driver.program import sites
 from skerry.tools.explaining.alternatives import packed, table_of
 from skerry.tools.explaining.recorder import Entry
 from skerry.units import format_bytes

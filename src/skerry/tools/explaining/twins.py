@@ -12,9 +12,9 @@ from skerry.api.handle import Family, Handle
 from skerry.api.random.generator import Generator
 from skerry.api.time_array import TimeArray, with_dtype
 from skerry.driver.data.sources import Opened
-from skerry.driver.graph import Node, Value
 from skerry.driver.mesh import Mesh
-from skerry.driver.program import Program
+from skerry.driver.program.graph import Node, Value
+from skerry.driver.program.program import Program
 from skerry.driver.unfinished import copy_to
 from skerry.tools.explaining.recorder import Recorder
 

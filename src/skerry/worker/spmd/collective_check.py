@@ -19,7 +19,7 @@ import numpy as np
 from skerry.errors import MeshError, misuse
 from skerry.layout.folding import relatives
 from skerry.net.transport import Message, Transfer, receive_messages, send_messages
-from skerry.net.watchdog import Watchdog
+from skerry.system.watchdog import Watchdog
 from skerry.worker.context import Worker
 
 TIMED_OUT = "local_map timed out"

@@ -21,9 +21,9 @@ from skerry.cluster.remote.slurm import commands
 from skerry.cluster.remote.slurm.commands import JobStatus
 from skerry.cluster.remote.slurm.script import USABLE, Script, script_for
 from skerry.cluster.remote.slurm.step import Step
-from skerry.linux import end_with_parent
-from skerry.net.threads import in_background
-from skerry.net.watchdog import Watchdog, attempts
+from skerry.system.linux import end_with_parent
+from skerry.system.threads import in_background
+from skerry.system.watchdog import Watchdog, attempts
 
 _ASK_SOONEST, _ASK_LATEST = 0.1, 30.0  # seconds between questions about the job
 _COMPLETING = 2.0  # seconds to wait for a job that is ending to say how

@@ -18,10 +18,10 @@ from skerry.cluster.helpers import COLD_START
 from skerry.cluster.remote.protocol import Offer
 from skerry.cluster.remote.slurm import commands
 from skerry.cluster.remote.slurm.script import WATCHWORD_VARIABLE
-from skerry.linux import end_with_parent
 from skerry.net import wire
-from skerry.net.threads import in_background
-from skerry.net.watchdog import comes_true
+from skerry.system.linux import end_with_parent
+from skerry.system.threads import in_background
+from skerry.system.watchdog import comes_true
 
 _OPTIONS = (
     *("--job-name=skerry", "--export=ALL", "--ntasks-per-node=1", "--whole", "--cpu-bind=none"),

@@ -9,9 +9,9 @@ from skerry.cluster.local import machine_memory
 from skerry.cluster.remote.pilot import Host, Pilot, addresses_facing
 from skerry.cluster.remote.slurm.commands import ask
 from skerry.cluster.remote.slurm.script import USABLE, WATCHWORD_VARIABLE, port_range
-from skerry.linux import interfaces, is_readable
 from skerry.net import wire
-from skerry.net.watchdog import Watchdog
+from skerry.system.linux import interfaces, is_readable
+from skerry.system.watchdog import Watchdog
 
 _ANSWER = 3.0  # seconds for `srun` to answer a call
 _ORPHAN_CHECK, _ORPHANED = 15.0, 300.0

@@ -15,7 +15,7 @@ import numpy as np
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.panels.copying import Division, Panel, Side, is_independent, most_panels
 from skerry.driver.passes.terms import NARROW, Term
-from skerry.io.formats.writers import Write
+from skerry.io.formats.writing.writers import Write
 from skerry.layout import chunks
 from skerry.plan.steps import Step
 

@@ -6,7 +6,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from skerry.driver.passes.terms import Term
-from skerry.io.formats.writers import TOKEN, Write
+from skerry.io.formats.writing.writers import TOKEN, Write
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.plan.exchange import Exchange, Maps, Source
 from skerry.plan.maps import Along, Moved, Relation

@@ -19,7 +19,7 @@ from skerry.driver.passes.panels.copying import (
     source,
 )
 from skerry.driver.passes.terms import Kind, Term
-from skerry.io.formats.writers import Write
+from skerry.io.formats.writing.writers import Write
 from skerry.layout import Dim
 from skerry.plan.exchange import Exchange
 

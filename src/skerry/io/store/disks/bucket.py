@@ -16,8 +16,8 @@ from obstore.store import S3Store
 
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Bytes, Conflict
-from skerry.net.threads import in_background
-from skerry.net.watchdog import TICK, Watchdog
+from skerry.system.threads import in_background
+from skerry.system.watchdog import TICK, Watchdog
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")

@@ -20,8 +20,8 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from skerry.io.store.disks.link import DiskAddress
-from skerry.net.threads import in_background
-from skerry.net.watchdog import Watchdog
+from skerry.system.threads import in_background
+from skerry.system.watchdog import Watchdog
 
 HEDGES = 2  # overdue requests that a process may leave running, each with a chunk's buffer
 _SLOWER = 3  # times what the other disks take, after which a request is overdue

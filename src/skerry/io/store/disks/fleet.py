@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.protocol.terms import Procedure
 from skerry.net.connections import address_of, needs_no_look_up
-from skerry.net.threads import in_background, in_parallel
+from skerry.system.threads import in_background, in_parallel
 
 _T = TypeVar("_T")
 

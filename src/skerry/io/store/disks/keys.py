@@ -8,7 +8,7 @@ import socket
 from functools import cache
 from pathlib import Path
 
-from skerry.linux import stat_of
+from skerry.system.linux import stat_of
 
 # A key is the hash of a name. In a store with a namespace for each person, the owner's comes first.
 NAME_KEY = re.compile(r"(?:[0-9a-f]{32}){1,2}")

@@ -21,9 +21,9 @@ from skerry.io.store.disks.link import (
     person_in,
 )
 from skerry.io.store.disks.stalls import Stalls
-from skerry.linux import allow_many_files
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
+from skerry.system.linux import allow_many_files
 
 _WRITES = "put", "repair"
 

@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
-from skerry.net.threads import attended
-from skerry.net.watchdog import TICK, Watchdog
+from skerry.system.threads import attended
+from skerry.system.watchdog import TICK, Watchdog
 
 _T = TypeVar("_T")
 

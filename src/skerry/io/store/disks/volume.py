@@ -19,7 +19,7 @@ from typing import Any, Protocol
 from skerry.io.store.disks import beneath, rights
 from skerry.io.store.disks.keys import VERSION, VERSION_FILE
 from skerry.io.store.disks.stalls import advance
-from skerry.net.watchdog import Watchdog
+from skerry.system.watchdog import Watchdog
 from skerry.units import KiB, MiB
 
 Bytes = Any  # anything with the buffer protocol

@@ -10,7 +10,7 @@ from zarr.codecs import BytesCodec, Crc32cCodec
 from zarr.storage import MemoryStore
 
 from skerry.io.store.format.manifest import Saved
-from skerry.net.threads import attended
+from skerry.system.threads import attended
 
 
 def member_name(label: str | None) -> str:

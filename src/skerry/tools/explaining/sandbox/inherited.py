@@ -25,7 +25,7 @@ from importlib.util import module_from_spec
 from pathlib import Path
 from typing import Any
 
-from skerry.linux import map_over
+from skerry.system.linux import map_over
 from skerry.units import MiB
 
 _MOST_COPIED = 64 * MiB  # A file or a mapping that would need a larger copy becomes read-only.

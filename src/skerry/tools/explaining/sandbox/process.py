@@ -24,10 +24,10 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
-from skerry import linux
 from skerry.errors import PlanError
-from skerry.net.signals import held_back
-from skerry.net.watchdog import Ticker, Watchdog, comes_true
+from skerry.system import linux
+from skerry.system.signals import held_back
+from skerry.system.watchdog import Ticker, Watchdog, comes_true
 from skerry.tools.explaining.sandbox import inherited, kernel
 from skerry.tools.explaining.sandbox.kernel import Confinement, Unavailable
 

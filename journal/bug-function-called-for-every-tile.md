@@ -1,36 +1,0 @@
-# A function is called hundreds of times on each chunk, and the job seems to hang
-
-Kind: hang. State: partly fixed.
-
-Found by the reader who wrote [this review](reading-crossings-design.md).
-
-## How it showed
-
-`apply_ufunc(lambda b: b * 2, ...)` on 10 MB of Zarr in chunks of (30, 50, 40) took 0.2 s with no limit, and a minute under a `memory_limit` of 11 MiB.
-The answer was right. 212931b stalls in the same way.
-
-## Cause
-
-A result that is larger than the limit is computed again by each of its readers, a tile at a time. The chunks that a function returns are put together by a reshape,
-and the tiling went on cutting in the hope of a smaller buffer, down to (1, 10, 10). Each tile called the function on its whole chunk.
-
-## Fix
-
-A tiling now says which users' functions it would call more than 8 times on each block. If the batch may spill, such a result is stored. The repeats also count
-in a schedule's traffic, so one that streams and repeats is no longer preferred to one that spills.
-
-At first that refused a job whose disk had room for a reordered copy of the source, but not for the result too. Such a batch is now planned once more, with the repeats.
-
-Still open: with `spill=False`, or too little disk, the repeats remain, since to store the result would refuse work that now ends. A tiling
-that never cuts inside a block was tried, and removed the repeats from the plan. But bounds inference cannot tell that such tiles lie on the chunks' edges, so it counts a second slab of the file:
-38 MiB in the case, under a limit of 30. That would refuse work that now ends, so it was taken out again.
-Up to 8 calls on a block are still allowed; 3.6 were seen for chunks of time series.
-
-## Cost
-
-Such a result, and the reordered copy of it that a reader may need, takes room on the spill disk. A job on 78 MiB spilled one to four times that, and took 1 to 3 s.
-
-## Tests
-
-`tests/plan/cases_bounds.py`: `a_function_is_called_about_once_a_chunk_if_its_result_does_not_fit`, `a_function_whose_result_fits_on_no_disk_is_not_refused`, and
-`a_function_is_called_about_once_a_chunk_with_no_spill`, which is expected to fail.

@@ -1,49 +1,0 @@
-# A damaged NetCDF file ends the mesh
-
-Kind: crash. State: partly fixed.
-
-Found by the outside check of 212931b.
-
-## How it showed
-
-Four zeroed bytes in a NetCDF 4 file's index of chunks killed the worker, and with it every array.
-
-## Cause
-
-The worker itself called HDF5.
-
-## Fix
-
-A worker reads chunked NetCDF 4 variables through its sandbox process, whose crash or endless loop
-is a `StoreError` of that array.
-
-So does whatever goes through xarray's own layers, as large arrays of dates and the `h5netcdf` engine do.
-Names and dates that stay on the driver are first read once in its sandbox.
-
-Still open: chunks of over about 120 MiB are read in the worker, as the sandbox has 2 GiB. And xarray reads a file's
-coordinates in the driver, as it would without us, before it has called any of our code. A wrapper could not be in
-place for a script's first file unless `import skerry` loaded and patched xarray. `sk.open_netcdf` is safe.
-
-An entry point among xarray's backends is loaded in time, and was tried. It wrapped the making of indexes, to try that in a child first.
-Damaged numbers then raised, but damaged dates still crashed, since the backend reads them as it decodes. A whole fix must open each file twice,
-in every program that has Skerry installed, and lists an engine that is none. It was not kept.
-
-A second reading of `open_dataset` found no other way in: the chunk manager is first looked for after the indexes have been made. Any fix
-must change xarray as Skerry is imported, which we promise not to do. The script ends just as it would without Skerry, before anything is computed or written.
-
-## Cost
-
-One worker on a busy machine read 200 MB in 1.1 s where it took 0.45 s, uncompressed, and in 2.2 s
-where it took 1.4 s with zlib. Each worker that reads such a file has one more process, and the two
-hold 99 MiB where it held 69. With `h5netcdf`, or for dates, that process imports xarray too.
-
-## Tests
-
-`a_damaged_netcdf_index_does_not_end_the_mesh` in `tests/io/formats/cases_files.py`;
-`test_a_file_that_was_read_in_chunks_is_not_left_locked` in `tests/io/formats/test_stale.py`.
-Also `a_damaged_index_does_not_end_the_mesh_with_another_engine` and `test_a_damaged_index_costs_only_its_variable_whatever_that_holds`.
-Expected to fail: `a_damaged_coordinate_does_not_end_the_script_that_opens_it`, in the first file.
-
-## With a mesh open
-
-[File versions](file-versions.md): once a mesh has opened, the wrapper of xarray's openers has the reader process read the coordinates and the ends of dates first. The open case has no mesh yet, so none of our code runs before the crash.

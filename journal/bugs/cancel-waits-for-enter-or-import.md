@@ -1,0 +1,24 @@
+# Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import
+
+Kind: promise. State: open.
+
+Found by the tester who wrote [this review](../readings/store-cancels-comparisons.md).
+
+## How it shows
+
+A function waits in the very frame of an `__enter__`, or does nothing but try an import that fails. After Ctrl-C it runs on for 10 s, and its workers are then replaced,
+so that finished arrays must be computed again. The mesh goes on rightly. At e6a87bc the two stopped in 0.04 s and 0.6 s.
+P15 says that Ctrl-C stops the work, and [failures.md](../../docs/failures.md#stopping-the-work) that a worker leaves a Python function at any line.
+
+## Cause
+
+`worker/interrupts.py` raises nothing there, [lest a lock be left held](cancel-cut-short-a-tidying.md) or a package half imported. It waits for a signal that lands elsewhere.
+In the first function none can, and in the second hardly any does.
+
+## What a fix needs
+
+No fix has been tried. A worker could raise as the import returns, as it does when it follows a bare `except:`. In an `__enter__` it cannot tell whether a lock has been taken yet.
+
+## Tests
+
+In `tests/driver/recovery/cases_signals.py`, both expected to fail: `ctrl_c_stops_a_function_that_waits_to_enter_a_with_block` and `ctrl_c_stops_a_function_that_keeps_trying_an_import`.

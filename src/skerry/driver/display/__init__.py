@@ -1,0 +1,1 @@
+"""What people see of a mesh: its printed forms, its progress and its live page."""

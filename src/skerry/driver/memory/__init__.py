@@ -1,0 +1,1 @@
+"""The driver's account of the workers' memory."""

@@ -1,0 +1,224 @@
+"""Admitting or refusing a write in place on its own line, while its array has the old elements.
+
+Most work is refused only when its batch leaves. That is too late for a write, whose array has let
+go of its old value by then. So a write is admitted only if the whole array could be made with every
+other array dropped. A sum of sizes shows that for most writes, and the rest are planned.
+"""
+
+import contextlib
+import math
+import weakref
+from collections.abc import Callable
+from functools import lru_cache, partial
+
+from skerry.driver.memory import residency
+from skerry.driver.passes.batch import Batch, Call, Pick, Placeholder
+from skerry.driver.passes.schedule import forget_stages, schedule
+from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
+from skerry.driver.program.graph import Graph, Node, Value, ancestors, extract
+from skerry.driver.program.program import Program
+from skerry.errors import PlanError
+from skerry.layout import Spec
+from skerry.ops import reductions
+from skerry.plan.engine import plan_for
+from skerry.plan.exchange import Exchange
+from skerry.plan.policy import Policy
+from skerry.plan.steps import Compute, Step
+
+# A write whose plan has more calls than this is started at once. Otherwise each turn of a loop
+# would plan all the earlier turns again.
+_LONG_PLAN = 64
+
+
+def admit(old: Value, new: Value) -> None:
+    """Raise `PlanError` unless an array can safely give up its `old` value for the `new`."""
+    program, node = old.program, new.node
+    if program.ledger.limit is None or node.name is not None:
+        return
+    bound = _bounds.get(program)
+    if bound is None or bound.next_name != program.next_name:
+        bound = _bounds[program] = _UpperBound(program)
+    try:
+        bound.add(node)
+    except BaseException:  # Ctrl-C may have left a value out of the sum.
+        del _bounds[program]
+        raise
+    if bound.fits(program.ledger.disk):
+        return
+    try:
+        _admit_by_plan(program, old.node, node)
+    except PlanError as error:
+        del _bounds[program]
+        advice, cause, line = str(error).partition("\n  caused by ")
+        spill = ", or let the mesh spill" if program.ledger.disk is None else ""
+        raise PlanError(
+            f"{advice}{spill}. The array has not been written to{cause}{line}"
+        ) from None
+
+
+class _UpperBound:
+    """What the pending writes would take if every value on their way were stored and none freed.
+
+    It lasts until the next batch leaves, so each write adds only the calls that are new.
+    """
+
+    def __init__(self, program: Program) -> None:
+        self.next_name, self._policy = program.next_name, program.policy
+        self._limit = residency.usable_limit(program.graph, program.ledger)
+        self._total = self._unspillable = self._workspace = 0
+        # Nodes are known by their serials, so that none is kept alive.
+        self._pinned = {x.serial for x in program.graph.pinned}
+        self._counted, self._overwritten = set(self._pinned), set[int]()
+        for node in program.graph.pinned:
+            self._count(node.spec)
+
+    def add(self, result: Node) -> None:
+        counted = self._counted
+        for node in ancestors([result], lambda x: x.serial in counted or _is_given(x)):
+            if node.serial in counted:
+                continue
+            counted.add(node.serial)
+            if _is_given(node):
+                self._count(node.spec)
+            elif type(node.step) is not Pick:  # Its call has counted all of the results.
+                self._add_call(node)
+
+    def fits(self, disk: int | None) -> bool:
+        # Steps that are fused have their workspaces at the same time.
+        if self._total + 2 * self._workspace <= self._limit:
+            return True
+        in_memory = self._unspillable + self._workspace
+        return disk is not None and self._total <= disk and in_memory <= max(self._limit, SLACK)
+
+    def _add_call(self, node: Node) -> None:
+        step, workspace = node.step, node.step.scratch
+        for operand in node.operands:
+            if operand.serial in self._overwritten:  # It is needed after all.
+                self._overwritten.remove(operand.serial)
+                self._count(operand.spec)
+        if type(step) is Compute and not step.view:
+            specs = tuple([x.spec for x in node.operands])
+            workspace = _workspace(step, specs, self._policy, self._limit)
+        self._workspace = max(self._workspace, workspace)
+        if (target := _target_of(node)) and target.serial not in self._pinned:
+            self._overwritten.add(target.serial)
+        else:
+            for spec in step.results:
+                self._count(spec)
+
+    def _count(self, spec: Spec) -> None:
+        self._total += (nbytes := spec.shard_bytes)
+        if nbytes * NEGLIGIBLE <= self._limit:
+            self._unspillable += nbytes
+
+
+_bounds: weakref.WeakKeyDictionary[Program, _UpperBound] = weakref.WeakKeyDictionary()
+_streamed: weakref.WeakSet[Node] = weakref.WeakSet()  # results of writes that are too large to keep
+
+
+def _is_given(node: Node) -> bool:
+    """Whether a batch starts from it. After a cancellation, a copy of it may be fetched first."""
+    return node.name is not None or node.is_cut or bool(node.sources)
+
+
+def _target_of(node: Node) -> Node | None:
+    """The operand that an assignment to a window is written over."""
+    step = node.step
+    if type(step) is not Exchange or not (step.onto and step.in_place):
+        return None
+    *others, target = node.operands
+    return None if target.step.borrows or target.spec != node.spec or target in others else target
+
+
+@lru_cache(maxsize=1024)
+def _workspace(step: Step, operands: tuple[Spec, ...], policy: Policy, limit: int) -> int:
+    """The scratch of a kernel that runs by itself, with the buffers of its tiles."""
+    calls = [Call(spec, (), 0, True) for spec in operands]
+    calls.append(Call(step, tuple(range(len(operands))), 0, True))
+    try:
+        planned = schedule(Batch(tuple(calls), frozenset([len(operands)]), policy, limit=limit))
+    finally:
+        forget_stages()
+    return max([step.scratch, *(x.step.scratch for x in planned.instructions)])
+
+
+def _admit_by_plan(program: Program, old: Node, new: Node) -> None:
+    """An array that was too large to keep already, as a file may be, need only stay readable."""
+    if _is_given(old) or old not in _streamed:
+        try:
+            if _plan(program, new) > _LONG_PLAN:
+                program.before_next.append(partial(_start, program, new))
+            return
+        except PlanError:
+            if _can_be_kept(program, old):
+                raise
+    # Any slice of an assignment to a file is read from the file and from the new elements, so only
+    # those are planned. A loop over its rows would otherwise plan every earlier row again.
+    is_patch = _target_of(new) is old and any(x.step.is_file for x in ancestors([old], _is_given))
+    for part in new.operands[:-1] if is_patch else [new]:
+        if not (is_patch and _can_be_kept(program, part)):
+            _plan(program, _sum_of(part, program.policy))
+    _streamed.add(new)
+
+
+def _can_be_kept(program: Program, node: Node) -> bool:
+    try:
+        return _is_given(node) or bool(_plan(program, node))
+    except PlanError:
+        return False
+
+
+def _start(program: Program, node: Node) -> None:
+    with contextlib.suppress(PlanError):  # The program may yet drop the arrays that are in its way.
+        program.store_on_the_way([node])
+
+
+def _sum_of(node: Node, policy: Policy) -> Node:
+    """A read of every element that need not store them. It does not join the graph."""
+    axes, nodes = tuple(range(len(node.spec.shape))), [node]
+    plan = plan_for(reductions.reduction, (node.spec,), policy, "sum", axes, False, node.spec.dtype)
+    for step, places in plan.calls:
+        nodes.append(Node(step, tuple(nodes[k] for k in places), (), node.site))
+    return nodes[plan.results[0]]
+
+
+def _plan(program: Program, result: Node) -> int:
+    """The length of a batch that makes `result` and nothing else. Raises if that would be refused.
+
+    As for a real batch, what was stored only because there was room is given up before a refusal.
+    """
+    graph = program.graph
+    try:
+        return _plan_from(program, result, _is_given)
+    except PlanError:
+        inputs = (x for x in ancestors([result], _is_given) if x.name is not None)
+        if not (spare := {x for x in inputs if residency.may_give_way(graph, x)}):
+            raise
+    return _plan_from(program, result, lambda x: _is_given(x) and x not in spare)
+
+
+def _plan_from(program: Program, result: Node, is_given: Callable[[Node], bool]) -> int:
+    """The batch is fitted as a real one is, but in a graph of its own that has no other arrays."""
+    graph, twins, pinned = Graph(), dict[Node, Node](), program.graph.pinned
+    graph.libraries = program.graph.libraries
+    for node in ancestors([result, *pinned], is_given):
+        if is_given(node):
+            twin = Node(Placeholder.of(node.step.results), (), (), node.site)
+            twin.is_asked = True
+            graph.store(twin, len(twins))
+            graph.place(twin, node.on_disk)
+            if node in pinned:
+                graph.pin(twin)
+            elif node.step.borrows:
+                graph.hold(twin)
+        else:
+            operands = tuple([twins[x] for x in node.operands])
+            twin = Node(node.step, operands, node.arguments, node.site)
+            twin.digests = node.digests
+        twins[node] = twin
+    graph.hold(wanted := twins[result])
+    nodes, calls = extract([wanted], program.policy.tile, math.inf)
+    batch = Batch(calls, frozenset([nodes.index(wanted)]), program.policy, program.fuse)
+    batch = residency.with_resources(graph, program.ledger, batch, nodes, program.has_deferred)
+    residency.make_room(graph, program.ledger, batch, nodes, program.look)
+    return len(calls)

@@ -1,0 +1,1 @@
+"""One mesh's calls, from the user's line to the batch that leaves."""

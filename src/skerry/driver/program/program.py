@@ -1,0 +1,756 @@
+"""One mesh's program: calls go into the pending graph, and leave it in batches."""
+
+import contextlib
+import contextvars
+import logging
+import math
+import os
+import pickle
+import sys
+import threading
+import time
+import traceback
+import weakref
+from collections import Counter, deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import CancelledError
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
+
+import cloudpickle
+
+from skerry.cluster.session import Payload
+from skerry.driver import foreign, hooks
+from skerry.driver.memory import residency
+from skerry.driver.memory.ledger import Ledger
+from skerry.driver.passes import batch as passes
+from skerry.driver.passes.batch import Placeholder
+from skerry.driver.passes.liveness import Schedule
+from skerry.driver.program import interrupts, sites
+from skerry.driver.program.graph import (
+    Graph,
+    Node,
+    Value,
+    ancestors,
+    extract,
+    next_serial,
+    quietest_cut,
+)
+from skerry.driver.verdicts import Verdicts
+from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, Unwinding
+from skerry.plan.instructions import Batch, Fault, Instruction
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+from skerry.plan.stages import Stage, is_streamed
+from skerry.plan.steps import Compute, Generate, Step, checksummed
+from skerry.system.watchdog import TICK
+from skerry.units import MiB, format_bytes
+from skerry.worker.shards import DIGESTS
+
+if TYPE_CHECKING:
+    from skerry.driver.mesh import Mesh
+    from skerry.driver.recovery.policy import CheckpointPolicy
+
+_T = TypeVar("_T")
+Replies = dict[int, Any]
+
+# The more of the program a batch holds, the more of it can be fused, and the later it starts.
+BATCH_LENGTH = 2048
+# Small work takes less time than planning it does, so its batches are this many times shorter. All
+# but the first few of a long loop's are then alike, and find their schedule ready.
+_HASTE, _SMALL_WORK = 4, 8 * MiB
+_ELBOW_ROOM = 2  # arrays that must fit beside all that a short batch leaves on the workers
+# A run of so many calls, or of so many to users' functions, is cut short even if that means spill.
+_SLOW_RUN, _SLOW_FOREIGN = 256, 8
+_MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
+_MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
+_log = logging.getLogger("skerry")
+_on_move = hooks.on_move.get
+TWO_MESHES = (
+    "these arrays belong to two different meshes; bring one over with "
+    "sk.asarray(x.to_numpy(), device=mesh), or save and load it"
+)
+
+
+class _Running(threading.local):
+    program: "Program | None" = None  # of the operation that this thread is in
+
+
+running = _Running()
+
+
+class Workers(Protocol):
+    """A session, or a supervisor that replaces one with the next."""
+
+    last_site: int
+
+    @property
+    def failure(self) -> str | None: ...
+    @property
+    def agents(self) -> Sequence[Any]: ...
+    def check(self) -> None: ...
+    def look(self) -> None: ...
+    def wait_for_room(self) -> None: ...
+    def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None: ...
+    def wait(self) -> Replies: ...
+    def fail(self, reason: str, lasting: bool = False) -> None: ...
+    def close(self) -> None: ...
+
+
+class Program:
+    """The caller holds `lock`, and starts each of the user's operations with `begin`.
+
+    An operation that raises needs no undoing: nothing holds its nodes, so they never run.
+    """
+
+    owner: "Mesh"  # which arrays give as their device
+
+    def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
+        self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
+        self.graph = Graph()
+        self.session: Workers | None = None  # a dry run has none
+        self.checkpoints: CheckpointPolicy | None = None
+        self.retrying: Callable[[Callable[[], Any]], Any] = lambda work: work()
+        # For `recovery.cancelling`: how to start a cancellation, how to end one if there is one,
+        # and how to get the pending nodes that it has left with no operands.
+        self.cancel: Callable[[], None] = lambda: None
+        self.settle: Callable[[], None] | None = None
+        self.known_disks: Callable[[], object] = dict  # where the store has heard that they are
+        self._disks_of_loads: object = {}
+        self.fill_gaps: Callable[[list[Node], list[Node]], list[Node]] | None = None
+        # For `recovery.time_limit`: the calls that may wait to be sent, and what is told how long
+        # each piece of a long program had to wait for the workers.
+        self.most_fresh = math.inf
+        self.on_cut: Callable[[float], None] = lambda seconds: None
+        # It is also shown each call, and what is about to be asked for. None means all that lives.
+        self.on_call: Callable[[Step], None] | None = None
+        self.approach: Callable[[Sequence[Node] | None], None] = lambda nodes: None
+        self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
+        self.callbacks: deque[Callable[[], None]] = deque()  # from finalisers, in any thread
+        self.lock = threading.RLock()
+        self.in_operation = False  # one of the user's is running
+        self._visiting: Program | None = None  # whose lock that operation is waiting for
+        self.site = 0
+        # The line that each caller was on as the mesh was opened; see `api.catching`.
+        self.opened_at = {x.f_code: line for x, line in traceback.walk_stack(sys._getframe())}
+        self.closed = False
+        self.why_closed = "this mesh is closed, and its arrays are gone; open a new sk.Mesh"
+        self.is_unanswered = False  # the last `ask` was left while the workers were at it
+        self.has_deferred = False  # some value has been, so operands need a second look
+        self.next_name = self.first_name = 0  # The second is that of the last batch.
+        self._began = 0  # a serial from the start of the running operation
+        self._unread: list[Node] = []
+        self._haste = _HASTE
+        self._uncut = 0  # how many calls were waiting when there was no room for a short batch
+        self._keys: dict[Step, int] = {}
+        self.verdicts = Verdicts(self._inquire, self._call_audited)
+        self._undigested: dict[int, Node] = {}
+        self._idle_at, self._aside = -1, False
+        self._long_calls: set[object] = set()  # that are under way; see `not_idle`
+        self._pid = os.getpid()
+        _programs.add(self)
+
+    def begin(self, site: int) -> None:
+        self.site, self._aside = site, False  # Ctrl-C may have kept `aside` from ending.
+        if (settle := self.settle) and not self.closed:
+            settle()
+        if self.closed or (self.session is not None and self.session.failure is not None):
+            self.check()
+        if self.before_next:
+            self._run_errands()
+        if self.callbacks:
+            self._run_callbacks()
+        count = len(self.graph.fresh)
+        if count * self._haste >= BATCH_LENGTH or count >= max(self.most_fresh, 2 * self._uncut):
+            self._send_older_half()
+        self._began = next_serial()
+
+    def _run_errands(self) -> None:
+        """One that its own batches ask for again waits for the next operation, so this ends."""
+        done: list[Callable[[], None]] = []
+        while left := [errand for errand in self.before_next if errand not in done]:
+            self.before_next.remove(left[-1])
+            done.append(left[-1])
+            left[-1]()
+
+    def visit(self, work: Callable[[], _T]) -> _T:
+        """Do part of another mesh's operation, which has an argument on this one."""
+        outer, is_locked = running.program, self.lock._is_owned  # type: ignore[attr-defined]
+        assert outer
+        was_locked = is_locked()
+        try:
+            outer._visiting = self
+            while not (was_locked or self.lock.acquire(timeout=TICK)):
+                outer.check()
+                if outer in self._awaited():  # Two threads would wait for each other for ever.
+                    raise ValueError(TWO_MESHES)
+            outer._visiting, running.program = None, self
+            if not was_locked:
+                self.begin(outer.site)
+                self.in_operation = True
+            return work()
+        except BaseException as error:
+            self.interrupted(error)
+            raise
+        finally:
+            outer._visiting, running.program = None, outer
+            if not was_locked and is_locked():
+                self.in_operation = False
+                self.lock.release()
+
+    def _awaited(self) -> "list[Program]":
+        """The programs that this one's operation waits for, directly or through others."""
+        chain = [self]
+        while (other := chain[-1]._visiting) and other not in chain:
+            chain.append(other)
+        return chain
+
+    def interrupted(self, error: BaseException) -> None:
+        """To be called with whatever is about to leave the library. It may raise another."""
+        if isinstance(error, Cancelled):
+            raise CancelledError("this was cut short by mesh.cancel(), or by Ctrl-C") from None
+        if isinstance(error, Unwinding) and error.args:
+            raise error.args[0] from None
+        # Ctrl-C can upset a lock in `threading`, whose complaint would then hide it.
+        if type(error) is RuntimeError and type(error.__context__) is KeyboardInterrupt:
+            self.cancel()
+            raise error.__context__ from None
+        # Cancelling makes workers drop what a silent disk has spoilt, so that it is pending again.
+        if isinstance(error, (KeyboardInterrupt, DiskAwayError)):
+            self.cancel()
+
+    @contextlib.contextmanager
+    def interruptible(self) -> Iterator[None]:
+        """For a call of the user's that is not an operation, which takes `lock` inside this.
+
+        A lock that was taken in here would stay held if Ctrl-C left this generator suspended.
+        """
+        self.refuse_handlers()
+        carriers = interrupts.carry_errors(self.lock)
+        try:
+            yield
+        except BaseException as error:
+            self.interrupted(error)
+            raise
+        finally:
+            interrupts.stop_carrying(carriers)
+
+    def refuse_handlers(self) -> None:
+        """The lock is reentrant, so it would let a signal's handler in on a half-finished call."""
+        if self.lock._is_owned():  # type: ignore[attr-defined]
+            interrupts.refuse_handlers()
+
+    def check(self) -> None:
+        if self.closed and self._pid != os.getpid():
+            raise MeshError(
+                "this mesh belongs to the process that this one was forked from; use threads, or "
+                "open a new sk.Mesh here"
+            )
+        if self.closed:
+            raise MeshError(self.why_closed)
+        if self.session is not None and self.session.failure is not None:
+            self.session.check()
+
+    def look(self) -> None:
+        """Raise if the mesh has failed or closed, or its work has been cancelled. Whatever keeps
+        the driver busy for long runs on a thread, while this is called every second."""
+        self.look_for_caller()
+        self.look_for_failure()
+
+    def look_for_failure(self) -> None:
+        if self.session:
+            self.session.look()
+
+    def look_for_caller(self) -> None:
+        """Raise if the user has closed the mesh, or cancelled its work."""
+        if self.closed:
+            self.check()
+        if self.settle:
+            raise Cancelled
+
+    def run(
+        self, plan: Plan, operands: Sequence[Value], arguments: tuple[Any, ...] = ()
+    ) -> list[Value]:
+        """Add a plan's calls to the graph. `arguments` go to its kernels and generators."""
+        nodes = [x.node for x in operands]
+        if (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
+            needed, step = plan.least_memory
+            # A selection of what comes from a file may need only a little of the result.
+            pending = (x for x in ancestors(nodes, _is_stored) if not _is_stored(x))
+            can_spill = self.ledger.can_spill(step, self.policy.large)
+            if not (can_spill or any(x.step.is_file for x in pending)):
+                self.graph.collect()
+                raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
+        for step, places in plan.calls:
+            given = arguments if type(step) is Compute or type(step) is Generate else ()
+            nodes += self._add(step, tuple([nodes[k] for k in places]), given)
+        arity = plan.arity
+        return [operands[k] if k < arity else Value(self, nodes[k]) for k in plan.results]
+
+    def emit(
+        self, step: Step, operands: Sequence[Value] = (), arguments: tuple[Any, ...] = ()
+    ) -> list[Value]:
+        """Add one call that has results."""
+        return [Value(self, node) for node in self._add(step, self._nodes(operands), arguments)]
+
+    def count_import(self, library: str, nbytes: int) -> None:
+        """Workers are about to import a large library for a step of ours. It stays for good, so
+        later batches are planned under a limit that is smaller by that much."""
+        if library in self.graph.libraries:
+            return
+        if (limit := self.ledger.limit) is not None and nbytes > limit:
+            raise PlanError(
+                f"for this, each worker must import {library}, which needs a memory_limit of "
+                f"{format_bytes(nbytes)} or more, and it is {format_bytes(limit)}. Nothing has run"
+            )
+        self.graph.libraries[library] = nbytes
+
+    def compute(self, values: Sequence[Value], alone: bool = False) -> None:
+        """Have the workers start on these now, and keep them. If `alone`, on nothing else."""
+        self.approach([x.node for x in values])
+        self._flush([x.node for x in values], [] if alone else None)
+
+    def tell(
+        self,
+        step: Step,
+        operands: Sequence[Value] = (),
+        arguments: tuple[Any, ...] = (),
+        payloads: Sequence[Payload] = (),
+    ) -> None:
+        """Send a step that is run for its effect."""
+        self._call(step, operands, arguments, payloads)
+
+    def ask(
+        self, step: Step, operands: Sequence[Value] = (), arguments: tuple[Any, ...] = ()
+    ) -> Replies:
+        """Run a step that replies, and return each rank's answer. Raises an operand's fault."""
+        return self.ask_and_keep(step, operands, arguments)[0]
+
+    def ask_and_keep(
+        self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
+    ) -> tuple[Replies, list[Value]]:
+        if self.session is None:
+            raise PlanError("a dry run has no values to read; leave out dry_run=True to compute")
+
+        def attempt() -> tuple[Replies, list[Value]]:
+            self.is_unanswered = False
+            self.check()
+            results = self._call(step, operands, arguments)
+            try:
+                self.is_unanswered = True
+                replies, self.is_unanswered = self.wait(), False
+                if fault := self.verdicts.reach():
+                    return replies | {-1: fault}, []
+                return replies, list(results)
+            finally:  # a traceback must not keep them, or a recovery would compute them
+                results.clear()
+
+        self.approach(self._nodes(operands))
+        replies, results = self.retrying(attempt)
+        faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
+        if faults:
+            first = replies[min(faults)[1]]
+            raise sites.located(first.error, first.site)
+        return replies, results
+
+    def wait(self) -> Replies:
+        """The replies to the last batch. Nobody sees what a user's function made before the driver
+        has its digests, so no recovery can change it unnoticed."""
+        assert self.session
+        replies = self.session.wait()
+        if self._undigested:
+            digests = self._inquire(DIGESTS, tuple(self._undigested))
+            by_rank = [reply for _, reply in sorted(digests.items())]
+            for name, node in self._undigested.items():
+                node.digests = _joined([own[name] for own in by_rank])
+            self._undigested = {}
+        return replies
+
+    def _inquire(self, step: Step, arguments: tuple[Any, ...]) -> Replies:
+        """Ask the workers about what they have run, and start none of the user's work."""
+        assert self.session
+        self._flush([Node(step, (), arguments, self.site)], optional=[])
+        return self.session.wait()
+
+    def _call_audited(self, function: Callable[[], _T]) -> _T:
+        """Run a user's function as no part of the current operation, and watch the mesh."""
+
+        def unhooked() -> _T:
+            hooks.around.set(None)
+            return function()
+
+        outer = running.program
+        try:
+            running.program = None
+            return foreign.watched(lambda: contextvars.copy_context().run(unhooked), self.look)
+        finally:
+            running.program = outer
+
+    def flush(self) -> None:
+        """Start on whatever is worth starting without being asked."""
+        self._flush([])
+
+    def compute_all(self) -> None:
+        """Start on every live array that fits. Raises if one could never be read."""
+        self.approach(None)
+        self._collect()
+        self.graph.waited_at = next_serial()
+        wanted = [node for node in self.graph.pending if node.serial > self.graph.cancelled_at]
+        self._flush([], wanted, everything=True)
+
+    def flush_if_idle(self) -> None:
+        """Called now and then from another thread, so that work starts without being waited for."""
+        if self.lock.acquire(blocking=False):
+            try:
+                graph = self.graph
+                if (settle := self.settle) and not self.closed:
+                    settle()
+                elif self._long_calls:
+                    return
+                elif self._idle_at == self._began and (
+                    graph.fresh or graph.released or self.callbacks
+                ):
+                    self.flush()
+                self._idle_at = self._began
+            finally:
+                self.lock.release()
+
+    @contextlib.contextmanager
+    def not_idle(self) -> Iterator[None]:
+        """For a call of the user's that pauses between operations, as a write does to publish.
+        What it has streamed to a file would otherwise be computed again, only to be dropped."""
+        call = object()
+        try:
+            self._long_calls.add(call)
+            yield
+        finally:
+            self._idle_at = -1
+            self._long_calls.discard(call)
+
+    @contextlib.contextmanager
+    def aside(self) -> Iterator[None]:
+        """For the library's own errands, whose batches start none of the user's work."""
+        before, self._aside = self._aside, True
+        try:
+            yield
+        finally:
+            self._aside = before
+
+    def forget_workers(self) -> None:
+        """The workers are new, and know no steps."""
+        self._keys, self._undigested = {}, {}
+
+    def forget_unfinished(self, digests: list[dict[int, bytes]]) -> None:
+        """After a cancellation, given each rank's digests. Some batches may never have left."""
+        for name, node in self._undigested.items():
+            if digests and all(name in own for own in digests):
+                node.digests = _joined([own[name] for own in digests])
+        self._unread = []
+        self.verdicts.postpone()
+        self.forget_workers()
+
+    def _add(
+        self, step: Step, operands: tuple[Node, ...], arguments: tuple[Any, ...]
+    ) -> list[Node]:
+        if step.moved:
+            if on_move := _on_move():
+                on_move(self, step)
+            self.ledger.bounds += step.moved_is_bound
+        if self.on_call:
+            self.on_call(step)
+        return self.graph.add(step, operands, arguments, self.site)
+
+    def _nodes(self, values: Sequence[Value]) -> tuple[Node, ...]:
+        if any(x.program is not self for x in values):
+            raise ValueError(TWO_MESHES)
+        return tuple([x.node for x in values])
+
+    def _call(
+        self,
+        step: Step,
+        operands: Sequence[Value],
+        arguments: tuple[Any, ...],
+        payloads: Sequence[Payload] = (),
+    ) -> list[Value]:
+        node = Node(step, self._nodes(operands), arguments, self.site)
+        self.graph.hold(node)
+        try:
+            self._flush([node], payloads=payloads)
+            return [Value(self, node)] if step.results else []
+        finally:
+            self.graph.released.append(node)
+
+    def _send_older_half(self) -> None:
+        """A batch that ended at the newest call would store every temporary that is in scope."""
+        self._collect()
+        graph = self.graph
+        graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
+        largest = max((x.nbytes for x in graph.fresh if len(x.step.results) == 1), default=0)
+        self._haste = _HASTE if largest <= _SMALL_WORK else 1
+        count, began = len(graph.fresh), time.monotonic()
+        is_long = count * self._haste >= BATCH_LENGTH // 2
+        if is_long or 2 * count >= self.most_fresh:
+            cut, crossing = quietest_cut(graph.fresh)
+            if not (is_long or self.may_cut(graph.fresh, cut, crossing)):
+                self._uncut = count
+                return
+            older, graph.fresh = graph.fresh[:cut], graph.fresh[cut:]
+            self._flush([], older)
+            self.on_cut(time.monotonic() - began)
+
+    def may_cut(self, waiting: Sequence[Node], cut: int, crossing: int) -> bool:
+        """Whether to send the first few of some calls alone, which leaves `crossing` bytes stored.
+
+        A short run may have no quiet place, and a job that only just fits must still fit.
+        """
+        largest = max((x.nbytes for x in waiting if len(x.step.results) == 1), default=0)
+        limit = self.ledger.limit or math.inf
+        if self.graph.nbytes + crossing + _ELBOW_ROOM * largest <= limit:
+            return True
+        uses = Counter(x for node in waiting[:cut] for x in node.operands if x.name is not None)
+        if crossing <= sum(x.nbytes for x, count in uses.items() if count == x.holds):
+            return True  # It frees as much as it stores, as each link of a chain does.
+        is_slow = len(waiting) >= _SLOW_RUN or sum(x.step.foreign for x in waiting) >= _SLOW_FOREIGN
+        return is_slow and crossing <= min(limit, self.ledger.disk or 0)
+
+    def store_on_the_way(self, nodes: list[Node]) -> None:
+        """Send a batch that makes these alone. Nobody has asked for them, so they may give way."""
+        self.graph.collect()
+        values = [Value(self, x) for x in nodes if x.holds]  # The program may drop one meanwhile.
+        began, unasked = time.monotonic(), [node for node in nodes if not node.is_asked]
+        try:
+            self._flush([x.node for x in values], [])
+        finally:
+            values.clear()
+            for node in unasked:
+                node.is_asked = False
+        self.on_cut(time.monotonic() - began)
+
+    @property
+    def settled_before(self) -> float:
+        """Nodes with lower serials are those of operations that have ended. Errands have none."""
+        return -1 if self._aside else self._began if self.in_operation else math.inf
+
+    def _flush(
+        self,
+        required: list[Node],
+        optional: list[Node] | None = None,
+        everything: bool = False,
+        payloads: Sequence[Payload] = (),
+    ) -> None:
+        self._refuse_strangers()
+        self._collect()
+        graph = self.graph
+        if (disks := self.known_disks()) != self._disks_of_loads:  # One is new, or has moved.
+            self.renew_loads(self)
+            self._disks_of_loads = disks
+        # What the running operation has made so far may be only a step on its way.
+        began = self.settled_before
+        optional, later = self._candidates(required, optional, everything, began)
+        for node in required:
+            node.is_asked = True
+        required, fitted = [node for node in required if node.name is None], None
+        while not fitted:
+            optional = [node for node in optional if node.holds and node.name is None]
+            nodes, calls = extract(required + optional, self.policy.tile, began)
+            places = frozenset(map(nodes.index, required))
+            first = passes.Batch(calls, places, self.policy, self.fuse, everything)
+            first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
+            fitted = residency.make_room(graph, self.ledger, first, nodes, self.look)
+        batch, planned, idle = fitted
+        if planned.instructions or graph.drops:
+            if self.session:
+                self.session.wait_for_room()
+            with interrupts.held_back():
+                self._send(nodes, planned, idle, payloads)
+        graph.fresh, self._haste, self._uncut = later, self._haste if later else _HASTE, 0
+        unread = [nodes[k] for k in planned.deferred]
+        self._unread = list(
+            dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
+        )[-_MOST_UNREAD:]
+        if everything:
+            self._report_unfit(nodes, first, batch)
+
+    def renew_loads(self, runner: "Program") -> None:
+        """Tell each load where the disks are now, and the ranks of the program that will run it."""
+        for node in ancestors([*self.graph.stored, *self.graph.pending], lambda _: False):
+            if node.renew:
+                node.step = node.renew(runner)
+
+    def _refuse_strangers(self) -> None:
+        """Without our lock, another mesh's operation might take the replies meant for a thread."""
+        outer, is_locked = running.program, self.lock._is_owned()  # type: ignore[attr-defined]
+        if outer and self.session and outer.owner is not self.owner and not is_locked:
+            raise ValueError(TWO_MESHES)
+
+    def _candidates(
+        self, required: list[Node], optional: list[Node] | None, everything: bool, began: float
+    ) -> tuple[list[Node], list[Node]]:
+        """The nodes that a batch may compute unasked, and the fresh ones that it must leave."""
+        later = fresh = self.graph.fresh
+        if optional is None or everything:
+            later = [node for node in fresh if node.serial > began]
+            optional = [*(optional or ()), *self._unread, *fresh[: len(fresh) - len(later)]]
+        if self.fill_gaps:
+            optional = self.fill_gaps(required, [node for node in optional if node.holds])
+            self.graph.collect()
+        return optional, later
+
+    def _report_unfit(self, nodes: list[Node], wished: passes.Batch, run: passes.Batch) -> None:
+        """An array that is too large to keep can still be read a tile at a time, unless it is the
+        result of a collective or the like. The program hears of those once."""
+        unfit = []
+        for node in (nodes[k] for k in sorted(run.unkept - wished.unkept)):
+            if len(node.step.results) == 1 and not (node.rereadable or node.refused):
+                is_large = node.spec.layout.largest > self.policy.small
+                if not (is_large and is_streamed(node.step, tuple(x.spec for x in node.operands))):
+                    node.refused = True
+                    unfit.append(node)
+        for node in unfit:
+            # The program may have dropped it since the batch was cut, or may do so at any moment.
+            if node.holds:
+                self.graph.hold(node)
+                try:
+                    self._flush([node], [])
+                finally:
+                    self.graph.released.append(node)
+
+    def _send(
+        self, nodes: list[Node], planned: Schedule, idle: list[Node], payloads: Sequence[Payload]
+    ) -> None:
+        graph, ledger = self.graph, self.ledger
+        names: list[Any] = list(range(self.next_name, self.next_name + planned.slots))
+        self.first_name, self.next_name = self.next_name, self.next_name + planned.slots
+        for k, slot in planned.held:
+            names[slot] = nodes[k].name
+        keys, steps, instructions = self._encoded(nodes, names, planned)
+        digests = {names[slot]: nodes[k].digests for k, slot in planned.foreign}
+        before, graph.drops = graph.drops, []
+
+        for node in idle:
+            graph.place(node, True)
+        spilled = frozenset[Any](
+            [*(x.name for x in idle), *(names[slot] for slot in planned.spilled)]
+        )
+        if spilled:
+            self._note_spill(nodes, planned, idle)
+        self.counted(nodes, planned)
+        ledger.peak = max(ledger.peak, graph.nbytes + sum(graph.libraries.values()) + planned.peak)
+        counted = [
+            (nodes[x.calls[0]].step if type(x.step) is Placeholder else x.step, x)
+            for x in planned.instructions
+        ]
+        ledger.count(counted, exactly=not self.session)
+        for k, slot in planned.kept:
+            graph.store(nodes[k], names[slot], self.first_name)
+        for k, slot in (*planned.held, *planned.kept) if planned.spilled else ():
+            if slot in planned.spilled:
+                graph.place(nodes[k], True)
+        for k in planned.passed:
+            nodes[k].seen = True
+        for k in planned.checksummed:
+            nodes[k].step = checksummed(nodes[k].step)
+        graph.collect()
+        for k in planned.spent:
+            graph.evict(nodes[k])
+        after, graph.drops = [*graph.drops, *(names[slot] for slot in planned.leftovers)], []
+        if session := self.session:
+            self._keys.update(keys)
+            self._undigested.update(
+                (names[slot], nodes[k]) for k, slot in planned.foreign if nodes[k].digests is None
+            )
+            self._expect_verdicts(nodes, planned)
+            session.last_site = self.site
+            try:
+                drops, limit = (before, after), ledger.limit or 0
+                batch = pickle.dumps(Batch(steps, instructions, drops, digests, spilled, limit), 5)
+                session.submit(batch, payloads)
+            except BaseException as error:  # the workers may now lack part of the stream
+                session.fail(f"the driver was interrupted while sending instructions: {error!r}")
+                raise
+            if self.checkpoints:
+                self.checkpoints.note_batch(len(nodes), len(batch))
+
+    def _expect_verdicts(self, nodes: list[Node], planned: Schedule) -> None:
+        for node in (nodes[k] for x in planned.instructions for k in x.calls):
+            if node.step.foreign:
+                self.verdicts.expect(node.arguments)
+
+    def _note_spill(self, nodes: list[Node], planned: Schedule, idle: list[Node]) -> None:
+        ledger = self.ledger
+        if self.session and not ledger.spilled:
+            first = (
+                x.calls[-1]
+                for x in planned.instructions
+                if not planned.spilled.isdisjoint(x.results)
+            )
+            _log.warning(
+                "skerry: memory_limit (%s a worker) is too little, so arrays are being spilled to "
+                "disk, starting with\n  %s",
+                format_bytes(ledger.limit or 0),
+                sites.describe(nodes[next(first, planned.fullest)].site),
+            )
+        ledger.spilled += planned.written + sum(x.spec.all_bytes for x in idle)
+
+    def counted(self, nodes: list[Node], planned: Schedule) -> None:
+        """Is shown each batch as it leaves, for `explain`."""
+
+    def _encoded(
+        self, nodes: list[Node], names: list[int], planned: Schedule
+    ) -> tuple[dict[Step, int], dict[int, bytes], list[Instruction]]:
+        """The keys and pickles of the steps that are new to the workers, and the instructions."""
+        if len(self._keys) > _MOST_STEPS:
+            self._keys = {}
+        known, keys, instructions = self._keys, dict[Step, int](), list[Instruction]()
+        for step, calls, operands, results, donated, drops, _ in (
+            planned.instructions if self.session else ()
+        ):
+            node = nodes[calls[-1]]
+            arguments: Any
+            if type(step) is Stage:
+                arguments = [nodes[k].arguments for k in calls], [nodes[k].site for k in calls]
+            else:
+                step, arguments = node.step if type(step) is Placeholder else step, node.arguments
+            if (key := known.get(step)) is None:
+                key = keys.setdefault(step, len(known) + len(keys))
+            instructions.append(
+                (
+                    key,
+                    [names[slot] for slot in operands],
+                    [names[slot] for slot in results],
+                    arguments,
+                    node.site,
+                    donated,
+                    [names[slot] for slot in drops],
+                )
+            )
+        return keys, {key: cloudpickle.dumps(step) for step, key in keys.items()}, instructions
+
+    def _collect(self) -> None:
+        if self.callbacks and not self.in_operation:
+            self._run_callbacks()
+        self.graph.collect()
+
+    def _run_callbacks(self) -> None:
+        while self.callbacks:
+            self.callbacks.popleft()()
+
+
+def _is_stored(node: Node) -> bool:
+    return node.name is not None
+
+
+_programs: weakref.WeakSet[Program] = weakref.WeakSet()
+
+
+def _disown_all() -> None:
+    """A forked child shares the driver's sockets, and would write into its parent's stream."""
+    for program in _programs:
+        program.closed, program.lock = True, threading.RLock()
+
+
+os.register_at_fork(after_in_child=_disown_all)
+
+
+def _joined(digests: list[bytes]) -> bytes | None:
+    """A rank gives none if the value has a fault, which may not come again."""
+    return b"".join(digests) if all(digests) else None

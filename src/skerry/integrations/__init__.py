@@ -1,0 +1,83 @@
+"""Adapters and patches for other packages. Importing them changes nothing."""
+
+import sys
+from contextlib import AbstractContextManager, ExitStack, nullcontext
+from functools import partial
+from typing import Any
+
+from skerry.api import methods
+from skerry.api.array import is_called_by
+from skerry.driver import dry_run, mesh
+from skerry.integrations.patching import Switch
+from skerry.io.formats.reading import sliced
+from skerry.shipping.checks import opened_files
+from skerry.shipping.pickling import pickler
+
+# These patches make xarray's indexing and writing right for our arrays, which is no gain that was
+# measured. They are off at first since they slow xarray for every array: `isel` takes 13.2
+# microseconds against 10.4 (journal/patches-on-request.md). Nobody need turn them on: that happens
+# when a mesh opens, or when xarray is imported after that. xarray hands its group-by to flox.
+for_xarray = Switch(
+    __name__,
+    {
+        "xarray": ("xarray.adjustments", "xarray.blocks", "xarray.opening", "xarray.writers"),
+        "flox": ("for_flox",),
+    },
+)
+# pandas gives no sign that it has met one of our scalars, so these go on as a mesh opens.
+for_pandas = Switch(__name__, {"pandas": ("pandas.scalars",)}, suit_any_version=True)
+# Nor does SciPy. This changes nothing unless `SCIPY_ARRAY_API` is set.
+for_scipy = Switch(__name__, {"scipy.stats": ("for_scipy_stats",)}, suit_any_version=True)
+# These report the files that are opened in C. They go on with the first dry run or audit.
+for_hdf5 = Switch(
+    __name__, {"netCDF4": ("for_netcdf4",), "h5py": ("for_h5py",)}, suit_any_version=True
+)
+# These tell a dry run what else Python's audit events do not. They go on as the first one begins.
+for_old_files = Switch(
+    __name__,
+    {
+        "pandas": ("pandas.dry_writing",),
+        "pyarrow.parquet": ("for_parquet",),
+        "threading": ("for_threading",),
+    },
+    suit_any_version=True,
+)
+
+
+def guard_writers() -> None:
+    for_hdf5.turn_on()
+    for_old_files.turn_on()
+    for_xarray.turn_on(for_good=True)
+
+
+def _notice_xarray() -> None:
+    is_first = not for_xarray.stays_on and "xarray" in sys.modules
+    if is_first and (is_called_by("xarray") or is_called_by("pint")):
+        for_xarray.turn_on(for_good=True)
+
+
+def _checking_xarrays_reads(in_graph: list[Any]) -> AbstractContextManager[None]:
+    """For a block that computes a lazy array, which may read files that xarray opened long ago."""
+    if "xarray" not in sys.modules:
+        return nullcontext()
+    from skerry.integrations.xarray import records
+
+    return records.loading(in_graph=in_graph)
+
+
+def _reducer_of_held_files(stack: ExitStack) -> Any:
+    if "xarray" not in sys.modules:
+        return None
+    from skerry.integrations.xarray import held_files
+
+    return held_files.Reducer(stack)
+
+
+methods.when_probed.append(_notice_xarray)
+dry_run.guards.append(guard_writers)
+opened_files.reporters.append(for_hdf5.turn_on)
+sliced.checks.append(_checking_xarrays_reads)
+pickler.reducers.append(_reducer_of_held_files)
+mesh.before_opening.append(for_pandas.turn_on)
+mesh.before_opening.append(partial(for_xarray.turn_on, for_good=True))
+mesh.before_opening.append(for_scipy.turn_on)

@@ -1,0 +1,1 @@
+"""Working beside Dask's arrays, graphs and clients."""

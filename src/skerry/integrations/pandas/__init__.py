@@ -1,0 +1,1 @@
+"""What pandas needs, to meet our scalars and our dry runs."""

@@ -1,0 +1,1 @@
+"""xarray's chunk manager, and what xarray needs beyond it."""

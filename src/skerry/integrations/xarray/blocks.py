@@ -1,0 +1,262 @@
+"""`xarray.map_blocks`, which knows only Dask, and would call the function once on the whole."""
+
+import functools
+import math
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from skerry.api.array import Array
+from skerry.api.blocks import per_block, shared_chunks
+from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
+from skerry.api.files import is_unread
+from skerry.driver import foreign
+from skerry.errors import MeshError
+from skerry.integrations.wrapping import mesh_of, sk, wraps
+from skerry.integrations.xarray.layers import closed_again
+from skerry.ops.arguments import own_copy
+from skerry.ops.per_block import Grid, Result
+from skerry.shipping.capture import Casting
+
+_LABELLED = (xr.DataArray, xr.Dataset)
+_UNNAMED = "<the array>"
+_MOST_REPEATED = 2**20  # elements of a coordinate, counting each block's copy
+as_one_block = ContextVar("as_one_block", default=False)
+
+
+@wraps("xarray.core.parallel:map_blocks")
+def _map_blocks(
+    original: Any, func: Any, obj: Any, args: Any = (), kwargs: Any = None, template: Any = None
+) -> Any:
+    kwargs = {} if kwargs is None else kwargs
+    if mesh_of(obj) is None or as_one_block.get():
+        return original(func, obj, args, kwargs, template)
+    original(lambda *_, **__: None, None, args, kwargs, template)  # for its errors
+    if mesh_of(dict(kwargs)) is not None:
+        raise TypeError("an array on a mesh cannot go in kwargs; put it in args, or load it")
+
+    given = [obj, *args]
+    places = [k for k, x in enumerate(given) if isinstance(x, _LABELLED)]
+    labelled = xr.align(*map(given.__getitem__, places), join="exact", copy=False)
+    for k, x in zip(places, labelled):
+        given[k] = x
+    parts = [_Parts(x) if k in places else x for k, x in enumerate(given)]
+    operands = [pair for k in places for pair in parts[k].take_arrays()]
+    grid = _grid(labelled, operands)
+    if _is_large_without_chunks([x for x, _ in operands]):
+        return func(*given, **kwargs)  # as for NumPy's arrays, since no chunks were asked for
+
+    if template is None:
+        model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
+    else:
+        model, sizes = _from_template(template, grid)
+    call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
+    _fill(model, call, operands, grid, sizes, "same values" if template is None else "stated")
+    return model.assembled(model.variables, model.indexes)
+
+
+def _fill(
+    model: "_Parts",
+    one_block: Callable[..., "_OneBlock"],
+    operands: Sequence[tuple[Array, Any]],
+    grid: Grid,
+    sizes: Grid,
+    casting: Casting,
+) -> None:
+    """Replace the model's variables with what the blocks give. `sizes` are the result's chunks."""
+    # Indexes and names must stay on the driver. Each block's must agree with the template's.
+    expected = {
+        name: v
+        for name, v in model.variables.items()
+        if name in model.indexes or (name in model.coords and v.dtype.kind not in "biufcmM")
+    }
+    computed = {name: v for name, v in model.variables.items() if name not in expected}
+    for once, names in _passes(computed, model.coords, sizes, grid, [x for x, _ in operands]):
+        wanted = {name: computed[name].dims for name in names}
+        call = one_block(wanted, set(model.variables), expected)
+        results = [Result(computed[name].dims, computed[name].dtype) for name in names]
+        some = [(_first_blocks(x, dims, grid, once), dims) for x, dims in operands]
+        cut, made = ({d: n[:1] if d in once else n for d, n in g.items()} for g in (grid, sizes))
+        for name, x in zip(names, per_block(call, some, cut, results, made, casting), strict=True):
+            old = computed[name]
+            model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
+
+
+def _passes(
+    variables: Mapping[Hashable, Any],
+    coords: Sequence[Hashable],
+    sizes: Grid,
+    grid: Grid,
+    arrays: Sequence[Array],
+) -> list[tuple[frozenset[Hashable], list[Hashable]]]:
+    """For each pass over the blocks: the dimensions along which it runs only the first, and the
+    variables that it gives. Mostly there is one. But a map of latitudes should not be stored again
+    for every block of days, and only a pass with one result can stream a large file."""
+    counts = {name: math.prod(sum(sizes[d]) for d in v.dims) for name, v in variables.items()}
+    data = [counts[name] * v.dtype.itemsize for name, v in variables.items() if name not in coords]
+    is_large = sum(data) + sum(x.nbytes for x in arrays) > AUTO_BYTES
+    is_streamed = len(data) == 1 and is_large and any(map(is_unread, arrays))
+    passes: dict[Hashable, tuple[frozenset[Hashable], list[Hashable]]] = {}
+    for name, v in variables.items():
+        lacking = frozenset(d for d in grid if d not in v.dims and len(grid[d]) > 1)
+        is_costly = counts[name] * math.prod(len(grid[d]) for d in lacking) > _MOST_REPEATED
+        once = lacking if name in coords and (is_streamed or is_costly) else frozenset()
+        passes.setdefault(name if is_streamed else once, (once, []))[1].append(name)
+    return list(passes.values())
+
+
+def _first_blocks(x: Array, dims: Sequence[Hashable], grid: Grid, along: Any) -> Array:
+    return (
+        x[tuple(slice(grid[d][0] if d in along else None) for d in dims)] if along & {*dims} else x
+    )
+
+
+def _is_large_without_chunks(arrays: Sequence[Array]) -> bool:
+    has_chunks = any(any(labels_of(x)) for x in arrays)
+    return not has_chunks and sum(x.nbytes for x in arrays) > AUTO_BYTES
+
+
+def _grid(labelled: Sequence[Any], operands: Sequence[tuple[Array, Any]]) -> Grid:
+    grid: dict[Hashable, Any] = {name: (n,) for x in labelled for name, n in x.sizes.items()}
+    grid |= shared_chunks(operands)
+    for x, dims in operands:
+        for name, chunks in zip(dims, x.chunks, strict=True):
+            if len(chunks) > 1 and chunks != grid[name]:
+                raise ValueError(f"the arguments' chunks differ along {name!r}; call unify_chunks")
+    return grid
+
+
+def _from_trial(result: Any, labelled: Sequence[Any], grid: Grid) -> tuple["_Parts", Grid]:
+    """The result's parts and chunks. The trial's empty indexes and names give way to
+    the arguments'."""
+    model = _Parts(result)
+    known = {name: v for x in labelled[::-1] for name, v in x.coords.variables.items()}
+    for name in known.keys() & set(model.coords):
+        if name not in model.indexes and model.variables[name].dtype.kind in "biufcmM":
+            continue  # the blocks will give it
+        attrs, model.variables[name] = model.variables[name].attrs, known[name].copy(deep=False)
+        model.variables[name].attrs = attrs
+    indexes = {name: index for x in labelled[::-1] for name, index in x.xindexes.items()}
+    model.indexes = {name: indexes.get(name, x) for name, x in model.indexes.items()}
+    return model, {name: grid.get(name, (n,)) for name, n in model.sizes.items()}
+
+
+def _from_template(template: Any, grid: Grid) -> tuple["_Parts", Grid]:
+    """A template in memory is cut as the input is, along the dimensions that keep their length."""
+    sizes = {name: (n,) for name, n in template.sizes.items()}
+    kept = {name: cut for name, cut in grid.items() if (sum(cut),) == sizes.get(name)}
+    return _Parts(template), sizes | (dict(template.chunksizes) or kept)
+
+
+def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
+    def empty(x: Any) -> Any:
+        parts = _Parts(x)
+        variables = {
+            name: xr.Variable(v.dims, np.zeros((0,) * v.ndim, v.dtype), v.attrs)
+            if isinstance(v._data, Array)
+            else v.isel(dict.fromkeys(v.dims, slice(0))).copy()
+            for name, v in parts.variables.items()
+        }
+        return parts.assembled(variables, parts.indexes_within(dict.fromkeys(x.dims, slice(0))))
+
+    try:
+        args = [empty(x) if isinstance(x, _LABELLED) else own_copy(x) for x in given]
+        call = functools.partial(func, *args, **own_copy(dict(kwargs)))
+        result = foreign.watched(call, mesh_of(given)._program.look_for_failure)
+    except MeshError:
+        raise
+    except Exception as error:
+        raise ValueError(
+            "the function failed when it was tried on empty arrays; pass template= to say what "
+            "it returns"
+        ) from error
+    if not isinstance(result, _LABELLED):
+        raise TypeError(f"the function returned a {type(result)}, not a DataArray or Dataset")
+    return result
+
+
+class _Parts:
+    """A DataArray or a Dataset, taken apart so that its variables can be replaced."""
+
+    def __init__(self, x: Any) -> None:
+        self.is_array, self.attrs, self.sizes = isinstance(x, xr.DataArray), x.attrs, dict(x.sizes)
+        self.name = x.name if self.is_array else None
+        variables = {_UNNAMED: x.variable, **x.coords.variables} if self.is_array else x.variables
+        self.variables: dict[Hashable, Any] = dict(variables)
+        self.coords, self.indexes = list(x.coords), dict(x.xindexes)
+        self.taken: list[Hashable] = []
+
+    def take_arrays(self) -> list[tuple[Array, tuple[Hashable, ...]]]:
+        """Remove our arrays, so that the rest can be pickled."""
+        arrays = []
+        for name, v in self.variables.items():
+            small = name in self.coords or v.dtype.kind not in "biufcmM" or v.size < 2**16
+            if isinstance(v._data, Array) or not small:
+                arrays.append((sk.asarray(v.data), v.dims))
+                self.variables[name] = (v.dims, v.attrs)
+                self.taken.append(name)
+            elif v.size < 2**16 and not v._in_memory and v.chunks is None:  # Its file may change.
+                with closed_again(v._data):
+                    self.variables[name] = v.copy(deep=False).load()
+        return arrays
+
+    def indexes_within(self, box: Mapping[Hashable, slice]) -> dict[Hashable, Any]:
+        """An index that several coordinates share stays one."""
+        cut = {
+            id(index): index.isel({d: box[d] for d in self.variables[name].dims})
+            for name, index in self.indexes.items()
+        }
+        return {name: cut[id(x)] for name, x in self.indexes.items() if cut[id(x)] is not None}
+
+    def block(self, box: Mapping[Hashable, slice], arrays: list[np.ndarray]) -> Any:
+        variables = {
+            name: xr.Variable(v[0], arrays.pop(0), v[1])
+            if name in self.taken
+            else v.isel(box, missing_dims="ignore").copy()
+            for name, v in self.variables.items()
+        }
+        return self.assembled(variables, self.indexes_within(box))
+
+    def assembled(self, variables: Mapping[Hashable, Any], indexes: dict[Hashable, Any]) -> Any:
+        coords = xr.Coordinates({name: variables[name] for name in self.coords}, indexes)
+        if self.is_array:
+            return xr.DataArray(variables[_UNNAMED], coords, name=self.name, attrs=self.attrs)
+        data = {name: v for name, v in variables.items() if name not in self.coords}
+        return xr.Dataset(data, coords, self.attrs)
+
+
+@dataclass
+class _OneBlock:
+    """What a worker does with each block."""
+
+    func: Callable[..., Any]
+    given: Sequence[Any]
+    kwargs: dict[str, Any]
+    grid: Grid
+    result_grid: Grid
+    names: Mapping[Hashable, tuple[Hashable, ...]]  # the variables to return, and their dimensions
+    expected: set[Hashable]  # all the result's variables
+    indexes: Mapping[Hashable, Any]  # and any other coordinates that stay on the driver
+
+    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[Any]:
+        arrays, box = list(blocks), _box(self.grid, position)
+        args = [x.block(box, arrays) if isinstance(x, _Parts) else own_copy(x) for x in self.given]
+        result = _Parts(self.func(*args, **own_copy(self.kwargs)))
+        if odd := self.expected ^ set(result.variables):
+            raise ValueError(f"the function's result and the template differ in variables {odd}")
+        box = _box(self.result_grid, position)
+        for name, whole in self.indexes.items():
+            given, wanted = result.variables[name], whole.isel(box, missing_dims="ignore")
+            if not given.equals(wanted):
+                raise ValueError(f"a block's {name!r} is {given.values}, and not {wanted.values}")
+        return [result.variables[name].transpose(*dims).values for name, dims in self.names.items()]
+
+
+def _box(grid: Grid, position: Mapping[Hashable, int]) -> dict[Hashable, slice]:
+    return {
+        name: slice(*bounds(chunks)[position.get(name, 0) :][:2]) for name, chunks in grid.items()
+    }

@@ -1,0 +1,193 @@
+"""The file behind one of xarray's lazy variables, as workers read it.
+
+The usual layers are turned into our own decoders, so that workers need not import xarray. Any other
+stack is sent to them as it is.
+"""
+
+import itertools
+import math
+import pickle
+import weakref
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from skerry.integrations.xarray import layers as xarray_layers
+from skerry.integrations.xarray import records
+from skerry.integrations.xarray.layers import (
+    decoders_of,
+    innermost,
+    layers_of,
+    path_behind,
+    unscrambled,
+)
+from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, span
+from skerry.io.formats.netcdf.reader import NetcdfFile
+from skerry.io.formats.reading import reader_process
+from skerry.io.formats.reading.archives import Watched
+from skerry.io.formats.reading.sliced import Sliced, numbers_of
+from skerry.io.formats.versions import NoVersion
+from skerry.io.formats.zarr import plain, stores
+from skerry.io.formats.zarr.arrays import ZarrFile
+from skerry.layout.tiles import tiles
+from skerry.units import MiB
+
+_MOST_AT_ONCE = 128 * MiB  # from the sandbox
+_numbers = itertools.count(1)
+_in_sandbox: dict[int, Any] = {}
+_has_version = weakref.WeakKeyDictionary[Any, bool]()  # by xarray's managers of remote files
+
+
+class Wrapped(Sliced):
+    """A stack of layers. Each read works out which parts of `source` it used, and checks those.
+
+    Raises `NoVersion` if they could not be checked, unless the source is `unchanging`.
+    """
+
+    has_index = False  # of chunks, in a local file of HDF5's
+    _number = 0  # of its copy in the sandbox
+
+    def __init__(
+        self, array: Any, grain: tuple[int, ...], source: File | None, unchanging: bool
+    ) -> None:
+        super().__init__(array, grain)
+        self.name = source.name if source else xarray_layers.name_of(innermost(array))
+        if not (source or unchanging or isinstance(innermost(array), xarray_layers.Guarded)):
+            raise NoVersion(f"{self.name} has no version")
+        if source and source.locations:
+            self.locations, self.paths = source.locations, source.paths
+        self._source = source and Watched(source, unchanging)
+        self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
+
+    def read(self, key: Key) -> np.ndarray:
+        if self._source and isinstance(source := self._source.file, ZarrFile):
+            innermost(self.array)._array = source.guarded  # in this worker's own copy
+        try:
+            if self.has_index:
+                return self._read_in_sandbox(key)
+            return numbers_of(unscrambled(self.array), key)
+        finally:
+            self.verify([np.arange(side.start, side.stop, side.step) for side in key])
+
+    def _read_in_sandbox(self, key: Key) -> np.ndarray:
+        """A damaged index of chunks can crash HDF5. An answer must fit in one message."""
+        self._number = self._number or next(_numbers)
+        pickled, sides = (
+            cloudpickle.dumps(self.array),
+            [range(x.start, x.stop, x.step) for x in key],
+        )
+        out = np.empty(tuple(map(len, sides)), self.dtype)
+        for box in tiles(out.shape, _MOST_AT_ONCE // out.itemsize):
+            part = tuple(span(positions[side]) for positions, side in zip(sides, box, strict=True))
+            out[box] = reader_process.call(_read_there, self._number, pickled, part)
+        return out
+
+    def close(self) -> None:
+        if self._number:
+            reader_process.tell(_close_there, self._number)
+            self._number = 0
+
+    def verify(self, positions: list[np.ndarray]) -> None:
+        if self._source:
+            positions = xarray_layers.positions_in_backend(self.array, positions)
+            self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        source = self._source and self._source.file
+        return source.stamp(()) if isinstance(source, NetcdfFile) else 0
+
+
+class _Remote(File):
+    """A file that xarray was handed open, by fsspec. It is only watched, as xarray reads it."""
+
+    def __init__(self, opened: Any, backend: Any) -> None:
+        self._fs, self.name = opened.fs, opened.path
+        self.shape, self.dtype = backend.shape, backend.dtype
+        self.grain = self.part_shape
+
+    def read(self, key: Key) -> np.ndarray:
+        raise NotImplementedError
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        return stores.version_of_url(self._fs, self.name)
+
+
+def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:
+    if number not in _in_sandbox:
+        _in_sandbox[number] = pickle.loads(pickled)
+    return numbers_of(unscrambled(_in_sandbox[number]), key)
+
+
+def _close_there(number: int) -> None:
+    if (array := _in_sandbox.pop(number, None)) is not None:
+        innermost(array).datastore.close()
+
+
+def source_of(data: Any, unchanging: bool) -> File | None:
+    """The stored array that `data` reads, if it is of a kind whose version we can ask for."""
+    if xarray_layers.is_zarrs(backend := innermost(data)):
+        return plain.file_of(backend.get_array())
+    if not xarray_layers.is_known(backend):
+        return None
+    if path := path_behind(backend):
+        place = xarray_layers.path_within(backend)
+        return NetcdfFile(path, place, backend.shape, backend.dtype, _chunks(backend), unchanging)
+    if not (remote := xarray_layers.remote_file_of(backend.datastore)) or unchanging:
+        return None
+    if (manager := backend.datastore._manager) not in _has_version:
+        _has_version[manager] = xarray_layers.remote_version(backend) is not None
+    return _Remote(remote, backend) if _has_version[manager] else None
+
+
+def _chunks(backend: Any) -> Any:
+    if (kind := type(backend).__name__) == "ScipyArrayWrapper":
+        return None
+    with backend.datastore.lock:  # HDF5 allows one thread at a time, and Dask may use several.
+        stored = backend.get_array(needs_lock=False)
+        return stored.chunking() if kind == "NetCDF4ArrayWrapper" else stored.chunks
+
+
+def file_behind(data: Any, chunks: tuple[int, ...], unchanging: bool) -> tuple[File, Any]:
+    """A file, and the basic index that gives `data` from it."""
+    *layers, backend = layers_of(data)
+    source, key, decoders = source_of(data, unchanging), None, []
+    # A complex number is a compound type, which only xarray's own handle knows to convert.
+    is_netcdf4s = type(backend).__name__ == "NetCDF4ArrayWrapper" and backend.dtype.kind != "c"
+    file = source if is_netcdf4s or isinstance(source, ZarrFile) else None
+    known: list[Decoder] | None
+    for layer in reversed(layers):
+        if type(layer).__name__ == "LazilyIndexedArray" and key is None:
+            key = layer.key.tuple
+            known = [] if type(layer.key).__name__ == "BasicIndexer" else None
+        else:
+            known = decoders_of(layer)
+        if known is None or file is None or data.dtype.kind in "mM":
+            break
+        decoders += known
+    else:
+        if file is not None:
+            file.dtype, file.decoders = np.dtype(data.dtype), decoders
+            return file, (*(key or ()), ...)
+    grain = file.grain if file and _is_whole(data) else chunks or contiguous_grain(data.shape)
+    wrapped = Wrapped(data, grain, source, unchanging)
+    if data.shape and isinstance(source, NetcdfFile) and source.has_index:
+        # If a chunk would take most of the sandbox's memory, the worker must take its chance.
+        wrapped.has_index = math.prod(source.grain) * backend.dtype.itemsize <= _MOST_AT_ONCE
+    return wrapped, ...
+
+
+def _is_whole(data: Any) -> bool:
+    """Whether its layers select all of the stored array, in order."""
+    *layers, backend = layers_of(data)
+    indexed = [layer.key.tuple for layer in layers if hasattr(layer, "key")]
+    return data.shape == backend.shape and all(
+        isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
+    )
+
+
+def watcher_of(backend: Any) -> Wrapped:
+    """For a backend array that xarray reads. Its `verify` checks a read against the file."""
+    with records.checking():
+        unchanging = records.use(backend)
+        return Wrapped(backend, backend.shape, source_of(backend, unchanging), unchanging)

@@ -1,0 +1,159 @@
+"""Wrappers of xarray's openers, which note a file's version before xarray describes it.
+
+A dataset that is not opened for a mesh may be chunked for one later. So every opening is recorded,
+but only those for a mesh are checked, or changed in any way.
+"""
+
+import contextlib
+import os
+from collections.abc import Iterator, Mapping
+from contextvars import ContextVar
+from functools import partial
+from typing import Any
+
+from xarray import Dataset, DataTree
+from xarray.backends import BackendArray
+from xarray.core.options import OPTIONS
+
+from skerry.api.array import Array
+from skerry.driver import hooks
+from skerry.integrations.wrapping import Function, wraps
+from skerry.integrations.xarray import layers, records
+from skerry.integrations.xarray.on_driver import keep_scalars, with_scalars_kept
+from skerry.io.formats import versions
+from skerry.io.formats.netcdf import reader as netcdf
+from skerry.io.formats.reading.timeouts import unless_silent
+from skerry.system import nfs
+
+_BACKENDS = "xarray.backends"
+_vouched: ContextVar[bool] = ContextVar("vouched", default=False)
+# The call that first loads Skerry begins before its wrapper is on. This gathers what it uses.
+_unwrapped: ContextVar[records.Scope | None] = ContextVar("unwrapped", default=None)
+
+
+def is_for_a_mesh(options: Mapping[str, Any]) -> bool:
+    """Whether a call of xarray's with these keywords chunks by our manager."""
+    manager = options.get("chunked_array_type") or OPTIONS["chunk_manager"]
+    return manager == "skerry" or getattr(manager, "array_cls", None) is Array
+
+
+def is_unchanging(options: Mapping[str, Any]) -> bool:
+    return bool((options.get("from_array_kwargs") or {}).get("unchanging"))
+
+
+@wraps(f"{_BACKENDS}.zarr:open_zarr", applies=lambda _, kwargs: "unchanging" in kwargs)
+def _open_zarr(original: Function, /, *args: Any, unchanging: bool, **kwargs: Any) -> Any:
+    """It calls `open_dataset`, but passes on no keyword that it does not know."""
+    with hooks.setting(_vouched, unchanging):
+        return original(*args, **kwargs)
+
+
+@wraps(*(f"{_BACKENDS}.api:open_{x}" for x in ("dataset", "datatree", "groups")), always=True)
+def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -> Any:
+    unchanging = bool(kwargs.pop("unchanging", _vouched.get())) or is_unchanging(kwargs)
+    call = partial(original, filename_or_obj, *args, **kwargs)
+
+    def for_a_mesh() -> Any:
+        note = partial(_noted, filename_or_obj, tries_coordinates=True)
+        scope = records.Scope(unchanging, True, unless_silent("the file", note, lambda: None))
+        with contextlib.ExitStack() as on_error:
+            with scope.checked():
+                for group in _groups_of(opened := call()):
+                    on_error.callback(group.close)
+                    keep_scalars(group)
+            on_error.pop_all()
+        return opened
+
+    if kwargs.get("chunks") is not None and is_for_a_mesh(kwargs):
+        return versions.until_steady(for_a_mesh)
+    scope = records.Scope(unchanging, True, _noted(filename_or_obj))
+    with hooks.setting(records.current, scope):
+        opened = call()
+    for variable in (x for group in _groups_of(opened) for x in group.variables.values()):
+        backend = layers.backend_of(variable)
+        if isinstance(backend, BackendArray) and not layers.is_known(backend):
+            scope.describe_foreign(backend)
+    return opened
+
+
+def _noted(source: Any, tries_coordinates: bool = False) -> dict[str, int]:
+    """The version that xarray is about to describe, by its path, if it is a local file's."""
+    if isinstance(source, (str, os.PathLike)):  # A folder of Zarr's needs this too.
+        with contextlib.suppress(ValueError, RecursionError):  # The text need not be a path.
+            nfs.revalidate(os.path.expanduser(os.fsdecode(source)))
+    if not (path := layers.local_file(source)):
+        return {}
+    try:
+        version = versions.of_path(path)
+        if tries_coordinates:
+            netcdf.rehearse_coordinates(path)
+        return {} if versions.may_be_cached(path, version) else {path: version}
+    except (FileNotFoundError, PermissionError):  # xarray will say so in its own words.
+        return {}
+
+
+def _groups_of(opened: Any) -> list[Any]:
+    if isinstance(opened, DataTree):
+        return list(opened.subtree)
+    return [opened] if isinstance(opened, Dataset) else list(opened.values())
+
+
+@wraps(f"{_BACKENDS}.common:AbstractDataStore.load", always=True)
+def _describe(original: Function, self: Any) -> Any:
+    variables, attributes = original(self)
+    if scope := records.current.get():
+        scope.describe(self, variables, attributes)
+    return variables, attributes
+
+
+@wraps(
+    f"{_BACKENDS}.zarr:ZarrArrayWrapper.__getitem__",
+    f"{_BACKENDS}.netCDF4_:NetCDF4ArrayWrapper.__getitem__",
+    f"{_BACKENDS}.h5netcdf_:H5NetCDFArrayWrapper.__getitem__",
+    f"{_BACKENDS}.scipy_:ScipyArrayWrapper.__getitem__",
+    always=True,
+)
+def _read(original: Function, self: Any, key: Any) -> Any:
+    return layers.reported_read(self, key, partial(original, self))
+
+
+@wraps(
+    "xarray:Dataset._replace",
+    "xarray.core.datatree:DatasetView._replace",
+    applies=lambda *_: _unwrapped.get() is not None,
+)
+def _end_call(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
+    """xarray calls this once it has chunked the variables of a dataset, or of a tree's node."""
+    scope = _unwrapped.get()
+    assert scope
+    _unwrapped.set(None)
+    chunked = original(self, *args, **kwargs)
+    if not (scope.is_opening or scope.uses):
+        return chunked
+    scope.holders = [self]
+    with scope.checked():
+        if scope.is_opening:  # On a worker of Dask's, its variables have not reached a mesh yet.
+            records.use_all(self)
+        return with_scalars_kept(chunked)
+
+
+def notice_call(is_opening: bool) -> None:
+    """xarray is chunking a dataset for a mesh. A call that no wrapper saw is checked as it ends."""
+    if not records.current.get():
+        _unwrapped.set(scope := _unwrapped.get() or records.Scope(is_wrapped=False))
+        scope.is_opening |= is_opening
+
+
+@contextlib.contextmanager
+def chunking(unchanging: bool) -> Iterator[None]:
+    """For a block that puts one variable on a mesh. An error ends any opening around it."""
+    call = _unwrapped.get()
+    _unwrapped.set(None)
+    is_first = call and not (call.uses or call.is_opening)
+    if call:
+        call.unchanging = unchanging
+    with hooks.setting(records.current, call) if call else records.checking(unchanging):
+        yield
+    if call and is_first:  # It may be a bare variable, with no dataset to end the call.
+        call.check_decoding()
+    _unwrapped.set(call)

@@ -1,0 +1,200 @@
+"""What `xarray.apply_ufunc(..., dask="parallelized")` needs beyond `sk.apply_gufunc`."""
+
+import contextlib
+import functools
+import math
+import re
+from collections.abc import Iterator, Sequence
+from concurrent.futures import CancelledError
+from inspect import unwrap
+from typing import Any
+
+import numpy as np
+import xarray.core.missing
+
+from skerry.api.array import Array
+from skerry.api.black_boxes import by_chunks, has_chunks, place_by_place, sees_one_place
+from skerry.api.calls import running
+from skerry.api.functions import applying
+from skerry.api.functions.reducing import is_split
+from skerry.api.wrappers import is_sparse
+from skerry.errors import MeshError, PlanError
+from skerry.integrations.wrapping import Function, sk
+from skerry.ops.arguments import OnCopies, OnPythonNumbers
+from skerry.shipping.capture import Guarded, Restored, WithConstants
+from skerry.units import format_bytes
+
+_POINTS = 8  # enough for any of SciPy's usual splines
+_POINTS_IN_A_LINE = 64  # where a polynomial may have any order
+
+
+def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
+    if _is_interpolation(func) and args[0].dtype.kind in "fc" and not options.get("vectorize"):
+        options["output_dtypes"] = [_interpolated_dtype(func, *args)]
+    if _is_linear_interpolation(func, *args):
+        return _interpolated(*args, *options["output_dtypes"])
+    if options.get("vectorize") and not re.search(r"\w", signature):  # no core dimensions
+        stated = options.get("output_dtypes")
+        is_real = stated is not None and all(np.dtype(x).kind != "c" for x in np.ravel(stated))
+        func = OnPythonNumbers(func, is_real)
+    return _applied(func, signature, args, options)
+
+
+def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[str, Any]) -> Any:
+    inputs, outputs = (re.findall(r"\([^)]*\)", side) for side in signature.split("->"))
+    constants, tables, arrays, cores = {}, {}, list[Any](), []
+    for k, (x, core) in enumerate(zip(args, inputs, strict=True)):
+        depth = len(re.findall(r"\w+", core))
+        if isinstance(x, (list, tuple)) and (depth or options.get("vectorize")):
+            x = np.asarray(x)
+        if not hasattr(x, "dtype") or isinstance(x, type) or is_sparse(type(x)):
+            constants[k] = x
+            continue
+        if not isinstance(x, Array) and x.dtype.kind not in "biufcmM":
+            # Strings and objects stay with the function, and the mesh holds their numbers.
+            x = np.asarray(x)
+            loop = x.shape[: x.ndim - depth]
+            if math.prod(loop) == 1:
+                constants[k] = (
+                    x.reshape(x.shape[len(loop) :])[()] if options.get("vectorize") else x
+                )
+                continue
+            tables[len(arrays)] = x.reshape(math.prod(loop), *x.shape[len(loop) :])
+            x, core = np.arange(math.prod(loop)).reshape(loop), "()"
+        arrays.append(x)
+        cores.append(core)
+    # A dimension that only a constant has may still be one of the results'.
+    sizes = {
+        name: n
+        for k, core in enumerate(inputs)
+        for name, n in zip(re.findall(r"\w+", core)[::-1], getattr(args[k], "shape", ())[::-1])
+    }
+    options["output_sizes"] = sizes | dict(options.get("output_sizes") or {})
+    call = Restored(WithConstants(func, constants), tables)
+    whole, signature = signature, f"{','.join(cores)}->{','.join(outputs)}"
+
+    ours = ("axes", "axis", "keepdims", "output_dtypes", "output_sizes", "vectorize")
+    call.kwargs = {key: options.pop(key) for key in list(options) if key not in ours}
+    each = call if options.get("vectorize") else OnCopies(call)
+    apply = functools.partial(applying.apply_gufunc, each, signature, *arrays, **options)
+    stated = options.get("output_dtypes")
+    if options.get("vectorize") or _ignores_chunks(func, call.kwargs, whole, args[0]):
+        call.dtypes = stated if options.get("vectorize") else None
+        return apply()
+    return _on_chunks(apply, stated)
+
+
+def _on_chunks(apply: Function, stated: Any) -> Any:
+    """Apply a function to the chunks that were asked for. `stated` are its results' dtypes."""
+    if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
+        # Packages often state an integer input's dtype for a result that is a fraction, and Dask
+        # gives what the function returns. So a trial's dtype is preferred, if there can be one.
+        with _trial_may_fail():
+            return apply(runner=_as_dask_would, output_dtypes=None)
+    return apply(runner=_as_dask_would)
+
+
+@contextlib.contextmanager
+def _trial_may_fail() -> Iterator[None]:
+    try:
+        yield
+    except (MeshError, CancelledError):  # which say nothing about the trial
+        raise
+    except Exception:
+        pass
+
+
+def _is_interpolation(func: Any) -> bool:
+    """Newer xarray wraps it, to loop over any dimensions along which the new places vary."""
+    return getattr(unwrap(func), "func", None) is getattr(xarray.core.missing, "_interpnd", ...)
+
+
+def _ignores_chunks(func: Any, kwargs: Any, signature: str, x: Any) -> bool:
+    """They mean nothing to an interpolation either, and one that spans the archive may not fit."""
+    if sees_one_place(functools.partial(func, **kwargs), signature):
+        return True
+    if not (_is_interpolation(func) and isinstance(x, Array)):
+        return False
+    # One NaN spoils all of a block for SciPy's splines, so those keep Dask's blocks if they can.
+    method = unwrap(func).keywords["interp_kwargs"].get("method")
+    return method in ("nearest", "linear") or is_split(x, -1)
+
+
+def _interpolated_dtype(func: Any, x: Any, *coordinates: Any) -> np.dtype:
+    """xarray states that of `x`. What SciPy returns depends on the method, and on the dtypes of the
+    old and the new coordinates, so it is tried on a few points."""
+    count = len(coordinates) // 2
+    points = _POINTS_IN_A_LINE if count == 1 else _POINTS
+    dtypes = [c.dtype if c.dtype.kind in "iuf" else float for c in coordinates]
+    known = [np.arange(points, dtype=dtype) for dtype in dtypes[:count]]
+    wanted = [np.ones(1, dtype) for dtype in dtypes[count:]]
+    shape = (1,) * (x.ndim > count) + (points,) * count  # a single series has another formula
+    trial = functools.partial(unwrap(func), result_coord_core_dims=[("point",)] * count)
+    with contextlib.suppress(Exception):  # the real call will then say what is wrong
+        return np.dtype(trial(np.zeros(shape, x.dtype), *known, *wanted).dtype)
+    return np.dtype(x.dtype)
+
+
+def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
+    """Whether this is the call that xarray's `interp` makes for one plain dimension."""
+    # SciPy has another formula for a single series, which keeps a value that is beside a gap.
+    if not _is_interpolation(func) or x.ndim == 1:
+        return False
+    options = {"bounds_error": False, **unwrap(func).keywords["interp_kwargs"]}
+    is_usual = options == {"bounds_error": False, "method": "linear"}
+    are_plain = all(type(c) is np.ndarray and c.ndim == 1 for c in coordinates)
+    if not (is_usual and are_plain and len(coordinates) == 2 and x.dtype.kind == "f"):
+        return False
+    known, kinds = coordinates[0], {c.dtype.kind for c in coordinates}
+    is_own_dimension = bool(unwrap(func).keywords["result_coord_core_dims"][0])
+    if not (is_own_dimension and (kinds <= {"i", "f"} or kinds == {"M"})):
+        return False
+    return len(known) > 1 and bool((known[1:] > known[:-1]).all())
+
+
+def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dtype) -> Any:
+    """Along the last dimension, by SciPy's formula. Importing SciPy and xarray would cost each
+    worker 200 MiB, which no plan counts."""
+    if known.dtype.kind == "M":
+        known, wanted = ((dates - known[0]) / np.timedelta64(1, "s") for dates in (known, wanted))
+    known, wanted = known.astype(float), wanted.astype(float)
+    above = np.searchsorted(known, wanted).clip(1, len(known) - 1)
+    width, offset = known[above] - known[above - 1], wanted - known[above - 1]
+    offset[(wanted < known[0]) | (wanted > known[-1])] = np.nan
+
+    if is_split(x, -1):  # only the maps on either side of each new one are read, and few move
+        needed = np.union1d(above - 1, above)
+        # Without the `+`, each side would be read from the file for itself.
+        maps, places = +sk.moveaxis(x, -1, 0)[needed], needed.searchsorted(above)
+        low, high, column = maps[places - 1], maps[places], (-1, *[1] * (x.ndim - 1))
+        between = (high - low) / width.reshape(column) * offset.reshape(column) + low
+        return sk.moveaxis(between.astype(dtype), 0, -1)
+
+    def interp(lines: np.ndarray) -> np.ndarray:
+        low, high = lines.take(above - 1, -1), lines.take(above, -1)
+        return (high - low) / width * offset + low
+
+    stated: Any = {"output_dtypes": dtype, "output_sizes": {"m": len(wanted)}}
+    stated["workspace"] = 72 * len(wanted) // max(len(wanted), len(known))
+    return applying.apply_gufunc(
+        interp, "(n)->(m)", x, runner=place_by_place, is_ours=True, **stated
+    )
+
+
+def _as_dask_would(
+    function: Guarded, arrays: Sequence[Array], cores: tuple[int, ...], wanted: Any
+) -> list[Array]:
+    """An array that was never given chunks is one chunk, as its `chunks` say, if a worker may hold
+    that. A larger one can be cut only because the caller has said which dimensions matter."""
+    batch = np.broadcast_shapes(*(x.shape[: x.ndim - core] for x, core in zip(arrays, cores)))
+    results = (math.prod(batch + shape) * dtype.itemsize for shape, dtype in wanted)
+    size = max(*results, *(x.nbytes for x in arrays))
+    if has_chunks(arrays, cores) or size <= running().policy.large:
+        return by_chunks(function, arrays, cores, wanted)
+    if not any(cores):
+        raise PlanError(
+            f"{function.function.name} would get all {format_bytes(size)} at once, as its operands "
+            f"have no chunks. Say which blocks it may work on, as in .chunk('auto') if it is "
+            f"elementwise, or .chunk(time=-1, lat='auto') if it needs all of time"
+        )
+    return applying.batched(function, arrays, cores, wanted)

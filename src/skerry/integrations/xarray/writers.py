@@ -1,0 +1,454 @@
+"""xarray's writers, made to leave no file that opens as if it were whole when they fail.
+
+xarray writes all of a file's metadata before it asks the chunk manager to store any data, and does
+not tell the manager which arrays are new. So the writers are wrapped, for our arrays only.
+"""
+
+import collections
+import contextlib
+import inspect
+import os
+import threading
+import weakref
+from collections.abc import Iterator
+from functools import partial
+from typing import Any
+
+import xarray
+from xarray.backends.common import BackendArray, _normalize_path
+from xarray.backends.zarr import _choose_default_mode
+from xarray.namedarray.pycompat import is_chunked_array
+
+from skerry.api.files import (
+    refuse_a_template_over_a_source,
+    refuse_to_clear_a_source,
+    template_over_a_source,
+)
+from skerry.api.wrappers import is_dasks
+from skerry.driver.data import sinks
+from skerry.driver.program import interrupts
+from skerry.integrations.wrapping import Function, array_in, wraps
+from skerry.integrations.writing import as_errand, writing_from
+from skerry.integrations.xarray.dry_writing import unless_dry_run
+from skerry.integrations.xarray.encoding import checked, checked_for_encoding
+from skerry.integrations.xarray.layers import path_behind
+from skerry.integrations.xarray.pending_fills import close_writers
+from skerry.integrations.xarray.without_dask import even_without_dask
+from skerry.io.formats import versions
+from skerry.io.formats.base import location_of_file
+from skerry.io.formats.netcdf import drafts as file_drafts
+from skerry.io.formats.netcdf import openers
+from skerry.io.formats.writing import publish_steps
+from skerry.io.formats.zarr import groups, stores
+from skerry.io.store import kinds
+
+_WRITERS = "xarray.backends.writers"
+
+
+def _by_name(function: Function, *args: Any, **kwargs: Any) -> dict[str, Any]:
+    """A call's arguments with their defaults, as keywords that would make the same call."""
+    bound = inspect.signature(function).bind(*args, **kwargs)
+    bound.apply_defaults()
+    extra = bound.arguments.pop("kwargs", {})
+    return bound.arguments | extra
+
+
+def _nodes_of(data: Any) -> Any:
+    return data.subtree if isinstance(data, xarray.DataTree) else [data]
+
+
+def _arrays_of(data: Any) -> list[Any]:
+    held = (array_in([x]) for node in _nodes_of(data) for x in node.variables.values())
+    return [x for x in held if x is not None]
+
+
+def _variables_of(datasets: Any) -> list[Any]:
+    nodes = (node for data in datasets for node in _nodes_of(data))
+    return [x for node in nodes for x in getattr(node, "variables", {}).values()]
+
+
+def _readers_of(variable: Any) -> Iterator[Any]:
+    """The objects of xarray's backends through which it, or Dask, has yet to read the values."""
+    layers = [variable._data]
+    if is_dasks(variable._data):
+        graph = variable._data.dask.layers
+        layers = [graph[name].get(name) for name in graph if name.startswith("original-")]
+    for layer in layers:
+        while type(layer).__module__.startswith("xarray.") and hasattr(layer, "array"):
+            layer = layer.array
+        if isinstance(layer, BackendArray):
+            yield layer
+
+
+def _locks_of(datasets: Any) -> Iterator[Any]:
+    for variable in _variables_of(datasets):
+        for reader in _readers_of(variable):
+            lock = getattr(getattr(reader, "datastore", reader), "lock", None)
+            yield from getattr(lock, "locks", [lock])
+
+
+def _sources_of(variable: Any) -> Iterator[str]:
+    """The locations of the files and arrays that its readers have."""
+    for reader in _readers_of(variable):
+        if path := path_behind(reader):
+            yield location_of_file(path)
+        elif place := getattr(getattr(reader, "_array", None), "store_path", None):
+            yield stores.location(place)
+
+
+def _spare_sources(datasets: Any, *locations: str) -> None:
+    """For templates that will take these places. Of the variables that are not on a mesh and come
+    from there, those that have no chunks are read now."""
+    for variable in _variables_of(datasets) if locations else ():
+        if source := next((x for x in _sources_of(variable) if x.startswith(locations)), None):
+            if is_dasks(variable._data):
+                raise template_over_a_source(source)
+            variable.load()
+
+
+def _shared_in(data: Any) -> set[str]:
+    """The variables that other jobs may be writing too: coordinates, and such as their bounds."""
+    return {
+        name
+        for node in _nodes_of(data)
+        for name, x in node.variables.items()
+        if name in node.coords or array_in([x]) is None
+    }
+
+
+@wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
+@even_without_dask
+@unless_dry_run
+@interrupts.held_back_at_locks()
+def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
+    if not (arrays := _arrays_of(data)):
+        return original(data, *args, **kwargs)
+    with writing_from({x._program for x in arrays}):
+        return _write_zarr(original, _by_name(original, data, *args, **kwargs), data, arrays)
+
+
+def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: list[Any]) -> Any:
+    from zarr.api.asynchronous import make_store_path
+
+    from skerry.io.formats.zarr import caches
+
+    mode = _choose_default_mode(
+        mode=call["mode"], append_dim=call["append_dim"], region=call["region"]
+    )
+    where = call["store"]
+    if isinstance(where, (str, os.PathLike)):
+        where = _normalize_path(where)
+    publish_steps.check_answers(_folder_of(where))
+    how: Any = mode if mode == "r+" and isinstance(where, str) else None  # which makes no folder
+    place = stores.sync(make_store_path(where, mode=how, storage_options=call["storage_options"]))
+    if not stores.is_shared(place.store):
+        return original(**call)
+    with caches.bypassed(place.store) as store:
+        return _write_at(type(place)(store, place.path), mode, original, call, data, arrays)
+
+
+def _write_at(
+    place: Any, mode: str, original: Function, call: dict[str, Any], data: Any, arrays: list[Any]
+) -> Any:
+    """A template, made with `compute=False`, is meant to open before it has been filled."""
+    from skerry.io.formats.zarr.publish import replacing, transaction
+
+    target = place / (call["group"] or "")
+    sinks.refuse_if_saved(location := stores.location(target))
+    replacing.recover(target)
+    store = transaction.MetadataLast(place.store, () if mode == "w-" else _shared_in(data))
+    store.is_template, call["storage_options"] = not call["compute"], None
+    if mode == "w":
+        refuse_to_clear_a_source(arrays, target)
+        _refuse_to_clear_saves(target)
+        if not call["compute"] and not replacing.is_vacant(target):
+            refuse_a_template_over_a_source(arrays, location)
+            _spare_sources([data], location)
+        return _replace_zarr(original, call, store, place, target, arrays)
+    transaction.refuse_if_half_replaced(store.tree, target.path)
+    if target.path and groups.group_at(target) is None:
+        call["zarr_format"] = groups.format_within(groups.above(target), call["zarr_format"])
+    with store.abandoned_on_error():
+        result = original(
+            **call | {"store": type(place)(store, place.path) if place.path else store}
+        )
+        for overwritten in [] if call["compute"] else store.overwritten():
+            refuse_a_template_over_a_source(arrays, overwritten)
+            _spare_sources([data], overwritten)
+        store.commit()
+    return result
+
+
+def _refuse_to_clear_saves(target: Any) -> None:
+    """A mesh's `store` is easily taken for the argument of `to_zarr` that has the same name."""
+    from skerry.io.formats.zarr.publish import trees
+
+    names = trees.tree_of(target.store).names(target.path)
+    disks = [target / x for x in names if x == kinds.INSIDE or kinds.STAND_IN.fullmatch(x)]
+    disks += [target] * ({"records", "versions"} <= set(names))  # as in S3, or a server's folder
+    if any(stores.sync((x / "records/roster").exists()) for x in disks):
+        raise ValueError(
+            f'{target} holds arrays that sk.save wrote, and mode="w" would delete them all; write '
+            f"to another place"
+        )
+
+
+def _folder_of(store: Any) -> str | None:
+    from zarr.storage import StorePath
+
+    if not isinstance(store, str):
+        return stores.local_root(store.store if isinstance(store, StorePath) else store)
+    return path if file_drafts.is_local(path := store.removeprefix("file://")) else None
+
+
+def _replace_zarr(
+    original: Function, call: Any, store: Any, root: Any, target: Any, arrays: list[Any]
+) -> Any:
+    """xarray would begin by deleting `target`, so it is given an empty draft in its place."""
+    import zarr
+
+    from skerry.io.formats.zarr.publish import replacing, transaction
+
+    call["zarr_format"] = groups.format_within(groups.above(target), call["zarr_format"])
+    parents = groups.above(target) + [x for x in groups.outside(target.store) if _may_write(x)]
+    consolidates, is_root = call["consolidated"] is not False, target.path == root.path
+
+    def finish() -> None:
+        transaction.make_parents(target, version)
+        if consolidates and not is_root:
+            transaction.consolidate(root, target, version)
+        store.note_template()
+
+    meshes = {x.mesh for x in arrays}
+    with replacing.draft_for(target, parents, meshes) as new, store.abandoned_on_error():
+        store.write_within(new.draft.path)
+        draft = type(target)(store, new.draft.path)
+        elsewhere = {"store": draft, "group": None, "consolidated": False, "mode": "w-"}
+        result = original(**call | elsewhere)
+        version = zarr.Group.open(draft, zarr_format=None).metadata.zarr_format
+        if consolidates and is_root:
+            zarr.consolidate_metadata(draft, zarr_format=version)
+        store.commit(draft.path)
+        new.swap_in(lambda: None, finish)
+    if not call["compute"]:
+        return result
+    return type(result)(zarr.Group.open(target, version), close_store_on_close=False)
+
+
+def _may_write(group: Any) -> bool:
+    from skerry.io.formats.zarr.publish import trees
+
+    if stores.local_root(group.store):
+        return os.access(stores.location(group), os.W_OK)
+    with contextlib.suppress(PermissionError), trees.tree_of(group.store).claimed(group.path):
+        return True
+    return False
+
+
+class _StagingWriter:
+    """xarray's own writer puts a NumPy variable in its place at once. This gives it a draft."""
+
+    def __init__(self, writer: Any) -> None:
+        self._writer = writer
+
+    def add(self, source: Any, target: Any, region: Any = None) -> Any:
+        sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
+        attempt, ranges = target.store, tuple(range(size)[side] for size, side in sides)
+        if array_in([source]) is not None:  # `write_into` stages it, as it comes to write
+            attempt.unfilled += [(target, ranges)] * attempt.is_template
+        elif is_chunked_array(source) and attempt.is_template:
+            target = attempt.settled(target)  # Dask fills it later, in its own way
+        else:
+            staged = attempt.stage(target, ranges)
+            return attempt.tree.attend(partial(self._writer.add, source, staged, region))
+        return self._writer.add(source, target, region)
+
+
+def staging_writer(group: Any, region: dict[str, slice] | None, writer: Any) -> Any:
+    """The writer to use for the variables that xarray puts in this region of a Zarr `group`."""
+    if not getattr(group.store, "is_holding", False):
+        return writer
+    group.store.rely_on_labels(group, region or {})
+    return _StagingWriter(writer)
+
+
+@wraps("xarray.backends.common:ArrayWriter.add", always=True)
+def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **kwargs: Any) -> Any:
+    """It writes a NumPy variable at once. No signal lands on an errand's thread, to stop that."""
+    publish_steps.check_is_wanted()
+    if publish_steps.is_under_way() and hasattr(
+        target, "variable_name"
+    ):  # An old one keeps its type.
+        source = checked(source, target.dtype, repr(target.variable_name))
+    return original(self, source, target, *args, **kwargs)
+
+
+@wraps("xarray.coding.variables:CFMaskCoder.encode")
+def _encode(original: Function, self: Any, variable: Any, name: Any = None) -> Any:
+    """It comes before every cast of a variable to the dtype of its encoding."""
+    return original(self, checked_for_encoding(variable, name), name)
+
+
+@wraps("xarray.backends.file_manager:CachingFileManager.__init__", always=True)
+def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """It opens its file by name, and again whenever it has been closed or sent to Dask."""
+    if len(args) == 2:  # an opener and a path
+        args = openers.guarded(args[0], args[1], kwargs.get("mode")), args[1]
+        is_original = kwargs.get("manager_id") is None  # Copies share the original's open file.
+        if is_original and isinstance(args[0], openers.Opener) and args[0].draft:
+            args[0].draft.closers.append(manager.close)
+        if is_original and kwargs.get("share"):  # xarray would share by the name alone.
+            kwargs["manager_id"] = f"shared {versions.of_path(args[1])}"
+    return original(manager, *args, **kwargs)
+
+
+@wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
+@even_without_dask
+@unless_dry_run
+def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
+    if not (arrays := _arrays_of(data)):
+        return original(data, *args, **kwargs)
+    call = _by_name(original, data, *args, **kwargs)
+    name = "filepath" if "filepath" in call else "path_or_file"
+    if not file_drafts.is_local(call[name]) or call[name] in file_drafts.drafts:
+        return original(**call)
+    path = call[name] = _normalize_path(call[name])
+    if call["compute"] and call.get("multifile"):
+        return (postponed := _Postponed(original, call)), postponed
+
+    def write() -> Any:
+        if not call["compute"]:
+            _check_templates(arrays, [data], [path], call["mode"])
+            if is_copy := _adds_to_a_file(call["mode"]):
+                close_writers(path)
+            with openers.guarding([path]), file_drafts.template_at(path, is_copy) as draft:
+                made = original(**call | {name: draft})
+                return (_Delayed(*made),) * 2 if call.get("multifile") else made
+        with _draft_of(path, call["mode"], [data]) as draft:
+            return original(**call | {name: draft})
+
+    return as_errand(path, arrays, write, _locks_of([data]))
+
+
+def _check_templates(arrays: list[Any], datasets: Any, paths: list[str], mode: str) -> None:
+    """One file may be the source of another."""
+    old = filter(os.path.exists, map(file_drafts.destination_of, paths))
+    for location in (locations := list(map(location_of_file, old))):
+        refuse_a_template_over_a_source(arrays, location)
+    _spare_sources(datasets, *() if _adds_to_a_file(mode) else locations)
+
+
+def _adds_to_a_file(mode: str) -> bool:
+    """Only "w" replaces a file. Any other mode must see the old one, to add to it or to refuse."""
+    return mode not in ("w", "ws")
+
+
+@contextlib.contextmanager
+def _draft_of(path: Any, mode: str, datasets: Any) -> Iterator[Any]:
+    """What cannot have a draft, such as a file that is read-only, is opened where it lies."""
+    has_dasks = any(is_dasks(x._data) for x in _variables_of(datasets))
+    path = _normalize_path(path)
+    with (
+        openers.guarding([path] if file_drafts.is_local(path) else []),
+        file_drafts.draft_of_file(path, _adds_to_a_file(mode), has_dasks) as draft,
+    ):
+        yield draft
+
+
+class _Delayed:
+    """It stands for the writer and the store of one template of a `save_mfdataset`, which would
+    use those after their draft had gone."""
+
+    def __init__(self, writer: Any, store: Any) -> None:
+        self._write, self.close = writer.sync(compute=False), store.close
+
+    def sync(self, compute: bool = False) -> Any:
+        return self._write
+
+
+class _Postponed:
+    """It stands for the writer and the store of one file of a `save_mfdataset` that was imported
+    before it could be wrapped. That function opens all its files and then fills each, so all are
+    written together when the first is asked for."""
+
+    _threads = threading.local()
+
+    def __init__(self, original: Function, call: dict[str, Any]) -> None:
+        self._original, self._call = original, call
+        vars(self._threads).setdefault("waiting", []).append(weakref.ref(self))
+
+    def sync(self, compute: bool = True) -> None:
+        batch = [file for ref in vars(self._threads).pop("waiting", []) if (file := ref())]
+        paths = [file._call["path_or_file"] for file in batch]
+        datasets = [file._call["dataset"] for file in batch]
+
+        def write() -> None:
+            with _drafts_of(paths, self._call["mode"], datasets) as drafts:
+                for file, draft in zip(batch, drafts, strict=True):
+                    file._original(**file._call | {"path_or_file": draft, "multifile": False})
+
+        if batch:
+            arrays = [x for data in datasets for x in _arrays_of(data)]
+            as_errand(paths[0], arrays, write, _locks_of(datasets))
+
+    def close(self) -> None:
+        pass
+
+
+@contextlib.contextmanager
+def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
+    """No file is replaced until all are whole. One that is named twice has one draft."""
+    names = [os.path.realpath(_normalize_path(x)) if file_drafts.is_local(x) else x for x in paths]
+    with contextlib.ExitStack() as stack:
+        drafts = {
+            name: stack.enter_context(_draft_of(path, mode, datasets))
+            for name, path in dict(zip(names, paths, strict=True)).items()
+        }
+        given = [drafts[name] for name in names]
+        if (shared := _shared_draft(given)) is not None and not _adds_to_a_file(mode):
+            raise _named_twice(names[shared])
+        yield given
+
+
+def _named_twice(name: str) -> ValueError:
+    return ValueError(
+        f"{name} is named twice, so one dataset would replace the other; give each a path of its "
+        f'own, or pass mode="a"'
+    )
+
+
+def _shared_draft(drafts: list[Any]) -> int | None:
+    """The position of one that several datasets are to be written to."""
+    counts = collections.Counter(drafts)
+    return next(
+        (k for k, x in enumerate(drafts) if counts[x] > 1 and x in file_drafts.drafts), None
+    )
+
+
+@wraps(f"{_WRITERS}:save_mfdataset")
+@even_without_dask
+@unless_dry_run
+def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
+    call = _by_name(original, datasets, paths, *args, **kwargs)
+    arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)]
+    if not call["compute"]:
+        local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
+        for name, count in collections.Counter(map(os.path.realpath, local)).items():
+            if count > 1 and not _adds_to_a_file(call["mode"]):
+                raise _named_twice(name)
+        _check_templates(arrays, datasets, local, call["mode"])
+        with openers.guarding(local), file_drafts.templates_together():
+            return original(**call)
+
+    def write() -> Any:
+        with _drafts_of(paths, call["mode"], datasets) as drafts:
+            if _shared_draft(drafts) is None:
+                return original(**call | {"paths": drafts})
+            # xarray would open a file once for each dataset, and define all before it fills any.
+            # In NetCDF 3 a new variable moves the others, unknown to the earlier handles.
+            groups = [None] * len(drafts) if call["groups"] is None else call["groups"]
+            for data, draft, group in zip(datasets, drafts, groups, strict=True):
+                original(**call | {"datasets": [data], "paths": [draft], "groups": [group]})
+            return None
+
+    return as_errand(next(iter(paths), None), arrays, write, _locks_of(datasets))

@@ -1,0 +1,108 @@
+"""The other files that an HDF5 file takes values from, by virtual datasets, links or raw storage.
+
+HDF5 gives the fill value for a virtual dataset whose source is absent, and does not say so.
+"""
+
+import functools
+import itertools
+import os
+from collections.abc import Iterator
+from typing import Any
+
+from skerry.errors import StoreError
+from skerry.io.formats import versions
+from skerry.io.formats.reading import reader_process
+
+# Each kind of reference is known by the environment variable that lists folders to seek it in.
+_VIRTUAL, _LINK, _RAW = "HDF5_VDS_PREFIX", "HDF5_EXT_PREFIX", "HDF5_EXTFILE_PREFIX"
+_Reference = tuple[str, str, str]  # the kind, the file's name, and the place within that file
+
+
+def sources_of(path: str) -> tuple[str, ...]:
+    """Every other path at which a change would change this file's values. That includes those at
+    which HDF5 seeks a source in vain before it finds it. Raises if a source is absent."""
+    files, paths = [path], dict[str, None]()
+    seen = {os.path.realpath(path)}
+    for file in files:
+        for kind, name, place in _references(file, versions.of_path(file)):
+            for candidate in _candidates(kind, name, file):
+                paths[candidate] = None
+                if version := versions.of_path(candidate):
+                    break
+            if not version or (kind != _RAW and not _has(candidate, version, place)):
+                raise StoreError(
+                    f"{path} takes values from {name}:{place}, which cannot be found. Restore it, "
+                    f"or pass unchanging=True to read whatever HDF5 gives in its place"
+                )
+            if kind != _RAW and (real := os.path.realpath(candidate)) not in seen:
+                seen.add(real)
+                files.append(candidate)
+    return tuple(x for x in paths if x != path)
+
+
+def _candidates(kind: str, name: str, parent: str) -> list[str]:
+    """The paths that HDF5 tries, in its order."""
+    if name == ".":
+        return [parent]
+    folder = os.path.dirname(parent)
+    listed = os.environ.get(kind, "").replace("${ORIGIN}", folder)
+    if kind == _RAW:
+        return [os.path.abspath(os.path.join(listed, name))]
+    first, name = ([name], os.path.basename(name)) if os.path.isabs(name) else ([], name)
+    real_folder = os.path.dirname(os.path.realpath(parent))
+    folders = *filter(None, listed.split(":")), folder, "", real_folder
+    return [*first, *(os.path.join(os.path.abspath(x), name) for x in folders)]
+
+
+def has_signature(path: str) -> bool:
+    """Whether it is an HDF5 file. A block of the user's, of 512 bytes doubled, may come first."""
+    with open(path, "rb", buffering=0) as file:
+        starts = itertools.chain([0], (512 << k for k in itertools.count()))
+        found = (os.pread(file.fileno(), 8, start) for start in starts)
+        return b"\x89HDF\r\n\x1a\n" in itertools.takewhile(bool, found)
+
+
+@functools.lru_cache(4096)
+def _references(path: str, version: int) -> list[_Reference]:
+    try:
+        return reader_process.call(_list_references, path) if has_signature(path) else []
+    except (OSError, RuntimeError):  # It is damaged or has gone, which its reader will report.
+        return []
+
+
+@functools.lru_cache(4096)
+def _has(path: str, version: int, place: str) -> bool:
+    return reader_process.call(_contains, path, place)
+
+
+def _contains(path: str, place: str) -> bool:
+    import h5py
+
+    try:
+        with h5py.File(path) as file:
+            return place in file
+    except OSError:
+        return False
+
+
+def _list_references(path: str) -> list[_Reference]:
+    import h5py
+
+    with open(path, "rb") as raw, h5py.File(raw) as file:  # A file object takes no lock.
+        names: list[bytes] = []
+        file.id.links.visit(names.append)
+        return list(dict.fromkeys(x for name in names for x in _references_at(file.id, name)))
+
+
+def _references_at(file: Any, name: bytes) -> Iterator[_Reference]:
+    from h5py import h5d, h5l, h5o
+
+    if (kind := file.links.get_info(name).type) == h5l.TYPE_EXTERNAL:
+        target, place = map(os.fsdecode, file.links.get_val(name))
+        yield _LINK, target, place
+    elif kind == h5l.TYPE_HARD and isinstance(node := h5o.open(file, name), h5d.DatasetID):
+        how = node.get_create_plist()
+        for k in range(how.get_external_count()):
+            yield _RAW, os.fsdecode(how.get_external(k)[0]), ""
+        for k in range(how.get_virtual_count() if how.get_layout() == h5d.VIRTUAL else 0):
+            yield _VIRTUAL, how.get_virtual_filename(k), how.get_virtual_dsetname(k)

@@ -1,0 +1,310 @@
+"""NetCDF 3 and 4, through the netCDF4 package."""
+
+import contextlib
+import functools
+import itertools
+import math
+import os
+import sys
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.io.formats import versions
+from skerry.io.formats.base import (
+    File,
+    Key,
+    NoSuchVariable,
+    advise_reading,
+    contiguous_grain,
+    location_of_file,
+    opening,
+)
+from skerry.io.formats.netcdf import classic, hdf5_sources
+from skerry.io.formats.reading import reader_process
+from skerry.io.formats.reading.packing import ATTRIBUTES, unpacking
+from skerry.layout.tiles import extent as extent_of
+from skerry.units import MiB
+
+_MOST_IN_SANDBOX = 240 * MiB  # of one read, whose answer must fit in one message
+_MOST_REHEARSED = 2**22  # elements
+_TIMES = "units", "calendar"
+_numbers = itertools.count(1)
+_handles: dict[int, Any] = {}  # in the sandbox
+
+
+class NetcdfFile(File):
+    """One variable. `variable` is its path, which may lead through groups."""
+
+    is_local = True
+    noted = 0  # the version of the file just before we described it
+
+    def __init__(
+        self,
+        path: str,
+        variable: str,
+        shape: tuple[int, ...],
+        dtype: np.dtype,
+        chunks: Any,
+        unchanging: bool = False,
+    ) -> None:
+        self.path, self.variable, self.name = os.path.abspath(path), variable, f"{path}:{variable}"
+        self.shape, self.dtype = shape, dtype
+        self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
+        self._chunk_bytes = math.prod(self.grain) * dtype.itemsize
+        self._dataset: Any = None
+        self._sources = () if unchanging else hdf5_sources.sources_of(self.path)
+        self.paths = self.path, *self._sources
+        self.locations = tuple(map(location_of_file, (path, *self._sources)))
+        self.is_relative = unchanging or bool(self._sources)
+        self.has_index = isinstance(chunks, (list, tuple))
+        self._number: int | None = None  # of its handle in the sandbox
+
+    def check(self) -> None:
+        super().check()
+        classic.check_length(self.path)
+
+    def read(self, key: Key) -> np.ndarray:
+        """A damaged index of chunks can crash the library, so those are read in the sandbox."""
+        nbytes = math.prod(map(_length, key)) * max(8, self.dtype.itemsize)
+        if self.has_index and max(nbytes, self._chunk_bytes) <= _MOST_IN_SANDBOX:
+            self._number = self._number or next(_numbers)
+            where = self._number, self.path, self.variable, self._chunk_bytes
+            return np.require(reader_process.call(_read, *where, key), requirements="W")
+        if self._dataset is None:
+            # Every chunk is asked for once. But with no cache at all, the library does not notice
+            # that its index gives a chunk the wrong size, and reads other bytes.
+            self._dataset = open_raw(self.path, cache=self._chunk_bytes)
+        return elements(self._dataset[self.variable], key)
+
+    def rehearse(self) -> None:
+        """Raise if reading it could crash this process, by letting the sandbox go first."""
+        if self.has_index and math.prod(self.shape) <= _MOST_REHEARSED:
+            with opening(self.name):
+                reader_process.call(_read_all, self.path, self.variable, self._chunk_bytes)
+
+    def read_ahead(self, key: Key) -> None:
+        """Only the library knows where a chunk lies, so it helps only if all is wanted at once."""
+        if extent_of(key) == self.shape:
+            advise_reading(self.path)
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        return _version_of(self.path, self._sources)
+
+    def check_is_current(self) -> None:
+        if self.stamp(()) != self.noted:
+            raise versions.Changed(versions.REPLACED.format(self.path))
+
+    def close(self) -> None:
+        if self._number:
+            reader_process.tell(_close, self._number)
+            self._number = None
+        if self._dataset is not None:
+            self._dataset.close()
+            self._dataset = None
+
+
+def _version_of(path: str, sources: tuple[str, ...]) -> int:
+    own, others = versions.of_path(path), list(map(versions.of_path, sources))
+    return versions.version_of(None, (own, others)) if own and others else own
+
+
+def has_shrunk(before: tuple[int, ...], now: tuple[int, ...]) -> bool:
+    return len(now) != len(before) or any(np.less(now, before))
+
+
+def _positions(side: Any) -> Any:
+    return range(side.start, side.stop, side.step or 1) if isinstance(side, slice) else side
+
+
+def _length(side: Any) -> int:
+    return len(_positions(side))
+
+
+def _read(number: int, path: str, variable: str, cache: int, key: Key) -> np.ndarray:
+    if number not in _handles:
+        _handles[number] = open_raw(path, cache)
+    return elements(_handles[number][variable], key)
+
+
+def elements(stored: Any, key: tuple[Any, ...]) -> np.ndarray:
+    """Each side of the key is a slice with both its ends, or an array of positions."""
+    if (axis := _axis_to_cut(stored, key)) is None:
+        return np.asarray(stored[key or ...])
+    steps = (_step_of(key, axis, k) for k in range(_length(key[axis])))
+    return np.concatenate([elements(stored, step) for step in steps], axis)
+
+
+def _axis_to_cut(stored: Any, key: Key) -> int | None:
+    """Along which a read must go step by step, for the library to get it right.
+
+    A variable may end before an unlimited dimension does. If a read passes its end along any but
+    the first, the library packs the rows together. If along two, it leaves some elements unset.
+    """
+    shape = list(map(_length, key))
+    unlimited = [d for d, dimension in enumerate(stored.get_dims()) if dimension.isunlimited()]
+    if not unlimited or 0 in shape:
+        return None
+    *others, d = unlimited
+    if long := [k for k in others if shape[k] > 1]:
+        return long[0]
+    if 1 in (shape[d], rows := math.prod(shape[:d])):
+        return None
+    last = np.asarray(stored[_step_of(key, d, shape[d] - 1)])
+    if last.tobytes() != last.flat[:1].tobytes() * last.size:  # so it is not all fill
+        return None
+    return d if shape[d] < rows else next(k for k, length in enumerate(shape) if length > 1)
+
+
+def _step_of(key: Key, axis: int, number: int) -> Key:
+    position = _positions(key[axis])[number]
+    return (*key[:axis], slice(position, position + 1, 1), *key[axis + 1 :])
+
+
+def _read_all(path: str, variable: str, cache: int) -> None:
+    """Any error but a crash is left for its real reader to meet."""
+    with contextlib.suppress(Exception), open_raw(path, cache) as dataset:
+        dataset[variable][...]
+
+
+def rehearse_coordinates(path: str) -> None:
+    """Raise if reading the coordinates and dates, as xarray will, could crash this process."""
+    if hdf5_sources.has_signature(path):
+        with opening(path):
+            reader_process.call(_read_coordinates, path)
+
+
+def _read_coordinates(path: str) -> None:
+    """Any error but a crash is left for xarray to meet. It reads only the ends of other dates."""
+    with contextlib.suppress(Exception), open_raw(path) as dataset:
+        for x in _variables_in(dataset):
+            with contextlib.suppress(Exception):
+                if x.dimensions[:1] == (x.name,):
+                    x[...]
+                elif "units" in x.ncattrs() and " since " in x.units:
+                    x[(0,) * x.ndim], x[(-1,) * x.ndim]
+
+
+def _variables_in(dataset: Any) -> list[Any]:
+    groups = [dataset]
+    for group in groups:
+        groups.extend(group.groups.values())
+    return [x for group in groups for x in group.variables.values()]
+
+
+def _close(number: int) -> None:
+    if (dataset := _handles.pop(number, None)) is not None:
+        dataset.close()
+
+
+class Extent(NamedTuple):
+    """Where the bytes of a variable without chunks are. `stride` is along its first dimension."""
+
+    start: int
+    stride: int
+    dtype: np.dtype
+
+    def is_one_run(self, shape: tuple[int, ...]) -> bool:
+        return self.stride == math.prod(shape[1:]) * self.dtype.itemsize
+
+
+def extent(path: str, variable: str) -> Extent | None:
+    """Of a variable in a file that we have just made, or None if that cannot be told."""
+    with open_raw(path) as dataset:
+        found = dataset[variable.lstrip("/")]
+        shape, dtype, is_classic = found.shape, found.dtype, "NETCDF3" in dataset.file_format
+    row = math.prod(shape[1:]) * dtype.itemsize
+    if is_classic:
+        start, stride = classic.place_of(path, variable.lstrip("/"))
+        return Extent(start, stride or row, dtype.newbyteorder(">"))
+    try:
+        import h5py
+    except ImportError:
+        return None
+    with h5py.File(path) as file:
+        stored = file.get(variable.lstrip("/"))  # one named for a dimension may be kept elsewhere
+        same = stored is not None and (stored.shape, stored.dtype.name) == (shape, dtype.name)
+        offset = stored.id.get_offset() if same else None
+        return None if offset is None else Extent(offset, row, stored.dtype)
+
+
+def open_netcdf(
+    path: str, variable: str | None, decode: bool, unchanging: bool = False
+) -> File | dict[str, File]:
+    def file_of(place: str, shape: Any, dtype: np.dtype, chunks: Any, attributes: Any) -> File:
+        file = NetcdfFile(path, place, shape, dtype, chunks, unchanging)
+        file.noted = noted
+        if decode:
+            file.dtype, file.decoders = unpacking(dtype, attributes)
+        return file
+
+    with opening(path := os.path.abspath(path)):
+        noted = _version_of(path, () if unchanging else hdf5_sources.sources_of(path))
+        described = reader_process.call(_describe, path, variable)
+        if isinstance(described, dict):
+            return {name: file_of(*fields) for name, fields in described.items()}
+        return file_of(*described)
+
+
+def describe(stored: Any) -> tuple[Any, ...]:
+    place = f"{stored.group().path}/{stored.name}".lstrip("/")
+    packing = {name: x for name, x in stored.__dict__.items() if name in (*ATTRIBUTES, *_TIMES)}
+    return place, stored.shape, np.dtype(stored.dtype), stored.chunking(), packing
+
+
+def described_now(path: str, variable: str) -> Any:
+    """What `describe` gives for the file that has this name now, or None if it cannot."""
+    with contextlib.suppress(Exception):
+        real = os.path.realpath(path)  # A link may be moved, and later set back.
+        known = _descriptions(real, stamp := versions.of_path(real))
+        if stamp != versions.of_path(real):
+            _descriptions.cache_clear()
+        return known.get(variable) or reader_process.call(_describe, path, variable)
+    return None
+
+
+@functools.lru_cache(64)  # Each of Dask's threads may be opening a file.
+def _descriptions(path: str, stamp: int) -> dict[str, Any]:
+    """By their places, for as long as the file has that stamp. Opening a file reads about all of
+    its variables, so to open it for each would take a time in proportion to their square."""
+    with contextlib.suppress(Exception):
+        return reader_process.call(_describe_all, path)
+    return {}
+
+
+def _describe_all(path: str) -> dict[str, Any]:
+    with open_raw(path) as dataset:
+        variables = _variables_in(dataset)
+        described = (describe(x) for x in variables if isinstance(x.datatype, np.dtype))
+        return {fields[0]: fields for fields in described}
+
+
+def _describe(path: str, variable: str | None) -> Any:
+    """A variable's place, shape, dtype, chunks and packing, or a dict of those for a group."""
+    import netCDF4
+
+    with open_raw(path) as dataset:
+        try:
+            node = dataset if variable is None else dataset[variable]
+        except (IndexError, KeyError):
+            names = ", ".join([*dataset.variables, *dataset.groups])
+            raise NoSuchVariable(f"{path} has no {variable!r}; it has {names}") from None
+        if isinstance(node, netCDF4.Variable):
+            return describe(node)
+        plain = {n: v for n, v in node.variables.items() if isinstance(v.datatype, np.dtype)}
+        return {name: describe(found) for name, found in plain.items()}
+
+
+def open_raw(path: str, cache: int = sys.maxsize) -> Any:
+    """`cache` is the most bytes of chunks to keep. It is set beforehand, as a variable whose own
+    cache is resized is mistaken for any dimension of the same name."""
+    import netCDF4
+
+    usual = netCDF4.get_chunk_cache()[0]
+    netCDF4.set_chunk_cache(min(usual, cache))
+    try:
+        dataset = netCDF4.Dataset(path)
+    finally:
+        netCDF4.set_chunk_cache(usual)
+    dataset.set_auto_maskandscale(False)
+    return dataset

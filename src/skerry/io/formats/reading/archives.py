@@ -1,0 +1,263 @@
+"""What workers read from: a file as it was when it was opened, a window of one, or many joined."""
+
+import contextlib
+import copy
+import functools
+import itertools
+import math
+import os
+import pickle
+from abc import ABC, abstractmethod
+from bisect import bisect_right
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from skerry.errors import DamagedFileError, StoreError
+from skerry.io.formats.base import File, Key, opening, oriented, span
+from skerry.io.formats.reading import working_folder
+from skerry.io.formats.versions import EMPTY
+from skerry.layout import chunks
+from skerry.layout.chunks import Window
+from skerry.shipping import current_folder
+from skerry.system import nfs
+from skerry.units import MiB
+from skerry.worker.chunked import blocks
+
+_COARSER, _SMALL = 4, 16 * MiB  # how much larger than the files' chunks those of their join may be
+_DEEPEST = 8  # joins within joins. A loop that appends would otherwise nest them without end
+
+
+class Archive(ABC):
+    """Its elements are decoded, and reading them raises if they may have changed."""
+
+    shape: tuple[int, ...]
+    dtype: np.dtype
+    grain: tuple[int, ...]  # the shape of the least that can be decoded; a side may be `Uneven`
+    locations: tuple[str, ...]  # see `File`
+    hidden = 1  # how many times that much is decoded, if a chunked dimension has been dropped
+    depth = 0  # of joins within it
+
+    @abstractmethod
+    def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
+        """It may decode them into `out`, and return that."""
+
+    @abstractmethod
+    def read_ahead(self, key: Key) -> None: ...
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+    @abstractmethod
+    def verify(self, window: Window) -> None:
+        """Raise `StoreError` if any of these elements may have changed."""
+
+    @property
+    def piece(self) -> int:
+        """The elements that are decoded at once, however few are wanted."""
+        return self.hidden * math.prod(self.grain)
+
+    def narrowed(self, window: Window) -> "Archive":
+        """One that is cheaper to send, and from which only `window` may be read."""
+        return self
+
+
+class Watched(Archive):
+    """One file, with the versions that its parts had when it was opened.
+
+    Raises `NoVersion` if they have none, unless the user has said that it is `unchanging`.
+    """
+
+    def __init__(self, file: File, unchanging: bool = False) -> None:
+        with opening(file.name):
+            file.check()
+        self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
+        self.locations, self._part_shape = file.locations, file.part_shape
+        self._paths = list(map(os.path.abspath, file.paths))
+        self._is_checked = file.is_checked = file.is_local or not unchanging
+        self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
+        try:
+            self._pickled = current_folder.pickled(file)
+        except Exception:
+            if not file.stays_on_driver:
+                raise
+            self.file = file
+        self._parts = list(map(np.arange, self._stamps.shape))  # to which the stamps belong
+        self._folder = working_folder.current() if file.is_relative else None
+
+    @functools.cached_property
+    def file(self) -> File:
+        """A worker unpickles only those of many joined files that it comes to."""
+        for path in self._paths:  # Or it could read an old file, and then see the new version.
+            nfs.revalidate(path)
+        file: File = pickle.loads(self._pickled)
+        return file
+
+    def narrowed(self, window: Window) -> Archive:
+        if not self._is_checked:
+            return self
+        narrow = copy.copy(self)
+        narrow._parts = list(map(chunks.touched, window, self._part_shape))
+        narrow._stamps = np.asarray(self._stamps[np.ix_(*narrow._parts)])
+        return narrow
+
+    def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
+        with self._in_its_folder():
+            return self._read(key, out)
+
+    def _in_its_folder(self) -> contextlib.AbstractContextManager[None]:
+        return working_folder.visiting(self._folder) if self._folder else contextlib.nullcontext()
+
+    def _read(self, key: Key, out: np.ndarray | None) -> np.ndarray:
+        file, window = self.file, _window_of(key)
+        try:
+            block = out if out is not None and file.read_into(key, out) else file.read(key)
+            for decoder in file.decoders:
+                block = decoder(block)
+        except (MemoryError, StoreError):
+            raise
+        except Exception as error:
+            self.verify(window)
+            where = ", ".join(f"{side.start}:{side.stop}" for side in key)
+            # Decoders raise these two. Any other error may be the storage's, and may pass.
+            kind = DamagedFileError if isinstance(error, ValueError | RuntimeError) else StoreError
+            raise kind(f"{file.name}[{where}] cannot be read: {error!r}") from None
+        self.verify(window)  # afterwards, so that a change during the read is seen too
+        return block
+
+    def verify(self, window: Window) -> None:
+        if not self._is_checked:
+            return
+        file, touched = self.file, map(chunks.touched, window, self._part_shape)
+        for part in itertools.product(*(numbers.tolist() for numbers in touched)):
+            expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]
+            with self._in_its_folder():
+                stamp = file.stamp(part)
+            if stamp != expected:
+                what = "has changed since it was opened" if stamp else "is gone, in whole or part,"
+                raise StoreError(f"{file.name} {what} as this worker sees it; open it again")
+            if stamp == EMPTY:  # zarr would take an empty shard for an absent one
+                raise DamagedFileError(f"{file.name} cannot be read: its file {part} is cut short")
+
+    def read_ahead(self, key: Key) -> None:
+        if not self._folder:  # or the fetch would outlast the visit to that folder
+            self.file.read_ahead(key)
+
+    def close(self) -> None:
+        if file := vars(self).pop("file", None):
+            file.close()
+
+
+class Cut(Archive):
+    """A window of an archive. `kept` says which of that one's dimensions each of its own is, or has
+    None for a new one. The other dimensions have one position in the window."""
+
+    def __init__(self, whole: Archive, window: Sequence[range], kept: Sequence[int | None]) -> None:
+        self._whole, self._window, self._kept = whole.narrowed(tuple(window)), window, kept
+        self.dtype, self.locations, self.depth = whole.dtype, whole.locations, whole.depth
+        # A chunk that the window cuts short must still be decoded whole.
+        sides = [chunks.side_of(chunks.edges(*side), side[1]) for side in zip(window, whole.grain)]
+        self.shape = tuple(1 if d is None else len(window[d]) for d in kept)
+        self.grain = tuple(1 if d is None else sides[d] for d in kept)
+        self.hidden = whole.hidden * math.prod(sides) // math.prod(self.grain)
+
+    def _inner(self, key: Key) -> list[range]:
+        sides = dict(zip(self._kept, key, strict=True))
+        return [positions[sides.get(d, slice(None))] for d, positions in enumerate(self._window)]
+
+    @property
+    def piece(self) -> int:
+        return min(super().piece, self._whole.piece)
+
+    def verify(self, window: Window) -> None:
+        self._whole.verify(tuple(self._inner(tuple(map(span, window)))))
+
+    def read_ahead(self, key: Key) -> None:
+        self._whole.read_ahead(tuple(map(span, self._inner(key))))
+
+    def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
+        window = self._inner(key)
+        block = oriented(self._whole.read(tuple(map(span, window))), window)
+        order = [d for d in self._kept if d is not None]
+        shape = [1 if d is None else block.shape[d] for d in self._kept]
+        return np.moveaxis(block, order, range(len(order))).reshape(shape)
+
+    def close(self) -> None:
+        self._whole.close()
+
+
+class Joined(Archive):
+    """`files` end to end along `axis`, where their chunks start afresh with each file. Across it,
+    a chunk of the join ends only where those of all the files do, so that none is decoded twice."""
+
+    def __init__(self, files: Sequence[Archive], axis: int) -> None:
+        self._files, self._axis, first = files, axis, files[0]
+        self._starts = list(itertools.accumulate((f.shape[axis] for f in files), initial=0))
+        self.shape = (*first.shape[:axis], self._starts[-1], *first.shape[axis + 1 :])
+        self.dtype = np.result_type(*{file.dtype for file in files})
+        self.grain = tuple(map(self._side, range(len(self.shape))))
+        self.locations = tuple(location for file in files for location in file.locations)
+        self.hidden = max(file.hidden for file in files)
+        self.depth = 1 + max(file.depth for file in files)
+        self._open = first  # only one, as there may be more than a process can open
+
+    def _side(self, d: int) -> int:
+        sides = [file.grain[d] for file in self._files]
+        if d == self._axis:
+            pieces = zip(self._starts, self._files, sides)
+            firsts = [at + chunks.edges(range(f.shape[d]), side)[:-1] for at, f, side in pieces]
+            bounds = np.concatenate([*firsts, [self.shape[d]]])
+            decoded = np.repeat(list(map(int, sides)), list(map(len, firsts)))
+            return chunks.side_of(bounds, max(map(int, sides)), decoded)
+        every = (chunks.edges(range(self.shape[d]), side) for side in set(sides))
+        return chunks.side_of(functools.reduce(np.intersect1d, every), max(map(int, sides)))
+
+    @property
+    def is_worthwhile(self) -> bool:
+        """Files of maps, joined to files of time series, would have to be read nearly whole."""
+        largest = max(math.prod(file.grain) for file in self._files)
+        most = max(_COARSER * largest, _SMALL // self.dtype.itemsize)
+        return math.prod(self.grain) <= most and self.depth <= _DEEPEST
+
+    @property
+    def piece(self) -> int:
+        return max(file.piece for file in self._files)
+
+    def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
+        """It goes by each file's own chunks, which may be much smaller than those of the join."""
+        out = np.empty(list(map(len, _window_of(key))), self.dtype) if out is None else out
+        rest = out
+        for file, inner in self._pieces(key):
+            if file is not self._open:
+                self.close()
+                self._open = file
+            window = _window_of(inner)
+            into, rest = np.split(rest, [len(window[self._axis])], self._axis)
+            for box in blocks(window, file.grain, self.dtype.itemsize):
+                into[box] = file.read(tuple(span(p[side]) for p, side in zip(window, box)))
+        return out
+
+    def verify(self, window: Window) -> None:
+        for file, inner in self._pieces(tuple(map(span, window))):
+            file.verify(_window_of(inner))
+
+    def read_ahead(self, key: Key) -> None:
+        for file, inner in self._pieces(key):
+            file.read_ahead(inner)
+
+    def _pieces(self, key: Key) -> Iterator[tuple[Archive, Key]]:
+        axis, side = self._axis, key[self._axis]
+        position = side.start
+        while position < side.stop:
+            index = bisect_right(self._starts, position) - 1
+            file, start = self._files[index], self._starts[index]
+            inner = range(position - start, min(side.stop - start, file.shape[axis]), side.step)
+            yield file, (*key[:axis], span(inner), *key[axis + 1 :])
+            position += len(inner) * side.step
+
+    def close(self) -> None:
+        self._open.close()
+
+
+def _window_of(key: Key) -> tuple[range, ...]:
+    return tuple(range(side.start, side.stop, side.step) for side in key)

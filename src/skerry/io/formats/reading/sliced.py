@@ -1,0 +1,94 @@
+"""Another library's lazy array, such as one of Dask's, which workers read by slicing it."""
+
+import io
+import pickle
+import sys
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack
+from typing import Any
+
+import numpy as np
+
+from skerry.io.formats.base import ANYWHERE, File, Key
+from skerry.io.formats.reading import packing
+from skerry.io.formats.versions import NoVersion
+from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr.arrays import Snapshot
+
+_GRAPHS = "dask._task_spec", "dask.blockwise", "dask.highlevelgraph"  # modules
+# An adapter adds a context here, in which its library's reads are checked during `read_whole`.
+# It is given the objects in Dask's graph.
+checks: list[Callable[[list[Any]], AbstractContextManager[None]]] = []
+
+
+class Sliced(File):
+    """Nothing tells which files it reads, so it has no version. Times are read as their counts."""
+
+    locations: tuple[str, ...] = (ANYWHERE,)
+    is_relative = True
+
+    def __init__(self, array: Any, grain: tuple[int, ...]) -> None:
+        self.array, self.grain, self.shape = array, grain, tuple(array.shape)
+        self.dtype = np.dtype(np.int64 if array.dtype.kind in "mM" else array.dtype)
+        self.name = type(array).__name__
+
+    def read(self, key: Key) -> np.ndarray:
+        return numbers_of(self.array, key)
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        raise NoVersion(f"{self.name} has no version")
+
+
+def numbers_of(array: Any, key: Key) -> np.ndarray:
+    dtype = None if array.dtype.kind in "mM" else array.dtype
+    return _as_numbers(np.array(array[key], dtype), array.dtype)
+
+
+def read_whole(array: Any) -> np.ndarray:
+    """A Dask graph runs in this process, where its reads of files can be seen. Any parts that a
+    Dask `Client` already holds are fetched from it."""
+    dask, distributed = sys.modules.get("dask.array"), sys.modules.get("distributed")
+    held, snapshots = list[Any](), dict[int, Snapshot]()
+    if is_dasks := dask and isinstance(array, dask.Array):
+        graph = array.dask
+        layers = {name: _with_snapshots(x, held, snapshots) for name, x in graph.layers.items()}
+        graph = type(graph)(layers, graph.dependencies)
+        if futures := distributed and distributed.futures_of(array):
+            graph = dict(graph) | {x.key: (x.result,) for x in futures}
+        array = type(array)(graph, array.name, array.chunks, meta=array._meta)
+    with ExitStack() as stack:
+        for check in checks:
+            stack.enter_context(check(held))
+        elements = np.asarray(array.compute(scheduler="threads") if is_dasks else array)
+    for snapshot in snapshots.values():
+        stores.check_is_current(snapshot.opened)  # Dask decodes it as it was when it was opened.
+        snapshot.check()
+    return _as_numbers(elements, array.dtype)
+
+
+def _with_snapshots(layer: Any, held: list[Any], snapshots: dict[int, Snapshot]) -> Any:
+    """A layer of a graph, with zarr's own arrays read beneath their caches. Its objects go into
+    `held`. Pickling finds them wherever Dask has put them, and copies only Dask's structure."""
+    start, zarr = len(held), sys.modules.get("zarr")
+
+    class Pickler(pickle.Pickler):
+        def persistent_id(self, x: Any) -> int | None:
+            if type(x) in (tuple, list, dict, str, int) or str(type(x).__module__) in _GRAPHS:
+                return None
+            held.append(x)
+            return len(held) - 1
+
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, number: int) -> Any:
+            return snapshots[id(x)].array if id(x := held[number]) in snapshots else x
+
+    Pickler(pickled := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(layer)
+    found = {id(x): x for x in held[start:] if zarr and type(x) is zarr.Array}
+    snapshots.update({key: Snapshot(x) for key, x in found.items() if key not in snapshots})
+    return Unpickler(io.BytesIO(pickled.getvalue())).load() if found else layer
+
+
+def _as_numbers(elements: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    if dtype.kind in "mM":
+        return packing.exact_times(elements, dtype).view(np.int64)
+    return elements

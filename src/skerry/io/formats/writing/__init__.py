@@ -1,0 +1,1 @@
+"""Writing any format: the targets, and the workers' part."""

@@ -1,0 +1,178 @@
+"""The driver's steps of a write, on a thread that can be left behind if the file system hangs.
+
+No call to a file system can be cancelled, so an *errand* that was given up goes on at the thaw. It
+changes nothing that readers see until it has taken its claim and called `begin_publishing`, which
+then raises. One that is past that point finishes under its claim, as other writers wait. No signal
+lands on its thread, so none can cut it off half way, or leave another library's lock held.
+"""
+
+import contextlib
+import os
+import threading
+import time
+from collections.abc import Callable, Sequence
+from contextvars import ContextVar
+from pathlib import Path
+from typing import TypeVar
+
+from skerry.errors import StoreError
+from skerry.system import nfs
+from skerry.system.signals import held_back
+from skerry.system.threads import attended, in_background
+from skerry.system.watchdog import TICK, Watchdog
+
+_T = TypeVar("_T")
+
+PATIENCE = 20.0  # seconds for which a file system may be silent
+_TO_STOP = 15.0  # seconds to wait for an errand that was given up, while it is still busy
+_current = ContextVar["Errand | None"]("errand", default=None)
+# Each raises if a mesh that the write is from has failed.
+meshes = ContextVar[Sequence[Callable[[], None]]]("meshes", default=())
+
+
+class Errand:
+    """`path` is on the file system that it uses. An object store has none, and needs none, as each
+    request to it has a deadline."""
+
+    def __init__(self, path: str | None) -> None:
+        self._path, self._watchdog = path, Watchdog(PATIENCE)
+        self._probe: threading.Thread | None = None
+        self._clock: int | None = None  # of its thread's time on a processor
+        self._spent, self._idle_ticks = 0.0, 0
+        self._busy, self._deciding = threading.Lock(), threading.Lock()
+        self._is_given_up = self._is_publishing = self.is_silent = False
+
+    def run(self, call: Callable[[], _T], stop: Callable[[], object] = lambda: None) -> _T:
+        """If a signal's handler raises meanwhile, `stop` is to make `call` end soon."""
+        if is_under_way():
+            return call()
+
+        def work() -> _T:
+            with self._busy:
+                _current.set(self)
+                check_is_wanted()
+                self._clock = time.pthread_getcpuclockid(threading.get_ident())
+                return call()
+
+        try:
+            return attended(work, self._watch)
+        except BaseException:
+            with held_back():
+                self._give_up()
+                while self._is_publishing and not self.has_ended():
+                    pass
+            deadline = time.monotonic() + _TO_STOP
+            while self._busy.locked() and not self.is_silent and time.monotonic() < deadline:
+                stop()
+                if self.has_ended() or self._idle_ticks > 2:
+                    break
+            raise
+
+    def outlast(self) -> None:
+        """Return once it has ended, however long that takes."""
+        self._give_up()
+        with self._busy:
+            pass
+
+    def _give_up(self) -> None:
+        with self._deciding:
+            self._is_given_up = True
+
+    def has_ended(self) -> bool:
+        """Or is to be left behind. It waits for a tick at most."""
+        deadline = time.monotonic() + TICK
+        while self._busy.locked() and not self.is_silent and time.monotonic() < deadline:
+            time.sleep(0.002)  # a signal could leave the lock held, if it were taken here
+        with contextlib.suppress(StoreError):
+            self._watch()
+        return self.is_silent or not self._busy.locked()
+
+    def _watch(self) -> None:
+        """One call can rightly take minutes, as a sync of a large file does. So the file system is
+        asked something trivial, and is silent only if it does not answer that either."""
+        if self._path is None or not self._busy.locked():
+            return
+        before, has_answered = self._spent, not (self._probe and self._probe.is_alive())
+        with contextlib.suppress(OSError):  # its thread has just ended
+            self._spent = 0.0 if self._clock is None else time.clock_gettime(self._clock)
+        self._idle_ticks = 0 if has_answered or self._spent != before else self._idle_ticks + 1
+        if has_answered:
+            self._probe = in_background(probe, self._path)
+        if self._watchdog.expired(alive=has_answered) and self._idle_ticks > 1:
+            self._give_up()
+            self.is_silent = True
+            outcome = "The write was given up"
+            if self._is_publishing:
+                outcome = "The write was being published, and will be finished when it does"
+            raise StoreError(
+                f"the file system of {self._path} has not answered for {PATIENCE:g} s. {outcome}"
+            )
+
+
+def probe(path: str) -> None:
+    """Remove a folder that is not there, which waits as any change would, and makes none."""
+    with contextlib.suppress(OSError, StopIteration):
+        nearest = next(filter(os.path.isdir, [Path(path), *Path(path).parents]))
+        os.rmdir(nearest / f".skerry-probe-{os.urandom(8).hex()}")
+
+
+def check_answers(path: str | None) -> None:
+    """For the start of a write, before the caller's own thread or zarr's touches `path`. Those
+    then see it as it is now, whatever NFS had cached."""
+
+    def ask(path: str) -> None:
+        nfs.revalidate(path)
+        probe(path)
+
+    if path is not None:
+        Errand(path).run(lambda: ask(path))
+
+
+def aside(call: Callable[[], object]) -> None:
+    """Make a call that may hang, where the caller has a lock that it must not keep if it does."""
+    if (errand := _current.get()) is None:
+        call()
+        return
+
+    def work() -> None:
+        check_is_wanted()
+        errand._clock = time.pthread_getcpuclockid(threading.get_ident())
+        call()
+
+    own = errand._clock  # which goes on while we only wait, and would pass for work
+    try:
+        attended(work, check_is_wanted)
+    finally:
+        errand._clock = own
+
+
+def is_under_way() -> bool:
+    """Whether the caller is part of an errand."""
+    return _current.get() is not None
+
+
+def check_is_wanted() -> None:
+    if (errand := _current.get()) and errand._is_given_up and not errand._is_publishing:
+        raise StoreError("this write has been given up")
+
+
+def wait_for_claim(seconds: float) -> None:
+    """Another writer may hold it for any time, and a failure must not go untold meanwhile."""
+    if not ((errand := _current.get()) and errand._is_publishing):
+        for look in meshes.get():
+            look()
+    time.sleep(seconds)
+
+
+def check_is_awaited() -> None:
+    """For an errand that has begun to publish, and had better undo that if its caller has gone."""
+    if (errand := _current.get()) and errand._is_given_up:
+        raise StoreError("this write has been given up")
+
+
+def begin_publishing() -> None:
+    """It raises if the errand has been given up. Otherwise that can no longer stop it."""
+    if errand := _current.get():
+        with errand._deciding:
+            check_is_wanted()
+            errand._is_publishing = True

@@ -1,0 +1,146 @@
+"""What workers write into: a Zarr array, an Icechunk session, or the bytes of a NetCDF file."""
+
+import math
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from skerry.errors import StoreError
+from skerry.io.formats.base import Key
+from skerry.io.formats.netcdf.reader import Extent
+from skerry.io.formats.zarr import plain, stores
+from skerry.system import nfs
+from skerry.units import MiB
+
+_RUN = 4 * MiB  # for each write to a plain file
+
+
+class NotShared(StoreError):
+    """Some worker does not see the target that the driver does. Nothing has been written."""
+
+
+class Target(ABC):
+    """It is pickled to the workers. Each opens it, and fills blocks of it from several threads."""
+
+    location: str  # see `zarrs.location`
+    grain: tuple[int, ...]  # the shape of the least that only one worker may write
+    can_be_reopened = False  # so that several steps may each write a part
+
+    @abstractmethod
+    def open(self) -> None:
+        """Raises `NotShared` if what this worker would write to is not what the driver sees."""
+
+    @abstractmethod
+    def write(self, key: Key, block: np.ndarray) -> None: ...
+
+    def receipt(self) -> Any:
+        """What the driver must be told once this worker has written its part, as plain data."""
+        return None
+
+
+class ZarrTarget(Target):
+    """The array is one that `MetadataLast.stage` gave, so its chunks go to a draft."""
+
+    can_be_reopened = True
+
+    def __init__(self, array: Any) -> None:
+        self._array, self.grain = array, tuple(array.shards or array.chunks)
+        self.location = stores.location(array.store_path)
+
+    def open(self) -> None:
+        store = self._array.store
+        if not stores.sync(store.exists(store.probe)):
+            raise NotShared(
+                f"{self.location} is not the same place for the workers as for this program, or "
+                f"another program has replaced it, so nothing was written. Use a folder that all "
+                f"machines share, or an object store"
+            )
+        store.sync_in_batches()
+
+    def write(self, key: Key, block: np.ndarray) -> None:
+        plain.assign(self._array, key, block)
+        self._array.store.sync()
+
+
+class IcechunkTarget(Target):
+    """Each worker writes through its own fork of a session, whose changes are its receipt. Sessions
+    travel as their bytes, so that the driver unpickles nothing from a worker."""
+
+    def __init__(self, array: Any, session: bytes) -> None:
+        self._path, self._session = array.path, session
+        self.location, self.grain = f"icechunk:{array.path}/", tuple(array.shards or array.chunks)
+
+    @staticmethod
+    def fork(session: bytes) -> Any:
+        import icechunk.session
+
+        fork = object.__new__(icechunk.session.ForkSession)
+        fork.__setstate__({"_session": session})
+        return fork
+
+    def can_read(self, *indices: tuple[int, ...], changes: Sequence[bytes] = ()) -> bool:
+        """Whether a copy of the session works here: its data is not in another's memory or disk."""
+        import icechunk
+        import zarr
+
+        try:
+            own = self.fork(self._session)
+            own.merge(*map(self.fork, changes))
+            array = zarr.open_array(own.store, path=self._path, mode="r+")
+            for index in indices:
+                array[index]
+        except icechunk.IcechunkError:
+            return False
+        return True
+
+    def can_read_back(self, receipts: Sequence[tuple[bytes, tuple[int, ...]]]) -> bool:
+        """Only the changes are taken from a worker's session. It also says where its storage is,
+        and may hold a pickled function for credentials, which Icechunk would load to read."""
+        return self.can_read(*(x for _, x in receipts), changes=[x for x, _ in receipts])
+
+    def open(self) -> None:
+        import zarr
+
+        self._fork = self.fork(self._session)
+        self._array = zarr.open_array(self._fork.store, path=self._path, mode="r+")
+
+    def write(self, key: Key, block: np.ndarray) -> None:
+        plain.assign_each(self._array, key, block)
+        self._written = tuple(int(side.start) for side in key)
+
+    def receipt(self) -> tuple[bytes, tuple[int, ...]]:
+        return bytes(self._fork.__getstate__()["_session"]), self._written
+
+
+class NetcdfTarget(Target):
+    """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The file
+    is a draft, whose name no other write has. A colleague may give that name to another file, so
+    its `inode` must not be found by it."""
+
+    def __init__(self, path: str, inode: int, extent: Extent, shape: tuple[int, ...]) -> None:
+        self.location, self._inode = os.path.abspath(path), inode
+        self._extent, self._shape, room = extent, shape, _RUN // extent.dtype.itemsize
+        rows = [math.prod(shape[d + 1 :]) for d in range(len(shape))]
+        self.grain = tuple(min(size, max(1, room // row)) for size, row in zip(shape, rows))
+        self._strides = [extent.stride, *(row * extent.dtype.itemsize for row in rows[1:])]
+
+    def open(self) -> None:
+        nfs.revalidate(self.location)
+        if not os.access(self.location, os.W_OK) or os.stat(self.location).st_ino != self._inode:
+            raise NotShared(f"{self.location} is not a file that every worker can write")
+
+    def write(self, key: Key, block: np.ndarray) -> None:
+        cut = (d for d, size in enumerate(self._shape) if block.shape[d] < size)
+        depth = max([*cut, 0 if self._extent.is_one_run(self._shape) else 1])
+        corner = self._extent.start + sum(side.start * n for side, n in zip(key, self._strides))
+        with nfs.open_to_share(self.location) as file:
+            if os.fstat(file.fileno()).st_ino != self._inode:
+                raise StoreError(f"{self.location} was replaced by another program meanwhile")
+            for index in np.ndindex(block.shape[:depth]):
+                file.seek(corner + sum(k * stride for k, stride in zip(index, self._strides)))
+                file.write(np.ascontiguousarray(block[index], self._extent.dtype).data)
+            file.flush()
+            os.fdatasync(file.fileno())  # the driver's own sync does not reach other machines

@@ -1,0 +1,200 @@
+"""A worker's part in writing files: its shards, in blocks of whole chunks."""
+
+import heapq
+import math
+import pickle
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Generator, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.errors import MeshError, StoreError
+from skerry.io.formats.base import span
+from skerry.io.formats.writing.targets import Target
+from skerry.layout import Spec, chunks
+from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
+from skerry.plan.exchange import Maps
+from skerry.plan.steps import Reading, Task
+from skerry.worker import memory
+from skerry.worker.chunked import blocks
+from skerry.worker.context import Worker
+from skerry.worker.lazy import Lazy, Local, read
+from skerry.worker.tree import all_agree
+
+_MOST_BEHIND = 8  # blocks
+
+
+# It stands for the panels that have been written, so that an error in one reaches the next.
+TOKEN = np.dtype(bool)
+
+
+@dataclass(eq=False)
+class Write(Task):
+    reading: Reading = Reading.IN_ORDER
+    blocks: tuple[tuple[int, ...], ...] = ()
+    # Each target's region and chunks, if it may be written by several steps.
+    grids: tuple[tuple[tuple[range, ...], tuple[int, ...]], ...] = ()
+    slabs: int = 0  # the part of its scratch that is whole rows of its operands
+
+    def edges(self, operand: int, d: int) -> set[int]:
+        """Where one step may stop and the next go on, with no chunk written twice."""
+        region, grain = self.grids[operand]
+        return set(chunks.edges(region[d], grain[d]).tolist())
+
+    def of_panel(self, specs: Sequence[Spec], maps: Sequence[Maps], token: Spec | None) -> "Write":
+        """The step that writes what `maps` take of each operand. It reads the token of the panel
+        before, and then those parts. It gives a `token`, or is the last and replies."""
+        rows = (math.prod(map(len, region[1:])) for region, _ in self.grids)
+        share = max(math.prod(x.shape[1:]) / row for x, row in zip(specs, rows))
+        blocks = [tuple(map(min, x, y.shape)) for x, y in zip(self.blocks, specs)]
+        return replace(
+            self,
+            function=partial(_write_panel, tuple(zip(specs, maps)), token is None),
+            results=(token,) if token else (),
+            replies=self.replies and not token,
+            scratch=self.scratch - int(self.slabs * (1 - share)),
+            blocks=((), *blocks) if blocks else (),
+        )
+
+
+class Order(NamedTuple):
+    """Where one operand goes. No chunk of the target lies in two different shards."""
+
+    spec: Spec
+    target: bytes  # pickled
+    region: tuple[range, ...]
+    slab: int = 0  # rows that are computed before any of their chunks is written
+    rows: int = 0  # of those, how many at a time
+    maps: Maps = ()  # which part of the region it is, if it is only a slab of every shard
+
+
+def write_shards(worker: Worker, shards: list[Local], *orders: Order) -> None:
+    """The targets advance side by side, so that a file that they are made from is decoded once.
+
+    A rank that has met an error sends zeros to the others, who cannot tell them from data. So no
+    rank writes until all have said that their operands are sound, and that they can see the target.
+    """
+    rank, streams, behind = worker.rank, [], _WriteBehind()
+    targets: dict[int, Target] = {}
+    try:
+        for k, (shard, order) in enumerate(zip(shards, orders, strict=True)):
+            if order.spec.layout.is_first_copy(rank) and 0 not in shard.shape:
+                target = targets[k] = pickle.loads(order.target)
+                target.open()
+                place = order.spec.layout.box(rank)
+                streams.append(_writing(shard, place, target, order, behind, len(shards) > 1))
+    except MeshError:
+        raise
+    except Exception:
+        all_agree(worker, False)
+        raise
+    if all_agree(worker, worker.fault is None and not worker.has_abandoned):
+        worker.go_on_alone()
+        with memory.recycling(), behind:
+            for _ in heapq.merge(*streams):
+                worker.cancellation_point()
+        worker.reply = {k: target.receipt() for k, target in targets.items()}
+
+
+def _write_panel(
+    parts: Sequence[tuple[Spec, Maps]],
+    is_last: bool,
+    worker: Worker,
+    shards: list[Local],
+    *orders: Order,
+) -> list[np.ndarray]:
+    narrowed = (
+        order._replace(spec=spec, region=_shifted(order.region, spec.layout.box(worker.rank), maps))
+        for order, (spec, maps) in zip(orders, parts, strict=True)
+    )
+    before = worker.reply
+    write_shards(worker, shards[1:], *narrowed)
+    if is_last:
+        return []
+    worker.reply = before
+    return [np.zeros((), TOKEN)]
+
+
+def _shifted(region: tuple[range, ...], place: Box, maps: Maps) -> tuple[range, ...]:
+    """A region in which a worker's place in a panel has the positions that it came from."""
+    sides = []
+    for positions, side, mapping in zip(region, place, maps, strict=True):
+        runs = (x for x in (mapping.segments if mapping else ()) if side.start in x.target)
+        sides.append(positions[next((x.source.start - x.target.start for x in runs), 0) :])
+    return tuple(sides)
+
+
+def _writing(
+    shard: Local, place: Box, target: Target, order: Order, behind: "_WriteBehind", in_step: bool
+) -> Iterator[float]:
+    """Before each read, it yields how far along the first dimension it has come."""
+    region = _shifted(order.region, place, order.maps) if order.maps else order.region
+    window = tuple(p[side] for p, side in zip(region, place, strict=True))
+    held: tuple[Box, np.ndarray] | None = None
+    boxes = list(blocks(window, target.grain, shard.dtype.itemsize))
+    # A slab ends where a block does, or the next would go back and decode some rows again.
+    stops = sorted({side.stop for box in boxes for side in box[:1]})
+    for box in boxes:
+        if not (held and intersect(held[0], box) == box):
+            held, wanted = None, box  # so that two are never in memory at once
+            if order.slab and isinstance(shard, Lazy):
+                stop = stops[bisect_right(stops, max(box[0].stop, box[0].start + order.slab)) - 1]
+                wanted = slice(box[0].start, stop), *whole(shard.shape[1:])
+            held = wanted, (yield from _gathered(shard, wanted, in_step, order.rows))
+        block = inside(held[1], relative(box, held[0]))
+        behind.write(target, tuple(span(p[side]) for p, side in zip(window, box)), block)
+
+
+def _gathered(
+    shard: Local, box: Box, in_step: bool, rows: int
+) -> Generator[float, None, np.ndarray]:
+    if not (in_step and box and isinstance(shard, Lazy)):
+        yield box[0].start / shard.shape[0] if box else 0
+        return read(shard, box)
+    block, rows = np.empty(extent(box), shard.dtype), rows or box[0].stop
+    for start in range(box[0].start, box[0].stop, rows):
+        yield start / shard.shape[0]
+        part = slice(start, min(start + rows, box[0].stop)), *box[1:]
+        block[relative(part, box)] = read(shard, part)
+    return block
+
+
+class _WriteBehind:
+    """Blocks are compressed and sent by threads while the next are computed, if there is room for
+    them. However it ends, no thread is still writing afterwards."""
+
+    def __init__(self) -> None:
+        self._threads = ThreadPoolExecutor(_MOST_BEHIND, "skerry-write")
+        self._writes: deque[Future[None]] = deque()
+
+    def write(self, target: Target, key: Box, block: np.ndarray) -> None:
+        most = memory.spare_for(2 * block.nbytes, _MOST_BEHIND)
+        self._wait(max(0, most - 1))
+        if most:  # the block may lie in memory that the next read will use again
+            self._writes.append(self._threads.submit(_write, target, key, block.copy()))
+        else:
+            _write(target, key, block)
+
+    def _wait(self, left: int) -> None:
+        while len(self._writes) > left:
+            self._writes.popleft().result()
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, *_: object) -> None:
+        with self._threads:
+            if kind is None:
+                self._wait(0)
+
+
+def _write(target: Target, key: Box, block: np.ndarray) -> None:
+    try:
+        target.write(key, block)
+    except OSError as error:
+        raise StoreError(f"{target.location} cannot be written: {error!r}") from None

@@ -1,0 +1,1 @@
+"""What a function depends on without referring to it: variables, settings and patches."""
