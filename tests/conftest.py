@@ -9,6 +9,7 @@ import pytest
 
 # Before Skerry is imported, here and in every process that a test starts. See `worker.memory`.
 os.environ.setdefault("SKERRY_POISON", "1")
+os.environ.setdefault("XDG_STATE_HOME", str(Path(__file__).parents[1] / "build/state"))
 
 import skerry as sk
 from skerry.driver.passes import schedule

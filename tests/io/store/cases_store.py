@@ -15,6 +15,7 @@ import warnings
 from concurrent.futures import ThreadPoolExecutor
 from importlib.util import find_spec
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -979,7 +980,8 @@ def unmounted_store_is_not_taken_for_a_new_one():
             assert is_refused(sk.save, sk.ones(3), "x")
             shutil.rmtree("scratch/ann", ignore_errors=True)
             os.mkdir("scratch/ann")
-            save("other", field(1), store, machines)
+            with mock.patch.dict(os.environ, XDG_STATE_HOME=os.path.abspath("a-colleagues")):
+                save("other", field(1), store, machines)
             assert is_refused(sk.load, "x") and is_refused(sk.save, sk.ones(3), "x")
             with mounted():
                 assert np.array_equal(sk.load("x").to_numpy(), field(0))
@@ -997,15 +999,30 @@ def store_that_is_opened_while_unmounted_is_not_called_empty():
         assert is_refused(save, "x", field(1), store, machines) and not os.listdir("scratch")
 
 
-@known_bug
 @case("wrong")
 def first_save_under_an_empty_mount_point_is_not_hidden_by_the_mount():
-    """P4. Cause: a first save begins a store wherever its folder's parent exists."""
+    """P4."""
     with mounted():
         save("x", field(0), "scratch/saves")
     latest = field(0 if is_refused(save, "x", field(1), "scratch/saves") else 1)
     with mounted():
         assert np.array_equal(load("x", "scratch/saves"), latest)
+
+
+@case("wrong")
+def a_mount_that_hides_a_save_is_reported_until_its_store_is_chosen():
+    for machines in 1, 2:
+        store = f"scratch/{machines}"
+        os.makedirs("real", exist_ok=True), os.makedirs("scratch", exist_ok=True)
+        save("x", field(0), f"real/{machines}", machines)
+        save("x", field(1), store, machines)
+        with mounted():
+            assert is_refused(load, "x", store, machines)
+            assert is_refused(save, "y", field(1), store, machines)
+            command("init", store)
+            assert np.array_equal(load("x", store, machines), field(0))
+            shutil.rmtree(store)  # One that is only deleted needs no such step.
+            save("x", field(2), store, machines)
 
 
 @case("lost")
