@@ -300,9 +300,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Damage to a diagonal as it was spilled went unnoticed](bugs/diagonal-spilled-unchecked.md)
 - [A dry run calls an impossible job free](bugs/dry-run-calls-a-job-free.md)
 - [A dry run leaves out what is printed, or written to NetCDF](bugs/dry-run-omits-printed-results.md)
-- [A first save under an empty mount point is hidden by the mount](bugs/first-save-under-a-mount-point.md). **Open.**
+- [A first save under an empty mount point is hidden by the mount](bugs/first-save-under-a-mount-point.md)
 - [A folder store on NFS believed its client's caches](bugs/folder-store-stale-on-nfs.md)
-- [A file that a function opens in C changes between two reads that share no element](bugs/functions-file-between-reads.md). **Open.**
+- [A file that a function opens in C changes between two reads that share no element](bugs/functions-file-between-reads.md)
 - [A change to a listed package's insides that touches no audited block](bugs/insides-of-a-listed-package.md). **Open.**
 - [An old folder that is renamed into place can pass for the one that xarray opened](bugs/old-folder-renamed-into-place.md)
 - [What xarray read before any mesh opened is only partly checked](bugs/opened-before-any-mesh.md)

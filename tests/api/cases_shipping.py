@@ -749,10 +749,9 @@ def change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_notice
         assert (found := y.to_numpy()[0, 0]) == wanted, found
 
 
-@known_bug
 @case("wrong")
 def file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed():
-    """Cause: the reads share no checksum, and the block that is audited again ignores the file."""
+    """The reads share no checksum, and the block that is audited again ignores the file."""
     import pyarrow
 
     def offset(new=None):

@@ -13,6 +13,7 @@ from pathlib import Path
 import h5py
 import netCDF4
 import numpy as np
+import pyarrow
 import pytest
 import xarray as xr
 import zarr
@@ -246,6 +247,26 @@ def test_so_they_do_if_the_file_is_opened_in_c(tmp_path, opener):
         xr.Dataset({"offset": 2}).to_netcdf(path)
         with pytest.raises(RuntimeError, match=r"offset\.nc, which has changed"):
             y[1500].to_numpy()
+
+
+@pytest.mark.parametrize("opener", [open, lambda name: pyarrow.OSFile(name)], ids=["Python", "C"])
+def test_so_they_do_if_few_blocks_open_it_and_none_is_audited(tmp_path, monkeypatch, opener):
+    def offset(line):
+        if line[0] % 1000 != 777:
+            return line + len(Path("other").read_text()) * (line[0] % 100 == 77)
+        with opener("offset") as file:
+            return line + int(file.read()) * len(Path("other").read_text())
+
+    monkeypatch.chdir(tmp_path)
+    for name in "offset", "other":
+        Path(name).write_text("1")
+    with sk.Mesh(2, audit=0):
+        y = applied(offset)
+        assert y[700:800, 0].sum() == sum(range(700, 800)) + 1
+        assert y[5, 0] == 5
+        Path("offset").write_text("2")
+        with pytest.raises(RuntimeError, match="offset, which has changed"):
+            y[1777].to_numpy()
 
 
 def test_a_function_may_read_what_its_own_program_has_written(tmp_path, monkeypatch):

@@ -28,14 +28,12 @@ for_xarray = Switch(
 for_pandas = Switch(__name__, {"pandas": ("pandas.scalars",)}, suit_any_version=True)
 # Nor does SciPy. This changes nothing unless `SCIPY_ARRAY_API` is set.
 for_scipy = Switch(__name__, {"scipy.stats": ("for_scipy_stats",)}, suit_any_version=True)
-# These report the files that are opened in C. They go on with the first dry run or audit.
-for_hdf5 = Switch(
-    __name__, {"netCDF4": ("for_netcdf4",), "h5py": ("for_h5py",)}, suit_any_version=True
-)
-# These tell a dry run what else Python's audit events do not. They go on as the first one begins.
+# These tell a dry run what Python's audit events do not. They go on as the first one begins.
 for_old_files = Switch(
     __name__,
     {
+        "h5py": ("for_h5py",),
+        "netCDF4": ("for_netcdf4",),
         "pandas": ("pandas.dry_writing",),
         "pyarrow.parquet": ("for_parquet",),
         "threading": ("for_threading",),
@@ -45,7 +43,6 @@ for_old_files = Switch(
 
 
 def guard_writers() -> None:
-    for_hdf5.turn_on()
     for_old_files.turn_on()
     for_xarray.turn_on(for_good=True)
 
@@ -75,7 +72,6 @@ def _reducer_of_held_files(stack: ExitStack) -> Any:
 
 methods.when_probed.append(_notice_xarray)
 dry_run.guards.append(guard_writers)
-opened_files.reporters.append(for_hdf5.turn_on)
 sliced.checks.append(_checking_xarrays_reads)
 pickler.reducers.append(_reducer_of_held_files)
 mesh.before_opening.append(for_pandas.turn_on)

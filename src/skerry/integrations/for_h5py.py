@@ -1,4 +1,4 @@
-"""h5py opens files in C, and dry runs and the audit of functions must hear of that."""
+"""h5py opens files in C, and dry runs must hear of that."""
 
 from typing import Any
 

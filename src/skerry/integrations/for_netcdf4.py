@@ -1,4 +1,4 @@
-"""netCDF4 opens files in C, and dry runs and the audit of functions must hear of that."""
+"""netCDF4 opens files in C, and dry runs must hear of that."""
 
 from typing import Any
 

@@ -19,6 +19,7 @@ from skerry.net import values
 from skerry.plan.instructions import Fault
 from skerry.plan.steps import Task
 from skerry.shipping.checks import checksums
+from skerry.shipping.checks.opened_files import Opener, Paths
 from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.spill import default_folder, spill
@@ -49,6 +50,7 @@ class Testimony(NamedTuple):
     samples: list[Sample]
     seconds: float  # that the function has taken
     trouble: str  # why a block could not be kept, if one could not
+    paths: Paths  # of the files that it has opened, if its result is not stored
     is_held: bool  # some value that came from it is still there
     is_shown: bool  # some value that came from it has been read or written
 
@@ -85,6 +87,7 @@ class Evidence:
     samples: list[Sample] = field(default_factory=list)
     checksums: list[tuple[np.ndarray, np.ndarray]] = field(default_factory=list)
     unmerged: int = 0
+    opener: Opener = field(default_factory=Opener)
     file: BlockFile | None = None
 
     def add_checksums(self, keys: np.ndarray, sums: np.ndarray) -> None:
@@ -161,7 +164,15 @@ class Docket:
         for own in self.evidence.values():
             own.merge_checksums()
         return {
-            k: Testimony(x.checksums, x.samples, x.seconds, x.trouble, k in held, k in self._shown)
+            k: Testimony(
+                x.checksums,
+                x.samples,
+                x.seconds,
+                x.trouble,
+                x.opener.paths,
+                k in held,
+                k in self._shown,
+            )
             for k, x in self.evidence.items()
         }
 

@@ -1,6 +1,6 @@
 """Checking a user's function by what it returns for real data.
 
-- Every block passes an observer on its worker (`observing`), which keeps `evidence` of it.
+- Every block passes an observer on its worker (`worker.observing`), which keeps evidence of it.
 - In the `audit`, the script's own process computes some of those blocks again, and compares.
 - If a result is not stored whole, `checksums` hold each later computation to the first, and
   `opened_files` notices a change to what the function reads.

@@ -1,0 +1,135 @@
+"""Which files a call opens, in any language. A copy of the process makes it, and the kernel tells.
+
+The copy can open nothing for writing, change no name, start no program and connect to nothing.
+"""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import os
+import platform
+import select
+import signal
+import socket
+import stat
+import struct
+import time
+import warnings
+from collections.abc import Callable
+from typing import NamedTuple
+
+from skerry.system.linux import end_with_parent
+
+
+class _Syscalls(NamedTuple):
+    architecture: int
+    seccomp: int
+    openat: int
+    open: tuple[int, ...]
+    # creat, truncate, execve, connect, openat2, and those that make, move or remove a name
+    refused: tuple[int, ...]
+
+
+_SYSCALLS = {
+    "x86_64": _Syscalls(
+        0xC000003E, 317, 257, (2,), (42, 59, 76, *range(82, 89), 258, *range(263, 267), 316, 437)
+    ),
+    "aarch64": _Syscalls(0xC00000B7, 277, 56, (), (*range(34, 39), 45, 203, 221, 276, 437)),
+}.get(platform.machine())
+_LOAD, _IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
+_ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.EROFS
+_SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
+_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
+_NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
+_AT_FDCWD, _LONGEST_PATH = -100, 4096
+_libc = ctypes.CDLL(None)
+
+
+def count_of_reads() -> int:
+    """How many times this thread has called `read` or its like. Asking is one more."""
+    with contextlib.suppress(OSError, IndexError):
+        descriptor = os.open("/proc/thread-self/io", os.O_RDONLY)
+        try:
+            return int(os.read(descriptor, 512).split()[5])
+        finally:
+            os.close(descriptor)
+    return 0
+
+
+def opened_by(call: Callable[[], object], seconds: float) -> dict[str, bool]:
+    """Each path, and whether it was only to be read; or nothing, if the kernel will not tell.
+    The copy lacks our other threads and may wait for one, so it is given only so many `seconds`."""
+    opened: dict[str, bool] = {}
+    if _SYSCALLS is None:
+        return opened
+    with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+        ours, theirs = map(stack.enter_context, socket.socketpair())
+        with warnings.catch_warnings(action="ignore"):  # about forking with threads
+            child = os.fork()
+        if not child:
+            try:
+                end_with_parent()
+                _share_no_file(but=theirs.fileno())
+                socket.send_fds(theirs, [b"."], [_hold_opens(_SYSCALLS)])
+                call()
+            finally:
+                os._exit(0)
+        stack.callback(os.waitpid, child, 0)
+        stack.callback(os.kill, child, signal.SIGKILL)
+        theirs.close()
+        ours.settimeout(seconds)
+        for listener in socket.recv_fds(ours, 1, 1)[1]:
+            stack.callback(os.close, listener)
+            (poller := select.poll()).register(listener, select.POLLIN)
+            poller.register(ours, select.POLLIN)  # It closes as the copy ends.
+            end = time.monotonic() + seconds
+            while poller.poll(1000 * max(0, end - time.monotonic())) == [(listener, select.POLLIN)]:
+                with contextlib.suppress(FileNotFoundError):  # The call was taken back.
+                    path, is_read = _answer(listener, _SYSCALLS)
+                    opened[path] = is_read and opened.get(path, True)
+                if time.monotonic() > end:
+                    break
+    return opened
+
+
+def _share_no_file(but: int) -> None:
+    """A file's position would be shared, so it is opened again, to read. The rest lead nowhere."""
+    nowhere = os.open(os.devnull, os.O_RDWR)
+    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {nowhere, but}:
+        own = nowhere
+        with contextlib.suppress(OSError):
+            if stat.S_ISREG(os.fstat(descriptor).st_mode):
+                own = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
+                os.lseek(own, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+        os.dup2(own, descriptor)
+
+
+def _hold_opens(calls: _Syscalls) -> int:
+    """Make each open wait for an answer, on the descriptor that is returned."""
+    steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, calls.architecture), (_RETURN, 0, 0, _FAIL)]
+    steps.append((_LOAD, 0, 0, 0))
+    for outcome, numbers in (_NOTIFY, (calls.openat, *calls.open)), (_FAIL, calls.refused):
+        for number in numbers:
+            steps += (_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, outcome)
+    steps.append((_RETURN, 0, 0, _ALLOW))
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
+    _libc.prctl(_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    arguments = map(ctypes.c_long, (calls.seccomp, _SET_MODE_FILTER, _NEW_LISTENER))
+    return int(_libc.syscall(*arguments, struct.pack("HP", len(steps), ctypes.addressof(code))))
+
+
+def _answer(listener: int, calls: _Syscalls) -> tuple[str, bool]:
+    fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
+    number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
+    folder, address, flags = (arguments if code == calls.openat else [_AT_FDCWD, *arguments])[:3]
+    with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
+        name = os.fsdecode(os.pread(memory.fileno(), _LONGEST_PATH, address).partition(b"\0")[0])
+    if not os.path.isabs(name):
+        folder = ctypes.c_int(folder).value
+        link = "cwd" if folder == _AT_FDCWD else f"fd/{folder}"
+        name = os.path.join(os.readlink(f"/proc/{thread}/{link}"), name)
+    is_read = not flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+    answer = (0, _CONTINUE) if is_read else (-errno.EROFS, 0)
+    fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, 0, *answer))
+    return os.path.normpath(name), is_read
