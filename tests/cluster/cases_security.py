@@ -250,7 +250,7 @@ def zarr_write_deletes_no_folder_that_is_swapped_for_its_store():
     with Lab() as lab:
         code = """
             import contextlib
-            from skerry import linux
+            from skerry.system import linux
             def exchange(*names, real=linux.exchange):
                 turns.append(names[3])
                 is_his_turn = names[3] == "out.zarr" and turns.count("out.zarr") == 1
@@ -569,7 +569,7 @@ def netcdf_draft_is_not_made_in_an_open_folder_that_is_swapped_for_its_own():
         group = lab.group_folder("project")
         lab.shell(ANN, f"echo text > .profile; mkdir -m 770 {group}/pins; chgrp {LAB} {group}/pins")
         code = """
-            from skerry.io.formats import file_drafts
+            from skerry.io.formats.netcdf import drafts as file_drafts
             def mkdir(name, *args, real=os.mkdir, **options):
                 real(name, *args, **options)
                 print(name); input()
@@ -595,7 +595,7 @@ def netcdf_template_keeps_no_file_that_a_link_leads_to():
         lab.shell(ANN, "mkdir -m 700 thesis; echo a secret > thesis/one.tex")
         code = """
             import contextlib
-            from skerry.io.formats import file_drafts
+            from skerry.io.formats.netcdf import drafts as file_drafts
             def link(*args, real=os.link, **options):
                 print(); input()
                 if not has_links:
@@ -618,6 +618,7 @@ def netcdf_template_keeps_no_file_that_a_link_leads_to():
             ann = lab.script(ANN, code, cwd=group)
             print(has_links, file=ann.stdin, flush=True)
             for line in ann.stdout:
+                assert line in ("back\n", "\n"), line + ann.stdout.read()
                 make = (
                     "install -m 666 /dev/null"
                     if line == "back\n"

@@ -34,13 +34,13 @@ with sk.Mesh(2, deadline=60), contextlib.suppress(sk.StoreError):
 """
 STOPS_AS_IT_PUBLISHES = f"""
 import time
-from skerry.io.formats import errands
+from skerry.io.formats.writing import publish_steps as errands
 errands.begin_publishing = lambda: (print(flush=True), time.sleep(600))
 {FILLS_A_REGION}
 """
 WAITS_FOR_AN_ANSWER = """
 import asyncio
-from skerry.io.formats import zarrs
+from skerry.io.formats.zarr import stores as zarrs
 zarrs.sync(zarrs.answered(asyncio.to_thread(input, "\\n"), "the store", seconds=10))
 """
 LOADS_WHEN_TOLD = """
