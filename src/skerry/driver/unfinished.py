@@ -6,7 +6,7 @@ reads it in a dry run, whose figures would then leave the whole job out.
 
 from collections.abc import Sequence
 
-from skerry.driver.memory.ledger import Ledger
+from skerry.driver.ledger import Ledger
 from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.io.formats.writing.writers import Write

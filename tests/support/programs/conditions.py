@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from unittest import mock
 
 import skerry as sk
-from skerry.driver.memory.ledger import Ledger
+from skerry.driver.ledger import Ledger
 from skerry.driver.passes.spilling import SLACK
 from skerry.io.formats.writing.writers import Write
 from skerry.plan.policy import Policy

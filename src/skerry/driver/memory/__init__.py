@@ -1,1 +1,1 @@
-"""The driver's account of the workers' memory."""
+"""Making room among the values that the workers hold, and admitting writes in place."""

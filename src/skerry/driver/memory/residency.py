@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, TypeVar
 
-from skerry.driver.memory.ledger import Ledger
+from skerry.driver.ledger import Ledger
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fitting import (
     FEW_PASSES,

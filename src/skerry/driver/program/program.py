@@ -20,8 +20,8 @@ import cloudpickle
 
 from skerry.cluster.session import Payload
 from skerry.driver import foreign, hooks
+from skerry.driver.ledger import Ledger
 from skerry.driver.memory import residency
-from skerry.driver.memory.ledger import Ledger
 from skerry.driver.passes import batch as passes
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
