@@ -15,7 +15,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster import session
-from skerry.driver.recovery import policy
+from skerry.driver.recovery import intervals
 from tests.support import network
 
 ROWS = (sk.Shard(0),)
@@ -186,7 +186,7 @@ def test_a_silent_link_costs_no_worker_unless_it_stays_silent(heals):
 
 
 def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(policy, "MEAN_UPTIME", 1.0)
+    monkeypatch.setattr(intervals, "MEAN_UPTIME", 1.0)
     caplog.set_level("INFO", "skerry")
     with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
         x, turns = sk.ones((1500, 1500), placements=ROWS), 0
@@ -197,6 +197,28 @@ def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, mon
         assert float(x.min()) == float(x.max()) == turns + 1
     steps = int(caplog.text.rpartition(" arrays and ")[2].split()[0])
     assert mesh.recoveries == 1 and steps < 30 < turns * 10
+
+
+def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
+    """The first workers do 5 s of work. All later ones are killed after 3 s."""
+
+    def slow(block):
+        time.sleep(0.25)
+        with open(tmp_path / str(os.getpid()), "ab", buffering=0) as turns:
+            turns.write(b".")
+            if turns.tell() > (12 if (tmp_path / "struck").exists() else 20):
+                (tmp_path / "struck").touch()
+                os.kill(os.getpid(), signal.SIGKILL)
+        return block + 1
+
+    store = tmp_path / "store"
+    with sk.Mesh(1, store=f"file://{store}", on_failure="recover", audit=0) as mesh:
+        x, most = sk.zeros((800, 800)), 0
+        for turn in range(30):
+            x = sk.map_blocks(slow, x, dtype=x.dtype).persist()
+            assert float(x.max()) == turn + 1
+            most = max(most, len(list(store.glob(".skerry/versions/*"))))
+        assert mesh.recoveries and (x == 30).all() and 1 <= most <= 3
 
 
 @pytest.mark.long

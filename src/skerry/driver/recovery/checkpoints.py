@@ -32,8 +32,10 @@ def checkpoint(
     nodes: Collection[Node],
     shelve: Shelve | None,
     budget: float,
+    use: Callable[[Node, Source], None] | None = None,
 ) -> dict[Node, Exception]:
-    """Copy what can be, smallest first, up to `budget` bytes in all. Returns what failed."""
+    """Copy what can be, smallest first, up to `budget` bytes in all. Returns what failed. Each copy
+    takes the place of its node's lineage, unless it is given to `use`."""
     values = sorted((Value(program, node) for node in nodes), key=lambda x: _flat(x.spec).nbytes)
     others = set(lineage.nodes()).difference(nodes)
     room = _ROOM - sum(x.nbytes for node in others for x in node.sources if x.nbytes <= _SMALL)
@@ -51,7 +53,7 @@ def checkpoint(
             errors[value.node] = error.with_traceback(None)
             continue
         source.fetch = partial(_restore, source.fetch, value.spec)
-        lineage.cut(value.node, source)
+        (use or lineage.cut)(value.node, source)
         room -= source.nbytes
     return errors
 

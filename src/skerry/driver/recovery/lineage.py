@@ -25,6 +25,7 @@ class Source:
     discard: Callable[[], None] | None = None  # frees what only it uses
     pin: Any = None  # keeps that saved array readable all the same
     is_doubted: bool = False  # it could not be read back, so another is wanted
+    is_halfway: bool = False  # a replay made it on its way, so its next copies replace it
     move_to_disk: "Callable[[], Source | None] | None" = None  # an equal one, that takes no memory
 
 

@@ -5,7 +5,7 @@ import logging
 import math
 import time
 import traceback
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
 
 import numpy as np
@@ -28,9 +28,6 @@ _LONG = 256  # nodes; at a `wait`, a lineage that has grown by more is cut where
 _HARVEST_EVERY = 1.0  # seconds, at least
 _HARVEST_SHARE = 0.02  # of the job's time, at most
 _HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
-# The seconds between faults that checkpoints are planned for. It is pessimistic for a few machines,
-# but then checkpoints are cheap, and the time that they take grows only with the square root.
-MEAN_UPTIME = 3600.0
 _SAVE_RATE, _SAVE_LATENCY = 80e6, 0.25  # for one worker, until a checkpoint has been timed
 _log = logging.getLogger("skerry")
 
@@ -59,7 +56,8 @@ class CheckpointPolicy:
         self.lineage.nbytes += nbytes
         if self.lineage.has_grown and self._on_full not in self._program.before_next:
             self._program.before_next.append(self._on_full)
-        if self._is_due() and self._periodic not in self._program.before_next:
+        is_due = self._is_due(self._supervisor.current, self._program)
+        if is_due and self._periodic not in self._program.before_next:
             self._program.before_next.append(self._periodic)
 
     def uploading(self, data: np.ndarray, put: Callable[[np.ndarray, Program], Value]) -> Value:
@@ -221,29 +219,72 @@ class CheckpointPolicy:
             return True
         return False
 
-    def _is_due(self) -> bool:
-        """Young's interval, which makes the least of the time spent and the work that is lost."""
-        session, graph = self._supervisor.current, self._program.graph
+    @property
+    def keeps_progress(self) -> bool:
+        """Whether faults are known to recur, so that a replay should call `keep_progress`."""
+        supervisor = self._supervisor
+        return bool(self._shelve) and supervisor.automatic and supervisor.uptimes.are_known
+
+    def keep_progress(self, runner: Program, twins: Mapping[Node, Node]) -> bool:
+        """Checkpoint what a replay has made and still needs, if that is due. Returns whether any
+        later replay can start from there."""
+        session, made = self._supervisor.newest, list[Source]()
+        runner.ask(CHECK)
+        if not self._is_due(session, runner):
+            return False
+        nodes = {
+            twin: node
+            for node, twin in twins.items()
+            if twin.name is not None and node.is_array and not twin.step.borrows
+            if not (is_safe(node) or node.rereadable)
+        }
+
+        def use(twin: Node, source: Source) -> None:
+            made.append(source)
+            source.is_halfway = True
+            self.lineage.offer(nodes[twin], source)
+
+        def copy() -> bool:
+            with runner.aside():
+                errors = checkpoint(runner, self.lineage, nodes, self._shelve, math.inf, use)
+            return not errors and len(made) == len(nodes)
+
+        if is_kept := bool(nodes) and self._timed(session, nodes, copy):
+            session.note_secured()
+            needed = set(ancestors(self.lineage.stored(), is_safe))
+            for node in set(self.lineage.nodes()) - needed:
+                node.sources = tuple(x for x in node.sources if not x.is_halfway)
+            self._measure()
+        return is_kept
+
+    def _is_due(self, session: Session, runner: Program) -> bool:
         tried = self._tried[1] if self._tried and self._tried[0] is session else 0.0
-        cost = self._slowness * (_SAVE_LATENCY + (graph.nbytes + graph.disk_bytes) / _SAVE_RATE)
+        cost = self._slowness * _estimate(runner.graph.nbytes + runner.graph.disk_bytes)
+        interval = self._supervisor.uptimes.interval(cost, session.worked)
         at_risk = session.worked - max(session.secured, tried)
-        return self._supervisor.automatic and at_risk**2 > 2 * cost * MEAN_UPTIME
+        return self._supervisor.automatic and at_risk > interval
 
     def _periodic(self) -> None:
-        if not (self._shelve and self._is_due()):
+        if not (self._shelve and self._is_due(self._supervisor.current, self._program)):
             return
         with self._program.aside():
             self._program.ask(CHECK)  # so that work which was under way is not timed
         unsafe = [x for x in self.lineage.stored() if not is_safe(x) and not x.rereadable]
-        estimate = _SAVE_LATENCY + sum(x.nbytes for x in unsafe) / _SAVE_RATE
-        began = time.monotonic()
+        self._timed(self._supervisor.current, unsafe, self.secure)
+
+    def _timed(self, session: Session, nodes: Collection[Node], copy: Callable[[], bool]) -> bool:
+        """Make a checkpoint that is due, if there is room, and learn what one costs."""
+        began, is_made = time.monotonic(), False
         # The job's own save, or the next checkpoint, must still fit beside this one.
-        if not self.restartable(partial(self._has_room, 2 * sum(x.spec.nbytes for x in unsafe))):
+        has_room = partial(self._has_room, 2 * sum(x.spec.nbytes for x in nodes))
+        if not self.restartable(has_room):
             _log.warning("skerry: the store has too little room for this job to checkpoint")
-        elif self.secure():
-            self._slowness = (seconds := time.monotonic() - began) / estimate
+        elif (is_made := copy()) and session is self._supervisor.newest:  # with no fault in it
+            seconds = time.monotonic() - began
+            self._slowness = seconds / _estimate(sum(x.nbytes for x in nodes))
             _log.info("skerry: the job's arrays were checkpointed in %.1f s", seconds)
-        self._tried = self._supervisor.current, self._supervisor.current.worked
+        self._tried = self._supervisor.newest, self._supervisor.newest.worked
+        return is_made
 
     def _harvest_if_due(self) -> None:
         if time.monotonic() >= self._harvest_at and not self._supervisor.current.busy:
@@ -359,6 +400,11 @@ class CheckpointPolicy:
             pass
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
+
+
+def _estimate(nbytes: int) -> float:
+    """The seconds of a checkpoint that takes so much from each worker."""
+    return _SAVE_LATENCY + nbytes / _SAVE_RATE
 
 
 def _no_copy(node: Node, error: Exception, is_optional: bool = True) -> PlanError:

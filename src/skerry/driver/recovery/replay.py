@@ -36,6 +36,7 @@ class Replay:
     may_leave_out = False  # the values whose files have changed or gone, and not refuse for them
     left_out: Sequence[Node] = ()
     why_left_out = ""
+    has_got_further = False  # it has left a checkpoint, from which the next would start
 
     def __init__(self, main: Program, gone: dict[Source, str]) -> None:
         main.graph.collect()
@@ -61,14 +62,24 @@ class Replay:
             )
 
     def run(self, session: Session) -> None:
-        """The main program is changed only at the end, so a replay that fails leaves no trace."""
+        """The main program is changed only at the end, but for checkpoints that it may gain."""
+        graph = self._main.graph
+        for node in self._wanted:  # Another thread may drop one, which a checkpoint would act on.
+            graph.hold(node)
+        try:
+            self._run(session)
+        finally:
+            graph.released += self._wanted
+
+    def _run(self, session: Session) -> None:
         main = self._main
         program = self._blank(session, main.next_name)
         program.graph.libraries = dict(main.graph.libraries)  # New workers import them again.
         main.renew_loads(program)
         try:
             try:
-                twins = self._repeat(program, [self._wanted])
+                in_steps = main.checkpoints and main.checkpoints.keeps_progress
+                twins = self._repeat(program, self._jobs_batches() if in_steps else [self._wanted])
                 _compute(program, list(twins.values()))
             except PlanError:  # It has taken another course than the job's, which is known to fit.
                 left = [*program.graph.drops, *(node.name for node in program.graph.stored)]
@@ -98,12 +109,24 @@ class Replay:
             for node, twin in twins.items():
                 node.name = twin.node.name
                 main.graph.place(node, twin.node.on_disk)
-            # The program will now see what this replay has made, so the next must make the same.
-            for node, digested in self._undigested.items():
-                node.digests = digested.digests
+            self._keep_digests()
             main.graph.drops = [name for name in unsound if name is not None]
             main.next_name = program.next_name
             main.forget_workers()
+
+    def _keep_digests(self) -> None:
+        """The program will see what this replay has made, so the next must make the same."""
+        for node, digested in self._undigested.items():
+            node.digests = digested.digests
+
+    def _keep_progress(self, program: Program, twins: dict[Node, Node]) -> None:
+        if (policy := self._main.checkpoints) and policy.keeps_progress:
+            offers = policy.lineage.offers
+            try:
+                self.has_got_further |= policy.keep_progress(program, twins)
+            finally:
+                if policy.lineage.offers > offers:
+                    self._keep_digests()
 
     def _blank(self, session: Session, next_name: int) -> Program:
         main = self._main
@@ -135,6 +158,7 @@ class Replay:
             if roots is not batches[-1]:
                 with contextlib.suppress(PlanError):  # What comes later may fit without them.
                     program.compute([Value(program, twins[x]) for x in roots if x in twins], True)
+                self._keep_progress(program, twins)
         return {node: Value(program, twins[node]) for node in self._wanted}
 
     def _twin(self, program: Program, node: Node, twins: dict[Node, Node]) -> Node:

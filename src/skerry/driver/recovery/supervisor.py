@@ -18,6 +18,7 @@ from skerry.cluster.session import RELEASED, Payload, Session
 from skerry.driver.program import interrupts
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
+from skerry.driver.recovery.intervals import Uptimes
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
@@ -43,6 +44,7 @@ class Supervisor:
         self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
         self._last_cause: str | None = None
+        self.uptimes = Uptimes()
         self.last_used = time.monotonic()
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
@@ -145,7 +147,7 @@ class Supervisor:
 
     def restartable(self, work: Callable[[], _T]) -> _T:
         """Do work that cannot be resumed halfway, such as a save: a recovery starts it anew."""
-        if self._restartable:
+        if self._restartable or self.is_replaying:
             return work()
         attempts = 0
         while True:
@@ -297,10 +299,11 @@ class Supervisor:
         began, failed, attempts = time.monotonic(), not self.released, 0
         if failed:
             _log.warning("skerry: recovering the mesh, after: %s", self.failure)
+            self.uptimes.note(lost.worked)
         self._carried = self._counted
         while True:
             lost.close()
-            session = None
+            session = replay = None
             try:
                 replay = Replay(program, gone)
                 session = self._newest = self._start()
@@ -323,7 +326,11 @@ class Supervisor:
                 lasting = getattr(error, "lasting", False) or (session and session.lasting)
                 self.current = lost
                 if session:
+                    if isinstance(error, MeshError):
+                        self.uptimes.note(session.worked)
                     session.give_up()
+                if replay and replay.has_got_further:
+                    attempts = 0
                 if isinstance(error, SourceGone):
                     gone[error.source] = error.reason
                 elif not isinstance(error, MeshError):

@@ -1,0 +1,30 @@
+"""How much work may pass between checkpoints, from the faults that this mesh has had."""
+
+import math
+from collections import deque
+
+# The seconds between faults that checkpoints are planned for at first. It is pessimistic for a few
+# machines, but then checkpoints are cheap, and their time grows only with the square root.
+MEAN_UPTIME = 3600.0
+_REMEMBERED = 8
+
+
+class Uptimes:
+    """The seconds that each of the latest generations of workers had worked when it was lost."""
+
+    def __init__(self) -> None:
+        self._seconds: deque[float] = deque(maxlen=_REMEMBERED)
+
+    def note(self, worked: float) -> None:
+        self._seconds.append(worked)
+
+    @property
+    def are_known(self) -> bool:
+        """One fault says little of the next, and a checkpoint could cost a job as much again."""
+        return len(self._seconds) > 1
+
+    def interval(self, cost: float, worked: float) -> float:
+        """Young's, which makes the least of the time spent and the work that is lost. It is cut
+        short so that a checkpoint ends before the next fault. `worked` is since the last one."""
+        mean = (sum(self._seconds) + worked) / len(self._seconds) if self.are_known else MEAN_UPTIME
+        return min(math.sqrt(2 * cost * mean), max(cost, mean / 3))
