@@ -1,17 +1,22 @@
 """Calls over TLS: who may make them, and how a slow server is told from a lost one."""
 
+import collections
 import contextlib
 import errno
 import os
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
-from skerry.net import rpc, tls, wire
+from skerry.net import rooms, rpc, tls, wire
+from skerry.net.channel import Channel
 from skerry.net.connections import connect, dial, listen, listen_locally, with_process
 from skerry.net.quotas import Limits
+from skerry.net.records import Records
 from skerry.system import watchdog
 from tests.io.store.support import eventually
 from tests.support.clock import FakeClock
@@ -76,7 +81,7 @@ def test_credentials_cannot_vouch_for_another_name():
 @pytest.mark.parametrize("size", [0, 1, 2**14 + 1, 3 * 2**20 + 7])
 def test_a_buffer_goes_both_ways_and_lands_where_it_is_wanted(size):
     data, room = os.urandom(size), bytearray(size + 1)
-    with serving(lambda _, __, chunk: chunk[::-1]) as address:
+    with serving(lambda _, __, chunk: bytes(chunk)[::-1]) as address:
         found = call(address, tls.issue(SECRET, "x"), "reverse", data, into=memoryview(room))
     assert found == data[::-1] == room[:size]
 
@@ -228,3 +233,58 @@ def test_calls_beyond_a_callers_links_wait_their_turn():
     server = serving(lambda _, __, k: time.sleep(0.05) or k, links=4)
     with server as address, ThreadPoolExecutor(12) as pool:
         assert list(pool.map(lambda k: call(address, BOB, "x", k), range(24))) == [*range(24)]
+
+
+@pytest.mark.parametrize("sizes", [[], [0, 5], [2**18, 1, 0, 2**20 + 3, 70_000], [999] * 700])
+def test_pieces_arrive_as_one_buffer_that_starts_on_a_page(sizes):
+    def handle(_, __, data):
+        assert not data.readonly and np.asarray(data).ctypes.data % 4096 == 0
+        return rpc.Pieces([data[7:], np.arange(3.0).data, data[:7]])
+
+    pieces = [os.urandom(size) for size in sizes]
+    with serving(handle) as address:
+        found, whole = call(address, BOB, "x", rpc.Pieces(pieces)), b"".join(pieces)
+    assert found == whole[7:] + np.arange(3.0).tobytes() + whole[:7]
+
+
+def test_a_room_is_reused_but_not_while_any_view_of_it_lives():
+    rooms.release()
+    room = rooms.take(2**20)
+    room[:] = b"a" * 2**20
+    view = np.frombuffer(room[5:], np.uint8)[::2]
+    del room
+    assert (other := rooms.take(2**20))[5] == 0
+    del view
+    assert rooms.take(2**20 - 1)[5] == ord("a") and other[5] == 0
+
+
+def test_no_damage_to_the_records_of_a_large_buffer_is_believed():
+    """Nor does a wrong length make the receiver wait, as the sender stays connected."""
+
+    def deliver(stream):
+        near, far = socket.socketpair()
+        with ThreadPoolExecutor(1) as pool, near, far:
+            pool.submit(near.sendall, stream)
+            channel = Channel(far, Records(SECRET, True, ""))
+            channel.take_attachment(room := bytearray(len(data)), 30)
+            return room
+
+    data, sender, sealed = os.urandom(3 * 2**18), Records(SECRET, False, ""), []
+    queued = collections.deque([memoryview(data)])
+    while queued:
+        sealed.append(bytes(sender.seal(queued)))
+    assert deliver(sound := b"".join(sealed)) == data
+    harmed = [b"".join(sealed[k] for k in order) for order in ((0, 2, 1), (0, 0, 1))]
+    for at in (*range(9), 2**17, *range(len(sealed[0]) - 1, len(sealed[0]) + 9), len(sound) - 1):
+        harmed.append(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
+    for stream in harmed:
+        with pytest.raises(wire.Garbled):
+            deliver(stream)
+
+
+def test_a_listener_of_another_release_is_named_as_that():
+    with listen("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
+        outcome = pool.submit(connect, listener.getsockname(), BOB, "x", 30)
+        with listener.accept()[0] as sock:
+            sock.send(b"skerry/2")
+            assert "Upgrade Skerry to one release" in str(outcome.exception())

@@ -1,4 +1,4 @@
-"""Typed messages over a socket: under TLS, or bare between processes of one machine."""
+"""Typed messages over a socket: sealed, or bare between processes of one machine."""
 
 import contextlib
 import os
@@ -6,16 +6,17 @@ import select
 import socket
 import weakref
 from collections import deque
+from collections.abc import Iterable
 from typing import Any
 
-from skerry.net import wire
-from skerry.net.tls import Tls
+from skerry.net import records, rooms, wire
+from skerry.net.records import Records
 from skerry.net.wire import Bytes, Garbled
 from skerry.system.watchdog import Watchdog
 from skerry.units import KiB
 
 _SHORT_READ = 64 * KiB  # a longer one costs more to allocate than a short message does to read
-_PIECE = 256 * KiB  # of a long message, to be encrypted or decrypted while it is in the cache
+_LONG_READ = 256 * KiB
 
 
 class Channel:
@@ -25,12 +26,13 @@ class Channel:
     socket does. A thread that has one uses `put` and `take`, which wait for a limited silence.
     """
 
-    def __init__(self, sock: socket.socket, tls: Tls | None = None) -> None:
-        self.sock, self._tls = sock, tls
-        self.peer = tls.peer if tls else ""  # the name that the other end has proved
+    def __init__(self, sock: socket.socket, sealing: Records | None = None) -> None:
+        self.sock, self._records = sock, sealing
+        self.peer = sealing.peer if sealing else ""  # the name that the other end has proved
         self._queued: deque[memoryview] = deque()
         self._leaving = memoryview(b"")  # ready for the socket
         self._unread, self._read_size = bytearray(), _SHORT_READ
+        self._sealed = bytearray()  # the start of a record that has yet to arrive whole
         self._garbled = ""
         self._arrived = 0  # bytes of the next message, when `is_streaming` was last asked
         _open.add(self)
@@ -41,7 +43,7 @@ class Channel:
 
     def is_streaming(self) -> bool:
         """Whether a message that was arriving when this was last asked has grown since."""
-        before, self._arrived = self._arrived, len(self._unread)
+        before, self._arrived = self._arrived, len(self._unread) + len(self._sealed)
         return 0 < before < self._arrived
 
     def send(self, framed: Bytes) -> None:
@@ -67,15 +69,17 @@ class Channel:
             messages.append(message)
         return messages
 
-    def put(self, message: object, silence: float, attachment: Bytes = b"") -> None:
-        """Send a message, and then raw bytes, whose length the message must give."""
-        self.put_frame(wire.frame(message), silence, attachment)
+    def put(self, message: object, silence: float) -> None:
+        self.put_frame(wire.frame(message), silence)
 
     def put_frame(
-        self, framed: Bytes, silence: float, attachment: Bytes = b"", listening: bool = False
+        self, framed: Bytes, silence: float, attached: Iterable[Bytes] = (), listening: bool = False
     ) -> None:
-        """With `listening`, the other end may take its time for as long as it says anything."""
-        self._queued += [memoryview(part) for part in (framed, attachment) if len(part)]
+        """Send a message, and then raw bytes, whose length the message must give.
+
+        With `listening`, the other end may take its time for as long as it says anything.
+        """
+        self._queued += [memoryview(part) for part in (framed, *attached) if len(part)]
         self.flush()
         while self.unsent:
             Watchdog(silence).wait(self.sock, select.POLLOUT | select.POLLIN * listening)
@@ -97,7 +101,9 @@ class Channel:
     def take_attachment(self, into: Bytes, silence: float) -> None:
         rest = memoryview(into)
         while rest:
-            if not self._unread:
+            if not self._unread and len(rest) > _SHORT_READ and not self._garbled:
+                rest = self._open_into(rest, silence)
+            if rest and not self._unread:
                 self._await_more(silence)
             count = min(len(rest), len(self._unread))
             rest[:count] = memoryview(self._unread)[:count]
@@ -116,13 +122,41 @@ class Channel:
         Watchdog(silence).wait(self.sock)
         self._read()
 
+    def _open_into(self, rest: memoryview, silence: float) -> memoryview:
+        """Open records straight into `rest`, for as long as they fit. Gives what is left of it."""
+        if self._records is None:
+            return rest
+        room, held = rooms.take(records.LONGEST + records.HEADER), len(self._sealed)
+        room[:held] = self._sealed
+        try:
+            while rest:
+                held = self._fill(room[: records.HEADER], held, records.HEADER, silence)
+                end, plain = records.lengths_of(room)
+                if plain > len(rest):
+                    break
+                held = self._fill(room[: end + records.HEADER], held, end, silence)
+                self._records.open(room[:end], rest[:plain])
+                room[: held - end] = room[end:held]
+                held, rest = held - end, rest[plain:]
+        except OSError as error:  # Its place in the stream is lost.
+            self._garbled = str(error)
+            raise
+        self._sealed[:] = room[:held]
+        return rest
+
+    def _fill(self, room: memoryview, held: int, least: int, silence: float) -> int:
+        """Read until `room` holds so many bytes. Gives how many it does."""
+        while held < least:
+            try:
+                if not (count := self.sock.recv_into(room[held:], 0, socket.MSG_DONTWAIT)):
+                    raise ConnectionResetError("it closed the connection")
+                held += count
+            except BlockingIOError:
+                Watchdog(silence).wait(self.sock)
+        return held
+
     def _next_piece(self) -> memoryview:
-        data = self._queued.popleft()
-        if self._tls is None:
-            return data
-        if len(data) > _PIECE:
-            self._queued.appendleft(data[_PIECE:])
-        return memoryview(self._tls.encrypt(data[:_PIECE]))
+        return self._records.seal(self._queued) if self._records else self._queued.popleft()
 
     def _read(self) -> None:
         if self._garbled:
@@ -133,11 +167,26 @@ class Channel:
             return
         if not data:
             raise ConnectionResetError("it closed the connection")
-        self._read_size = _SHORT_READ if len(data) < _SHORT_READ else _PIECE
-        if self._tls:
-            self._tls.decrypt(data, self._unread)
-        else:
+        self._read_size = _SHORT_READ if len(data) < _SHORT_READ else _LONG_READ
+        if self._records is None:
             self._unread += data
+            return
+        self._sealed += data
+        try:
+            self._open_whole(self._records)
+        except Garbled as error:
+            self._garbled = str(error)
+            raise
+
+    def _open_whole(self, sealing: Records) -> None:
+        sealed = self._sealed
+        while len(sealed) >= records.HEADER:
+            end, length = records.lengths_of(sealed)
+            if len(sealed) < end:
+                return
+            sealing.open(memoryview(sealed)[:end], plain := bytearray(length))
+            self._unread += plain
+            del sealed[:end]
 
     def _next_message(self, expected: Any) -> Any:
         unread = self._unread

@@ -1,7 +1,8 @@
 """Calls and answers over channels.
 
 Arguments and results are MessagePack's own types. If the last argument or the result is a buffer,
-such as a chunk, it follows its message as raw bytes, so that it is never copied whole.
+such as a chunk, it follows its message as raw bytes, so that it is never copied. A handler is given
+it as a view of one of the `rooms`.
 
 A server says once a tick that it is still working. So a slow call is told from a lost server by
 silence, and never by how long it takes.
@@ -13,11 +14,12 @@ import random
 import socket
 import time
 from collections import deque
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Sequence
 from concurrent.futures import wait
 from functools import partial
 from typing import Any, NamedTuple
 
+from skerry.net import rooms
 from skerry.net.channel import Channel
 from skerry.net.connections import DROPPED, Address, acceptor, connect
 from skerry.net.quotas import Account, Limits
@@ -33,6 +35,12 @@ _GREETING, _LONGEST_QUEUE = 0.03, 13.0  # seconds for a busy server to admit one
 _OBJECT = 80  # bytes of memory, for what a message can say in as little as one
 _SPARE = 2**16  # bytes
 _ASCII = bytes(range(128))  # in MessagePack, none of these starts an object of its own
+
+
+class Pieces(NamedTuple):
+    """Contiguous buffers that are sent from where they lie, and arrive as one."""
+
+    buffers: Sequence[Bytes]
 
 
 class Request(NamedTuple):
@@ -81,17 +89,19 @@ class Client:
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """Raises the `OSError` that the server's handler did. `into` is room for a buffer."""
-        plain, attachment = list(arguments), None
-        if plain and isinstance(plain[-1], Bytes):
-            attachment = plain.pop()
-        request = Request(method, plain, None if attachment is None else len(attachment))
-        channel, reply = self._send(frame(request), attachment or b"")
+        request, attached = Request(method, list(arguments)), list[memoryview]()
+        if arguments and isinstance(arguments[-1], Bytes | Pieces):
+            attached = _flat(request.arguments.pop())
+            request = request._replace(attached=sum(map(len, attached)))
+        channel, reply = self._send(frame(request), attached)
         try:
             while isinstance(reply, Working):
                 reply = channel.take(_FROM_A_SERVER, self._silence)
             if isinstance(reply, Answer) and reply.attached is not None:
                 size = _checked(reply.attached, Limits().attachment)
-                reply = Answer(_attachment(channel, size, self._silence, into))
+                room = into[:size] if into and len(into) >= size else bytearray(size)
+                channel.take_attachment(room, self._silence)
+                reply = Answer(room)
         except BaseException:
             channel.close()
             raise
@@ -104,7 +114,7 @@ class Client:
         while self._idle:
             self._idle.pop().close()
 
-    def _send(self, framed: Bytes, attachment: Bytes) -> tuple[Channel, Any]:
+    def _send(self, framed: Bytes, attached: list[memoryview]) -> tuple[Channel, Any]:
         """A link that has taken a request, and the first word on it.
 
         A server hangs up on a caller's idle links, and on new ones, while that caller has too many.
@@ -114,7 +124,7 @@ class Client:
         while True:
             channel = self._borrow()
             try:
-                channel.put_frame(framed, self._silence, attachment, listening=True)
+                channel.put_frame(framed, self._silence, attached, listening=True)
                 return channel, channel.take(_FROM_A_SERVER, self._silence)
             except BaseException as error:
                 channel.close()
@@ -203,16 +213,18 @@ class Server:
                 if request.attached is not None:
                     size = _checked(request.attached, limits.attachment)
                     working.enter_context(account.requests.spending(size, tick))
-                    request.arguments.append(_attachment(channel, size, limits.silence))
+                    request.arguments.append(rooms.take(size))
+                    channel.take_attachment(request.arguments[-1], limits.silence)
                 working.enter_context(account.calls.spending(1, tick))
                 framed, data = self._reply(channel.peer, account, request, tick)
                 del request
-                leaving.enter_context(account.answers.spending(len(framed) + len(data), tick))
+                size = len(framed) + sum(map(len, data))
+                leaving.enter_context(account.answers.spending(size, tick))
             channel.put_frame(framed, limits.silence, data)
 
     def _reply(
         self, caller: str, account: Account, request: Request, tick: Callable[[], None]
-    ) -> tuple[Bytes, Bytes]:
+    ) -> tuple[Bytes, list[memoryview]]:
         """A framed message, and the bytes that follow it."""
         try:
             self._check()
@@ -229,13 +241,14 @@ class Server:
                 result = call.result()
             finally:
                 call.cancel()
+            if isinstance(result, Bytes | Pieces):
+                data = _flat(result)
+                return frame(Answer(None, sum(map(len, data)))), data
         except OSError as error:
-            return frame(Refusal(error.errno or 0, error.strerror or str(error))), b""
+            return frame(Refusal(error.errno or 0, error.strerror or str(error))), []
         except Exception as error:
-            return frame(Refusal(errno.EINVAL, f"a request was malformed: {error!r}")), b""
-        if isinstance(result, Bytes):
-            return frame(Answer(None, len(result))), result
-        return frame(Answer(result)), b""
+            return frame(Refusal(errno.EINVAL, f"a request was malformed: {error!r}")), []
+        return frame(Answer(result)), []
 
 
 def _request(channel: Channel, length: int, limits: Limits) -> Any:
@@ -261,9 +274,6 @@ def _checked(size: int, most: float) -> int:
     return size
 
 
-def _attachment(
-    channel: Channel, size: int, silence: float, into: memoryview | None = None
-) -> Bytes:
-    room = into[:size] if into and len(into) >= size else bytearray(size)
-    channel.take_attachment(room, silence)
-    return room
+def _flat(data: Bytes | Pieces) -> list[memoryview]:
+    views = map(memoryview, data.buffers if isinstance(data, Pieces) else [data])
+    return [view.cast("B") for view in views if view.nbytes]

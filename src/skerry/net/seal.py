@@ -1,11 +1,11 @@
-"""Protecting the array bytes that go from one machine to another.
+"""Protecting the bytes that go from one machine to another.
 
 TCP's own checksum has 16 bits, and lets through damage that would then be computed with and saved.
 So a message is cut into *records*, each with an AES-GCM tag. Where the traffic is not encrypted the
 tag is still made, over the plain bytes, which is as fast as a checksum and also stops forgery.
 
-These links do not use TLS because a mesh may have one between every pair of workers, and its speed
-is theirs: see journal/links.md.
+Links between workers do not begin with TLS, because a mesh may have one between every pair: see
+journal/links.md.
 """
 
 import hmac
@@ -16,15 +16,14 @@ from collections.abc import Generator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from skerry.net.wire import Garbled
+from skerry.net.wire import Bytes, Garbled
 from skerry.units import KiB
 
 RECORD = 256 * KiB  # it stays in the cache between being sealed and being sent
-_TAG = 16
+TAG = 16
 _SHORT = 2 * KiB  # a record up to this size is always encrypted, which makes it one buffer
+_DAMAGED = "bytes were damaged on their way"
 
 _NONCE, _PROOF = 16, 32
 _CLAIM = struct.Struct(f"<q{_NONCE}s{_PROOF}s")
@@ -46,17 +45,31 @@ class Seal:
     """
 
     def __init__(self, key: bytes, sender: int, receiver: int, encrypt: bool) -> None:
+        # It is slow to import, and a driver with only local workers never needs it.
+        from cryptography.exceptions import InvalidTag
+        from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+        self._invalid = InvalidTag
         derived = hmac.digest(key, struct.pack("<qq", sender, receiver), "sha256")[:16]
         self._cipher, self._encrypt, self._number = AESGCM(derived), encrypt, 0
 
+    def encrypt(self, plain: Bytes, into: Bytes) -> None:
+        """`into` is longer by a tag."""
+        self._cipher.encrypt_into(self._next_nonce(), plain, None, into)
+
+    def decrypt(self, sealed: Bytes, into: Bytes) -> None:
+        try:
+            self._cipher.decrypt_into(self._next_nonce(), sealed, None, into)
+        except self._invalid:
+            raise Garbled(_DAMAGED) from None
+
     def wrap(self, record: np.ndarray) -> list[Any]:
         """The buffers to send for it."""
-        nonce = self._next_nonce()
         if self._encrypt or len(record) <= _SHORT:
-            sealed = np.empty(len(record) + _TAG, np.uint8)
-            self._cipher.encrypt_into(nonce, record.data, None, sealed.data)
+            sealed = np.empty(len(record) + TAG, np.uint8)
+            self.encrypt(record.data, sealed.data)
             return [sealed]
-        return [record, self._cipher.encrypt(nonce, b"", record.data)]
+        return [record, self._cipher.encrypt(self._next_nonce(), b"", record.data)]
 
     def rewind(self, count: int) -> None:
         """The last `count` records will be wrapped again, which gives the same bytes. The two
@@ -67,19 +80,18 @@ class Seal:
     def rooms(self, record: np.ndarray) -> list[np.ndarray]:
         """Where to receive those buffers."""
         if self._encrypt or len(record) <= _SHORT:
-            return [np.empty(len(record) + _TAG, np.uint8)]
-        return [record, np.empty(_TAG, np.uint8)]
+            return [np.empty(len(record) + TAG, np.uint8)]
+        return [record, np.empty(TAG, np.uint8)]
 
     def unwrap(self, rooms: Sequence[np.ndarray], record: np.ndarray) -> None:
         """Leave in `record` what was sent, or raise `Garbled`."""
-        nonce = self._next_nonce()
+        if len(rooms) == 1:
+            self.decrypt(rooms[0].data, record.data)
+            return
         try:
-            if len(rooms) == 1:
-                self._cipher.decrypt_into(nonce, rooms[0].data, None, record.data)
-            else:
-                self._cipher.decrypt(nonce, rooms[1].data, record.data)
-        except InvalidTag:
-            raise Garbled("array bytes were damaged on their way") from None
+            self._cipher.decrypt(self._next_nonce(), rooms[1].data, record.data)
+        except self._invalid:
+            raise Garbled(_DAMAGED) from None
 
     def _next_nonce(self) -> bytes:
         self._number += 1

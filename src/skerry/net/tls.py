@@ -3,23 +3,26 @@
 A secret stands for a certificate authority, whose key is derived from it. So those who share a
 secret need exchange nothing else, and each can issue itself a certificate in any name. Someone who
 is given only `Credentials` can prove one name, and no other.
+
+TLS is used for the handshake alone. Its one message is a fresh key, for the link's `Records`.
 """
 
 import datetime
+import errno
 import functools
 import hmac
 import os
 import socket
 import ssl
-import threading
 from collections.abc import Generator
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
 
-from skerry.net.wire import Bytes, Garbled
+from skerry.net.records import Records
+from skerry.net.wire import Garbled
 
-_GREETING = b"skerry/2"  # it also tells a caller, who polls only for input, that it is connected
-_WELCOME = b"+"
+_GREETING = b"skerry/3"  # it also tells a caller, who polls only for input, that it is connected
+_KEY = 32  # bytes
 _RECORD_HEADER, _RECORD, _LONGEST_RECORD = 5, 2**14, 2**14 + 256
 _SCHEME = "skerry:"
 
@@ -87,34 +90,26 @@ def _context(credentials: Credentials, is_server: bool) -> ssl.SSLContext:
     return context
 
 
-class Tls:
-    """One link's TLS. It touches no socket, so a poll of the socket tells the whole truth."""
+class _Tls:
+    """One handshake. It never reads the socket, so a poll of the socket tells the whole truth."""
 
     def __init__(self, credentials: Credentials, is_server: bool) -> None:
         self._in, self._out = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._ssl = _context(credentials, is_server).wrap_bio(self._in, self._out, is_server)
-        self._lock = threading.Lock()  # OpenSSL may crash if two threads use one link at once
         self.peer = ""  # the name that the other end has proved
 
-    def encrypt(self, data: Bytes) -> bytes:
-        with self._lock:
-            rest = memoryview(data)
-            while rest:
-                rest = rest[self._ssl.write(rest) :]
-            return self._out.read()
+    def encrypt(self, data: bytes) -> bytes:
+        self._ssl.write(data)
+        return self._out.read()
 
-    def decrypt(self, data: Bytes, onto: bytearray) -> None:
-        with self._lock:
-            self._in.write(data)
-            try:
-                while self._in.pending:
-                    if not (plain := self._ssl.read(_RECORD)):
-                        raise ConnectionResetError("it closed the connection")
-                    onto += plain
-            except ssl.SSLWantReadError:
-                pass
-            except ssl.SSLError as error:
-                raise Garbled(f"a message was damaged on its way ({error.reason})") from None
+    def decrypt(self, record: bytes) -> bytes:
+        self._in.write(record)
+        try:
+            return self._ssl.read(_RECORD)
+        except ssl.SSLWantReadError:
+            return b""
+        except ssl.SSLError as error:
+            raise Garbled(f"a message was damaged on its way ({error.reason})") from None
 
     def negotiate(self, sock: socket.socket, record: bytes) -> Generator[int, bytes, None]:
         while not self._advance(sock, record):
@@ -140,27 +135,35 @@ class Tls:
         return True
 
 
-def accept(credentials: Credentials, sock: socket.socket) -> Generator[int, bytes, Tls]:
+def accept(credentials: Credentials, sock: socket.socket) -> Generator[int, bytes, Records]:
     """The listener's side, as a `connections.Handshake`."""
     sock.sendall(_GREETING)
     record = yield from _record()  # a caller that says less than this is given no memory
-    tls = Tls(credentials, is_server=True)
+    tls = _Tls(credentials, is_server=True)
     yield from tls.negotiate(sock, record)
-    sock.sendall(tls.encrypt(_WELCOME))  # TLS 1.3 does not tell a caller that it was accepted
-    return tls
+    sock.sendall(tls.encrypt(key := os.urandom(_KEY)))  # It also tells the caller that it is in.
+    return Records(key, is_server=True, peer=tls.peer)
 
 
-def call(credentials: Credentials, name: str, sock: socket.socket) -> Generator[int, bytes, Tls]:
+def call(
+    credentials: Credentials, name: str, sock: socket.socket
+) -> Generator[int, bytes, Records]:
     """The caller's side. The listener must prove that it is `name`."""
-    if (yield len(_GREETING)) != _GREETING:
-        raise Garbled("what listens there is not Skerry, or is another release")
-    tls, welcome = Tls(credentials, is_server=False), bytearray()
+    if (greeting := (yield len(_GREETING))) != _GREETING:
+        if greeting[:-1] != _GREETING[:-1]:
+            raise Garbled("what listens there is not Skerry")
+        raise Garbled(
+            errno.EPROTO,
+            "what listens there is another release. Upgrade Skerry to one release everywhere, "
+            "and restart the servers",
+        )
+    tls, key = _Tls(credentials, is_server=False), b""
     yield from tls.negotiate(sock, b"")
     if tls.peer != name:
         raise PermissionError(f"the listener is {tls.peer!r}, and not {name!r}")
-    while not welcome:
-        tls.decrypt((yield from _record()), welcome)
-    return tls
+    while len(key) < _KEY:
+        key += tls.decrypt((yield from _record()))
+    return Records(key, is_server=False, peer=tls.peer)
 
 
 def _record() -> Generator[int, bytes, bytes]:
