@@ -12,6 +12,7 @@ from typing import Any
 from skerry.net import records, rooms, wire
 from skerry.net.records import Records
 from skerry.net.wire import Bytes, Garbled
+from skerry.system.linux import is_readable
 from skerry.system.watchdog import Watchdog
 from skerry.units import KiB
 
@@ -146,14 +147,26 @@ class Channel:
 
     def _fill(self, room: memoryview, held: int, least: int, silence: float) -> int:
         """Read until `room` holds so many bytes. Gives how many it does."""
+        silent = Watchdog(silence)
         while held < least:
             try:
                 if not (count := self.sock.recv_into(room[held:], 0, socket.MSG_DONTWAIT)):
                     raise ConnectionResetError("it closed the connection")
                 held += count
+                silent.feed()
             except BlockingIOError:
-                Watchdog(silence).wait(self.sock)
+                if silent.expired():
+                    raise silent.error() from None
+                self._wait_for(least - held, silent.remaining())
         return held
+
+    def _wait_for(self, count: int, within: float) -> None:
+        """To be woken for each packet would cost more than all else on a slow link."""
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, count)
+        try:
+            is_readable(self.sock, within)
+        finally:
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
     def _next_piece(self) -> memoryview:
         return self._records.seal(self._queued) if self._records else self._queued.popleft()
