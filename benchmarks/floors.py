@@ -1,55 +1,77 @@
-"""What the machines of a mesh can do with no library in the way, all at the same time."""
+"""What the machines of a mesh can do with no library in the way, all at the same time.
 
+A network caps each flow and a page cache costs a core, so one peer and cached writes are several
+times slower than the hardware: see journal/bulk-rpc.md.
+"""
+
+import contextlib
+import fcntl
+import mmap
 import os
 import socket
 import tempfile
-import threading
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
 
-_PIECE = 4 * 2**20
+_PIECE = 8 * 2**20
+_SENT = 2**20  # bytes in each call to a socket
 
 
 def disk(comm: Any, folder: str, nbytes: int) -> tuple[float, float]:
-    """Bytes a second written and synced, and then read back past the page cache."""
-    piece, count = np.random.default_rng().bytes(_PIECE), max(1, nbytes // _PIECE)
+    """Bytes a second written and synced, and then read back, both past the page cache."""
+    piece, count = mmap.mmap(-1, _PIECE), max(1, nbytes // _PIECE)
+    piece.write(np.random.default_rng().bytes(_PIECE))
     with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
+        with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
         began = _together(comm)
-        for k in range(count):
+        for _ in range(count):
             file.write(piece)
-            if k % 64 == 63:  # or dirty pages would fill a small machine's memory
-                os.fsync(file.fileno())
         os.fsync(file.fileno())
         writing = time.perf_counter() - began
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         file.seek(0)
-        room, began = bytearray(_PIECE), _together(comm)
-        while file.readinto(room):
+        began = _together(comm)
+        while file.readinto(piece):
             pass
         reading = time.perf_counter() - began
     return count * _PIECE / writing, count * _PIECE / reading
 
 
-def tcp(comm: Any, hosts: Sequence[str], nbytes: int) -> float:
-    """Bytes a second received from the previous rank, while as many are sent to the next."""
-    piece, count = bytes(_PIECE), max(1, nbytes // _PIECE)
-    with socket.create_server((hosts[comm.rank], 0)) as listener:
+def tcp(comm: Any, hosts: Sequence[str], seconds: float, peers: int, streams: int = 1) -> float:
+    """Bytes a second received from so many ranks before this one, while each sends to those after.
+
+    Every stream takes what it can for the whole time, so a slow path holds up no other.
+    """
+
+    def send(link: socket.socket, until: float) -> None:
+        piece = bytes(_SENT)
+        while time.perf_counter() < until:
+            link.sendall(piece)
+        link.shutdown(socket.SHUT_WR)
+
+    def receive(link: socket.socket, until: float) -> int:
+        room, total = bytearray(_SENT), 0
+        while count := link.recv_into(room, 0, socket.MSG_WAITALL):
+            total += count * (time.perf_counter() < until)
+        return total
+
+    steps = [*range(1, max(1, min(peers, comm.size - 1)) + 1)] * streams
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2 * len(steps)) as pool:
+        listener = stack.enter_context(socket.create_server((hosts[comm.rank], 0)))
         ports = comm.all_gather(np.array([listener.getsockname()[1]]), axis=None).tolist()
-        after = (comm.rank + 1) % comm.size
-        with socket.create_connection((hosts[after], ports[after])) as out:
-            source, room = listener.accept()[0], bytearray(_PIECE)
-            sender = threading.Thread(target=lambda: [out.sendall(piece) for _ in range(count)])
-            left, began = count * _PIECE, _together(comm)
-            sender.start()
-            while left and (received := source.recv_into(room)):
-                left -= received
-            seconds = time.perf_counter() - began
-            sender.join()
-            source.close()
-    return count * _PIECE / seconds
+        ranks = [(comm.rank + step) % comm.size for step in steps]
+        outs = [stack.enter_context(socket.create_connection((hosts[r], ports[r]))) for r in ranks]
+        ins = [stack.enter_context(listener.accept()[0]) for _ in steps]
+        until = [_together(comm) + seconds] * len(steps)
+        sending = pool.map(send, outs, until)
+        received = sum(pool.map(receive, ins, until))
+        list(sending)
+    return received / seconds
 
 
 def _together(comm: Any) -> float:

@@ -7,9 +7,11 @@ Every rank's shard is 50x50x540x540, or 5.43 GiB, so 16x32 is 3 TB and 4x4 a reh
 
     floors   time the bare disks and bare TCP, on all the machines at once
     inputs   make the inputs and save them
-    calm     start a mesh, load, run and save; take a checksum of what was saved
+    calm     start a mesh, load, run and save; then time reading a patch, and take a checksum
     check    compare what was saved with `reference_weights`, which shares no code with the library
     fault    the same run, with a machine destroyed halfway; the checksum must be the same
+
+`--steps` chooses among them, and the inputs are kept for later calls. `--runs` repeats the calm one.
 
 Figures are printed as lines of JSON. They also go to the log file, with the library's own messages
 and the line that is running. Without `--destroy`, it says which machine to destroy, and when.
@@ -20,6 +22,7 @@ import contextlib
 import json
 import logging
 import math
+import os
 import shlex
 import shutil
 import subprocess
@@ -27,6 +30,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -42,6 +46,8 @@ import skerry as sk
 STEPS = "floors", "inputs", "calm", "check", "fault"
 INPUTS, RESULTS = "full-size/inputs", "full-size/results"
 _FLOOR_BYTES = 2 * 2**30
+_FLOOR_SECONDS = 6
+_WAYS = {"1 peer": (1, 1), "1 peer, 4 streams": (1, 4), "8 peers": (8, 1)}  # for bare TCP
 _PATCH = 16
 _log = logging.getLogger("skerry.benchmark")
 
@@ -56,6 +62,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     add("--spares", type=int, default=0)
     add("--seed", type=int, default=0)
     add("--steps", nargs="+", choices=STEPS, default=STEPS)
+    add("--runs", type=int, default=1, help="how many calm ones")
     add("--scratch", default=".", help="a folder on each machine, on the same disk as the store")
     add("--weights", help="from reference_weights.py; by default they are worked out after the run")
     add("--destroy", help="a command that destroys the machine called {machine}")
@@ -76,7 +83,7 @@ def report(event: str, **details: object) -> None:
 
 def spread(values: Any) -> list[float]:
     """The least, the median and the most."""
-    return np.round(np.percentile(values, [0, 50, 100]), 1).tolist()
+    return np.round(np.percentile(values, [0, 50, 100]), 2).tolist()
 
 
 def open_mesh(options: argparse.Namespace) -> sk.Mesh:
@@ -114,13 +121,18 @@ def measure_floors(options: argparse.Namespace) -> None:
         known = addresses(options.cluster) if options.cluster else {}
         hosts = [known.get(worker.machine, "127.0.0.1") for worker in mesh.workers]
         disk = on_each_rank(mesh, lambda comm: complex(*floors.disk(comm, folder, nbytes)))
-        tcp = on_each_rank(mesh, lambda comm: floors.tcp(comm, hosts, nbytes))
-    rates = {"write": disk.real, "read": disk.imag, "tcp": tcp}
+        tcp = partial(
+            floors.tcp, hosts=hosts, seconds=max(0.5, _FLOOR_SECONDS * nbytes / _FLOOR_BYTES)
+        )
+        rates = {"write": disk.real, "read": disk.imag}
+        for name, (peers, streams) in _WAYS.items():
+            rates[name] = on_each_rank(mesh, partial(tcp, peers=peers, streams=streams))
+    sent = shard / rates["8 peers"]
     report(
         "floors",
         mb_s={name: spread(rate / 1e6) for name, rate in rates.items()},
         load=spread(shard / disk.imag),
-        save=spread(np.maximum(2 * shard / disk.real, shard / tcp)),  # two copies, one sent
+        save=spread(np.maximum(2 * shard / disk.real, sent)),  # two copies, one sent
     )
 
 
@@ -137,22 +149,66 @@ def make_inputs(options: argparse.Namespace) -> None:
     report("inputs", seconds=round(time.perf_counter() - began, 1))
 
 
-def run_job(options: argparse.Namespace, name: str, strike_at: float | None) -> dict[str, Any]:
+def processor_seconds(_: object) -> complex:
+    """Of this whole machine, with its disk's server and its network, and of this worker alone."""
+    with open("/proc/stat") as file:
+        user, nice, system, _, _, hard, soft = map(int, file.readline().split()[1:8])
+    ticks = user + nice + system + hard + soft
+    return complex(ticks / os.sysconf("SC_CLK_TCK"), time.process_time())
+
+
+class Phases:
+    """Each phase's seconds. The workers are asked for their processors' while the clock stands."""
+
+    def __init__(self, asks: bool) -> None:
+        self.seconds: dict[str, float] = {}
+        self.processor: dict[str, dict[str, list[float]]] = {}
+        self._asks, self._began, self._before = asks, time.perf_counter(), dict[Any, complex]()
+
+    def end(self, phase: str, mesh: sk.Mesh) -> None:
+        mesh.wait()
+        self.seconds[phase] = round(time.perf_counter() - self._began, 2)
+        if self._asks:
+            workers = [(worker.machine, worker.pid) for worker in mesh.workers]
+            now = dict(zip(workers, on_each_rank(mesh, processor_seconds), strict=True))
+            # There are none if the ranks have been moved meanwhile.
+            if used := [now[key] - self._before[key] for key in now.keys() & self._before.keys()]:
+                machine, worker = spread(np.real(used)), spread(np.imag(used))
+                self.processor[phase] = {"machine": machine, "worker": worker}
+            self._before = now
+        self._began = time.perf_counter()
+
+
+def time_patch(options: argparse.Namespace) -> float:
+    """It straddles four shards, and has 5 MB at the real size."""
+    y, x = (slice(n - _PATCH // 2, n + _PATCH // 2) for n in options.shard[2:])
     began = time.perf_counter()
+    sk.load(RESULTS)["ensemble"][:, :, y, x].to_numpy()
+    return round(time.perf_counter() - began, 2)
+
+
+def run_job(options: argparse.Namespace, name: str, strike_at: float | None) -> dict[str, Any]:
+    phases = Phases(asks=strike_at is None)
     with open_mesh(options) as mesh:
-        marks = {"start": time.perf_counter() - began}
-        with destroying(options, mesh, strike_at and strike_at - marks["start"]) as waited:
-            began += waited
-            results = reanalysis.run(sk, **sk.load(INPUTS))
-            marks["run"] = time.perf_counter() - began
+        phases.end("start", mesh)
+        seats = [worker.machine for worker in mesh.workers]
+        with destroying(options, mesh, strike_at and strike_at - phases.seconds["start"]) as waited:
+            inputs = sk.load(INPUTS)
+            phases.end("load", mesh)
+            phases.seconds["load"] = round(phases.seconds["load"] - waited, 2)
+            results = reanalysis.run(sk, **inputs)
+            del inputs
+            phases.end("run", mesh)
             sk.save(results, RESULTS)
-            marks["save"] = time.perf_counter() - began
+            phases.end("save", mesh)
         del results
         time.sleep(3)  # the workers' figures reach the driver a few ticks late
         ranks = mesh._supervisor.current.readings
         figures = {
-            "seconds": round(marks["save"], 1),
-            "ends": {phase: round(seconds, 1) for phase, seconds in marks.items()},
+            "seconds": round(sum(phases.seconds.values()), 1),
+            **phases.seconds,
+            "processor": phases.processor,
+            "moved_ranks": sum(x.machine != seats[x.rank] for x in mesh.workers),
             "recoveries": mesh.recoveries,
             "computing": spread([x.busy - x.read - x.wrote for x in ranks]),
             "waiting": spread([x.waited for x in ranks]),
@@ -166,6 +222,7 @@ def run_job(options: argparse.Namespace, name: str, strike_at: float | None) -> 
             form = "rank %d on %s: computed %.1f, waited %.1f, read %.1f, wrote %.1f"
             _log.info(form, x.rank, machines[x.rank], *seconds)
         report(name, **figures)
+        report("patch", seconds=time_patch(options))
         sums = {label: checksum(sk, x) for label, x in sorted(sk.load(RESULTS).items())}
     report("checksums", **{label: f"{total:016x}" for label, total in sums.items()})
     return figures | {"checksums": sums}
@@ -238,9 +295,12 @@ def main(options: argparse.Namespace) -> None:
         measure_floors(options)
     if "inputs" in options.steps:
         make_inputs(options)
-    if "calm" in options.steps:
+    for run in range(options.runs if "calm" in options.steps else 0):
         remove_results(options)
-        options.record.write_text(json.dumps(run_job(options, "calm", None)))
+        calm = run_job(options, "calm", None)
+        if run and calm["checksums"] != json.loads(options.record.read_text())["checksums"]:
+            raise SystemExit("WRONG: the bits differ from the last run's")
+        options.record.write_text(json.dumps(calm))
     if "check" in options.steps:
         check(options)
     if "fault" in options.steps:
