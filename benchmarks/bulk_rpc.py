@@ -39,11 +39,15 @@ def main(options: argparse.Namespace) -> None:
 
     def bare(count: int) -> None:
         room = bytearray(len(data))
-        with listen("127.0.0.1") as server, ThreadPoolExecutor(1) as pool:
-            with socket.create_connection(server.getsockname()) as near, server.accept()[0] as far:
-                pool.submit(lambda: [paced(near).sendall(data) for _ in range(count)])
-                for _ in range(count):
-                    far.recv_into(room, 0, socket.MSG_WAITALL)
+        with (
+            listen("127.0.0.1") as server,
+            ThreadPoolExecutor(1) as pool,
+            socket.create_connection(server.getsockname()) as near,
+            server.accept()[0] as far,
+        ):
+            pool.submit(lambda: [paced(near).sendall(data) for _ in range(count)])
+            for _ in range(count):
+                far.recv_into(room, 0, socket.MSG_WAITALL)
 
     def timed(way: Callable[[int], None]) -> None:
         processor, wall = time.process_time(), time.perf_counter()

@@ -11,7 +11,7 @@ Every rank's shard is 50x50x540x540, or 5.43 GiB, so 16x32 is 3 TB and 4x4 a reh
     check    compare what was saved with `reference_weights`, which shares no code with the library
     fault    the same run, with a machine destroyed halfway; the checksum must be the same
 
-`--steps` chooses among them, and the inputs are kept for later calls. `--runs` repeats the calm one.
+`--steps` chooses among them, and the inputs are kept for later. `--runs` repeats the calm one.
 
 Figures are printed as lines of JSON. They also go to the log file, with the library's own messages
 and the line that is running. Without `--destroy`, it says which machine to destroy, and when.

@@ -273,7 +273,8 @@ def test_no_damage_to_the_records_of_a_large_buffer_is_believed():
     queued = collections.deque([memoryview(data)])
     while queued:
         sealed.append(bytes(sender.seal(queued)))
-    assert deliver(sound := b"".join(sealed)) == data
+    sound = b"".join(sealed)
+    assert deliver(sound) == data
     harmed = [b"".join(sealed[k] for k in order) for order in ((0, 2, 1), (0, 0, 1))]
     for at in (*range(9), 2**17, *range(len(sealed[0]) - 1, len(sealed[0]) + 9), len(sound) - 1):
         harmed.append(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])

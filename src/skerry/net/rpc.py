@@ -275,5 +275,5 @@ def _checked(size: int, most: float) -> int:
 
 
 def _flat(data: Bytes | Pieces) -> list[memoryview]:
-    views = map(memoryview, data.buffers if isinstance(data, Pieces) else [data])
+    views = [memoryview(x) for x in (data.buffers if isinstance(data, Pieces) else [data])]
     return [view.cast("B") for view in views if view.nbytes]
