@@ -146,21 +146,6 @@ def node(folder, first, k, heads, **more):
     return command("node", *words, **more)
 
 
-# In 212931b, a pilot's offer crosses Ray as an object.
-EARLIER_RELEASE = """
-import types
-class PilotActor(Pilot):
-    def __init__(self, driver_key, host, all_cores):
-        ports = json.loads(os.environ[NODE_VARIABLE])["ports"]
-        super().__init__(driver_key, host._replace(memory=int(host.memory)), range(*ports))
-    def get_offer(self):
-        return self.offer
-_Actor = ray.remote(PilotActor)
-_ask_for_offer = lambda actor: actor.get_offer.remote()
-wire = types.SimpleNamespace(**vars(wire) | {"parse": lambda offer, _: offer})
-"""
-
-
 @pytest.mark.parametrize("earlier", "ab")
 def test_in_a_half_upgraded_cluster_a_mesh_gets_machines_of_its_own_release(
     tmp_path, monkeypatch, earlier
@@ -168,7 +153,7 @@ def test_in_a_half_upgraded_cluster_a_mesh_gets_machines_of_its_own_release(
     copy, first = tmp_path / "earlier/skerry", free_ports(200)
     shutil.copytree(sk.__path__[0], copy, ignore=shutil.ignore_patterns("__pycache__"))
     with open(copy / "cluster/remote/ray_group.py", "a") as file:
-        file.write(EARLIER_RELEASE)
+        file.write("IS_EARLIER = True")
     head, settings = f"127.0.0.1:{first}", {earlier: {"PYTHONPATH": str(copy.parent)}}
     with (
         node(tmp_path, first, 0, head, env=settings.get("a")),

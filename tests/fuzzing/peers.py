@@ -5,7 +5,7 @@ import queue
 import socket
 
 from skerry.cluster.messages import AgentInfo
-from skerry.cluster.remote.protocol import Machine
+from skerry.cluster.remote.protocol import PILOT, Machine
 from skerry.net import tls
 from skerry.net.connections import acceptor, listen
 from skerry.net.transport import Endpoint
@@ -44,7 +44,7 @@ class Peer:
         self.says, self._callers = b"", queue.SimpleQueue()
         listener = listen("127.0.0.1")
         self.place = listener.getsockname()
-        self.acceptor = acceptor([listener], tls.issue(key, str(name)))
+        self.acceptor = acceptor([listener], key if name == PILOT else tls.issue(key, str(name)))
         self.acceptor.attend(self._answer)
 
     def close(self):

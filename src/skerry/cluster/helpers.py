@@ -28,7 +28,7 @@ class Helper(subprocess.Popen[bytes]):
         ours.setblocking(False)
         self.channel, command = Channel(ours), python_command(module, *arguments)
         with theirs:
-            super().__init__(command, stdin=theirs.fileno(), stdout=2, **options)
+            super().__init__(command, stdin=theirs.fileno(), **{"stdout": 2} | options)
 
     def tell(self, settings: object) -> None:
         with contextlib.suppress(OSError):  # If it has ended already, `first_word` says how.

@@ -16,8 +16,9 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import partial
 from typing import Generic, TypeVar
 
-from skerry.net import tls
+from skerry.net import seal, tls
 from skerry.net.channel import Channel
+from skerry.net.records import Records
 from skerry.net.tls import Credentials
 from skerry.net.wire import Garbled
 from skerry.system import watchdog
@@ -29,6 +30,9 @@ from skerry.units import KiB
 _T = TypeVar("_T")
 
 Address = tuple[str, int] | str  # TCP, or a Unix socket in the abstract namespace
+
+# Credentials, or else a secret that only the two ends have, which is far cheaper to prove.
+Proof = Credentials | bytes
 
 # One end's part in opening a link. It writes to the socket itself, yields how many bytes it needs
 # next and is sent exactly those. It returns the link, or raises `OSError`. The listener starts.
@@ -206,32 +210,36 @@ class Acceptor(Generic[_T]):
         return self._pending.pop(fd).sock
 
 
-def acceptor(listeners: Sequence[socket.socket], credentials: Credentials) -> Acceptor[Channel]:
-    """Accepts channels from anyone whose credentials have the same authority."""
+def acceptor(listeners: Sequence[socket.socket], proof: Proof) -> Acceptor[Channel]:
+    """Accepts channels from anyone whose credentials have the same authority, or has the secret."""
 
     def handshake(sock: socket.socket) -> Generator[int, bytes, Channel]:
-        return Channel(sock, (yield from tls.accept(credentials, sock)))
+        if isinstance(proof, Credentials):
+            return Channel(sock, (yield from tls.accept(proof, sock)))
+        opened = yield from seal.accept(proof, 1, sock)
+        return Channel(sock, Records(opened.key, is_server=True, peer=""))
 
     return Acceptor(listeners, handshake)
 
 
-def serve_each(
-    listener: socket.socket, credentials: Credentials, serve: Callable[[Channel], None]
-) -> None:
+def serve_each(listener: socket.socket, proof: Proof, serve: Callable[[Channel], None]) -> None:
     """Give each caller a thread, which ends quietly if the link breaks."""
 
     def serve_and_close(channel: Channel) -> None:
         with channel.sock, contextlib.suppress(OSError):
             serve(channel)
 
-    acceptor([listener], credentials).attend(partial(in_background, serve_and_close))
+    acceptor([listener], proof).attend(partial(in_background, serve_and_close))
 
 
-def calling(credentials: Credentials, name: str) -> Handshake[Channel]:
+def calling(proof: Proof, name: str) -> Handshake[Channel]:
     """The caller's part in opening a channel to a listener that must prove to be `name`."""
 
     def handshake(sock: socket.socket) -> Generator[int, bytes, Channel]:
-        return Channel(sock, (yield from tls.call(credentials, name, sock)))
+        if isinstance(proof, Credentials):
+            return Channel(sock, (yield from tls.call(proof, name, sock)))
+        opened = yield from seal.call(proof, 0, 1, sock)
+        return Channel(sock, Records(opened.key, is_server=False, peer=name))
 
     return handshake
 
@@ -258,9 +266,9 @@ def with_process(pid: int, name: str) -> Handshake[Channel]:
     return handshake
 
 
-def connect(address: Address, credentials: Credentials, name: str, patience: float) -> Channel:
+def connect(address: Address, proof: Proof, name: str, patience: float) -> Channel:
     """Call one listener and wait. Raises `PermissionError` if it has another secret or name."""
-    return dial(address, calling(credentials, name), patience)
+    return dial(address, calling(proof, name), patience)
 
 
 def dial(address: Address, handshake: Handshake[_T], patience: float) -> _T:

@@ -14,7 +14,7 @@ from skerry.booting import python_command
 from skerry.cluster import numerics
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import CROWDED, NodeLink, ask_nodes, best_head
-from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus, Place
+from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus, Place, StartPilot
 from skerry.net import connections, tls
 from skerry.net.channel import Channel
 from skerry.node import processes
@@ -212,9 +212,13 @@ class Node:
 
     def _answer(self, caller: Channel) -> None:
         while True:
-            call = caller.take(NodeCall, CROWDED)
+            call = caller.take(NodeCall | StartPilot, CROWDED)
             if is_readable(caller.sock, 0):
                 return  # It has hung up, as while we were paused, and may follow another by now.
+            if isinstance(call, StartPilot):
+                if membership := self._membership:
+                    membership.run_pilot(caller, call)
+                return
             caller.put(self._status(call), _ANSWER)
             if not is_readable(caller.sock, 2 * _SELDOM):
                 return

@@ -1,6 +1,6 @@
 """One stay in one Ray cluster: this machine's Ray daemons and, on the head, the gateway."""
 
-import json
+import contextlib
 import os
 import secrets
 import shutil
@@ -13,24 +13,28 @@ from pathlib import Path
 
 import skerry
 from skerry.booting import python_command
-from skerry.cluster import numerics
+from skerry.cluster import helpers, numerics
+from skerry.cluster.local import GRACE
+from skerry.cluster.messages import Failed
 from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.holder import WITHOUT_UV
+from skerry.cluster.remote.node_pilots import PORT_LABEL, STAY_LABEL
+from skerry.cluster.remote.pilot import Host, PilotSettings
 from skerry.cluster.remote.placement import software_label
-from skerry.cluster.remote.protocol import GATEWAY, NODE_VARIABLE, Place, connect
+from skerry.cluster.remote.protocol import GATEWAY, Offer, Place, StartPilot, connect
+from skerry.net.channel import Channel
 from skerry.node import ray_keys
 from skerry.node.config import Config, Port
-from skerry.system.linux import end_with_parent
+from skerry.system.linux import end_with_parent, is_readable
+from skerry.system.watchdog import TICK, keep_alive
 from skerry.units import MiB
 
 _FIRST_ANSWER = 300.0  # seconds for Ray to start, on a busy machine or from a cold file system
 _HEADS_ANSWER = 4.0  # seconds, as the gateway may be serving a crowd
 _RAY_SETTINGS = {
     "RAY_USAGE_STATS_ENABLED": "0",
-    # Near a full machine Ray would kill any mesh's actor. The kernel picks the greedy worker.
+    # Ray has no process of ours to kill on a full machine. The kernel picks the greedy worker.
     "RAY_memory_monitor_refresh_ms": "0",
-    # At Ray's niceness of 15, a pilot and all below it get 3% of a core that another program wants.
-    "RAY_worker_niceness": "0",
     "RAY_health_check_period_ms": "1000",
     "RAY_enable_worker_prestart": "0",
     "RAY_prestart_worker_first_driver": "0",
@@ -55,6 +59,7 @@ class Membership:
     def __init__(self, config: Config, key: bytes, head: Place | None, term: str = "") -> None:
         self.head, self.term, self.ready = head, term or secrets.token_hex(8), False
         self._config, self._key, self._silent = config, key, 0.0
+        self._stay = str(time.time_ns())  # until it ends
         self._folder = Path(tempfile.mkdtemp(prefix="skerry-", dir=_short_temporary()))
         self._log = self._folder / "start.log"
         self._processes: list[subprocess.Popen[bytes]] = []
@@ -88,9 +93,41 @@ class Membership:
 
     def clean_up(self) -> None:
         """Once its processes have been killed."""
+        self._stay = ""
         for process in self._processes:
             process.poll()
         shutil.rmtree(self._folder, ignore_errors=True)
+
+    def run_pilot(self, holder: Channel, order: StartPilot) -> None:
+        """Keep one until the holder hangs up, or this stay ends."""
+
+        def look() -> None:
+            if not self._stay or order.stay != self._stay or is_readable(holder.sock, 0):
+                raise ConnectionAbortedError
+
+        look()
+        keep_alive(holder.sock, on=True)  # or a firewall might forget the link, and drop its end
+        with contextlib.ExitStack() as stack:
+            try:
+                stack.callback(helpers.end, [pilot := self._new_pilot(order)], 2 * GRACE)
+                answer = pilot.first_word(Offer | Failed, on_life=look)
+            except OSError as error:
+                look()
+                answer = Failed(f"its pilot did not start: {error}")
+            holder.put(answer, helpers.PATIENCE)
+            while isinstance(answer, Offer) and not pilot.has_ended():
+                is_readable(holder.sock, TICK)
+                look()
+
+    def _new_pilot(self, order: StartPilot) -> helpers.Helper:
+        config, environment = self._config, self._environment() | {"OPENBLAS_NUM_THREADS": "1"}
+        with (self._folder / "workers.log").open("ab") as log:
+            options = {"stdout": log, "stderr": log, "cwd": "/", "env": environment}
+            pilot = helpers.Helper("skerry.node.run_pilot", process_group=0, **options)
+        memory = config.memory * order.cores // config.cores
+        host = Host(order.id, config.name, config.address, order.cores, memory)
+        pilot.tell(PilotSettings(order.driver_key, host, config.mesh_ports))
+        return pilot
 
     def _answers(self) -> bool:
         place = self._config.place
@@ -116,8 +153,7 @@ class Membership:
             )
 
     def _environment(self) -> dict[str, str]:
-        config, ports = self._config, self._config.mesh_ports
-        node = {"memory": config.memory, "ports": [ports.start, ports.stop]}
+        config = self._config
         paths = [
             str(Path(skerry.__file__).parents[1]),
             *os.getenv("PYTHONPATH", "").split(os.pathsep),
@@ -137,15 +173,15 @@ class Membership:
                 "RAY_TMPDIR": str(self._folder),
                 "PYTHONPATH": os.pathsep.join(map(os.path.abspath, filter(None, paths))),
                 secret.VARIABLE: str(config.secret_file),
-                NODE_VARIABLE: json.dumps(node),
             }
         )
 
     def _ray_arguments(self) -> list[str]:
         config, ports = self._config, self._config.ports
-        labels = {"joined": str(time.time_ns()), "software": software_label(numerics.versions())}
+        labels = {STAY_LABEL: self._stay, PORT_LABEL: str(ports[Port.NODE])}
+        labels["skerry-software"] = software_label(numerics.versions())
         for k, name in enumerate(numerics.instruction_sets()):
-            labels[f"runs-{k}"] = name.replace(" ", ".")
+            labels[f"skerry-runs-{k}"] = name.replace(" ", ".")
         options = {
             "node-ip-address": config.address,
             "node-name": config.name,
@@ -154,7 +190,7 @@ class Membership:
             "num-gpus": 0,
             "object-store-memory": 80 * MiB,  # the least allowed: no array goes through it
             "temp-dir": self._folder / "r",  # Ray opens this one to all, so it is inside ours
-            "labels": ",".join(f"skerry-{key}={value}" for key, value in labels.items()),
+            "labels": ",".join(f"{key}={value}" for key, value in labels.items()),
             "include-log-monitor": "false",
             "node-manager-port": ports[Port.RAYLET],
             "object-manager-port": ports[Port.OBJECTS],

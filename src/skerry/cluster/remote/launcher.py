@@ -45,7 +45,7 @@ _LEAST_SILENCE = 10.0  # seconds; a head serves everyone, so a short deadline is
 _START = 20.0  # seconds for a machine to start, however short the mesh's deadline
 _ANSWER = 4.0  # seconds for a holder or a pilot that is already running to answer
 _SAY_AFTER, _SAY_AGAIN = 1.5, 10.0  # seconds before a wait is logged, and logged again
-_AT_ONCE = 256  # pilots that are called together
+_AT_ONCE = 1024  # pilots that are called together; any more would wait for a whole agent to start
 _FUTILE = (
     ", and none of its work could be checkpointed, so the next would get no further. Give the job "
     "more time, or the mesh a store=, or call mesh.wait() between long steps"
@@ -134,7 +134,8 @@ class RemoteLauncher(Launcher):
         self._links: dict[str, Channel] = {}  # to the pilots that have answered, by id
         self._seats: list[Offer] = []  # the machines that should have workers, in order of rank
         self._working: list[Offer] = []  # those that last did
-        self._homes: Homes = lambda machine: ()
+        self._homes: Homes | None = None  # once a load has told
+        self._last_seats: Sequence[str] = ()  # until then, where chunks are likeliest to be
         self._blamed: set[str] = set()
         self._sample: dict[str, str] | None = None
         self._deadline = self._asked_queue = 0.0
@@ -154,6 +155,9 @@ class RemoteLauncher(Launcher):
             self.stop()
             raise
         self._failed = False
+        with self._lock:
+            if allocation := self._allocation:
+                allocation.renew(self._term, seats=tuple(offer.name for offer in self._working))
         self.trouble(renews=False)  # which learns when the allocation ends
         return agents
 
@@ -290,6 +294,7 @@ class RemoteLauncher(Launcher):
         self.can_renew = not grant.has_driver
         self._agree(grant)
         self._seats = list(grant.offers[: len(grant.offers) - grant.spares][: request.workers])
+        self._last_seats = grant.seats
         self._blamed -= {offer.id for offer in grant.offers}
         self._call(grant.offers, request.patience)
         if len(seated := self._seat()) < len(self._seats):
@@ -395,10 +400,17 @@ class RemoteLauncher(Launcher):
     def _is_home(self) -> Callable[[int, Offer], bool]:
         """Whether a machine has the chunks of most of a seat's ranks."""
         ranks = {x.id: share for x, share in _shares(self._request.workers, self._seats)}
-        by_seat, homes = [ranks.get(seat.id, range(0)) for seat in self._seats], cache(self._homes)
-        return lambda k, offer: (
-            2 * sum(r in by_seat[k] for r in homes(offer.name)) > len(by_seat[k])
-        )
+        by_seat = [ranks.get(seat.id, range(0)) for seat in self._seats]
+        seat_of = {rank: k for k, share in enumerate(by_seat) for rank in share}
+        before = dict(zip(self._last_seats, ranks.values(), strict=False))
+        homes = self._homes or (lambda machine: before.get(machine, ()))
+
+        @cache
+        def seats_for(machine: str) -> set[int]:
+            counts = Counter(seat_of[rank] for rank in homes(machine) if rank in seat_of)
+            return {k for k, count in counts.items() if 2 * count > len(by_seat[k])}
+
+        return lambda k, offer: k in seats_for(offer.name)
 
     def _start_agents(self, seated: list[Offer], secret: bytes) -> list[AgentInfo]:
         shares = list(_shares(self._request.workers, seated))

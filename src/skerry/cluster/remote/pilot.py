@@ -16,10 +16,10 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from skerry.cluster import helpers, numerics
 from skerry.cluster.local import GRACE, AgentProcess
 from skerry.cluster.messages import AgentSettings, Failed
-from skerry.cluster.remote.protocol import PILOT, Offer, Starting
+from skerry.cluster.remote.protocol import Offer, Starting
 from skerry.cluster.remote.seating import measure_speed
 from skerry.errors import MeshError
-from skerry.net import connections, tls
+from skerry.net import connections
 from skerry.net.channel import Channel
 from skerry.system.linux import is_readable
 
@@ -27,6 +27,7 @@ _PATIENCE = 600.0  # seconds; the driver gives up far sooner, and closes the lin
 
 
 def link_secret(own: X25519PrivateKey, theirs: bytes) -> bytes:
+    """Only the two ends have it, and not for long. So TLS would add nothing but its cost."""
     shared = own.exchange(X25519PublicKey.from_public_bytes(theirs))
     return hmac.digest(shared, b"skerry pilot", "sha256")
 
@@ -44,6 +45,12 @@ class Host(NamedTuple):
         return f"machine {self.name} ({self.address})"
 
 
+class PilotSettings(NamedTuple):
+    driver_key: bytes
+    host: Host
+    ports: range | None
+
+
 class Pilot:
     """An agent lasts as long as the link that asked for it, or until the next is asked for."""
 
@@ -51,8 +58,7 @@ class Pilot:
         self._agent: AgentProcess | None = None
         self._lock = threading.RLock()
         private, listener = X25519PrivateKey.generate(), connections.listen(host.address, ports)
-        credentials = tls.issue(link_secret(private, driver_key), PILOT)
-        connections.serve_each(listener, credentials, self._serve)
+        connections.serve_each(listener, link_secret(private, driver_key), self._serve)
         place, key = listener.getsockname(), private.public_key().public_bytes_raw()
         software = numerics.versions(), numerics.instruction_sets()
         self.offer = Offer(

@@ -11,7 +11,6 @@ Place = tuple[str, int]  # a host and a port
 
 DEFAULT_PORT = 7400  # Ray's, and the first of a node's range. The node itself answers on the next
 NODE, GATEWAY, PILOT, CLIENT = "node", "gateway", "pilot", "client"  # the names in certificates
-NODE_VARIABLE = "SKERRY_NODE"  # how a node tells the processes that Ray starts about their machine
 
 
 class Request(NamedTuple):
@@ -58,6 +57,7 @@ class Granted(NamedTuple):
     spares: int = 0  # how many of them are to be held in reserve
     instruction_sets: tuple[str, ...] = ()  # if any, those that the whole cluster can run
     has_driver: bool = False  # the driver is inside it, and will end with it
+    seats: tuple[str, ...] = ()  # the machines of the last mesh of this size, in order of rank
 
 
 class Ended(NamedTuple):
@@ -78,6 +78,7 @@ class Renew(NamedTuple):
     ask_queue: bool = False
     diagnose: bool = False  # the mesh has just failed, perhaps because the engine ended it
     unreachable: tuple[str, ...] = ()  # ids of machines whose pilots the driver could not call
+    seats: tuple[str, ...] = ()  # the names of the machines that have just been given workers
 
 
 class Renewed(NamedTuple):
@@ -115,6 +116,15 @@ class NodeCall(NamedTuple):
     follower: Machine | None = None
     joined: bool = False
     ask_machines: bool = False
+
+
+class StartPilot(NamedTuple):
+    """A holder's order to a node, which answers with the pilot's `Offer`, or with `Failed`."""
+
+    stay: str  # a node that has joined again since has cores that the holder was not granted
+    driver_key: bytes
+    id: str
+    cores: int
 
 
 class NodeStatus(NamedTuple):
@@ -161,4 +171,5 @@ def connect(place: Place, secret: bytes, listener: str, patience: float) -> Chan
         address = socket.gethostbyname(place[0]), place[1]
     except UnicodeError as error:
         raise OSError(f"{place[0]!r} is not a host's name: {error}") from None
-    return connections.connect(address, tls.issue(secret, CLIENT), listener, patience)
+    proof = secret if listener == PILOT else tls.issue(secret, CLIENT)  # see `pilot.link_secret`
+    return connections.connect(address, proof, listener, patience)

@@ -4,7 +4,6 @@ Only a process on one of Ray's machines can do that. On a cluster that the user 
 holder beside the driver. On `skerry node`'s, the head runs the holders, so a driver needs no Ray.
 """
 
-import json
 import logging
 import math
 import os
@@ -15,7 +14,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -27,11 +26,12 @@ from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 import skerry
 from skerry.cluster.helpers import COLD_START
 from skerry.cluster.local import machine_memory
+from skerry.cluster.messages import Failed
 from skerry.cluster.remote import holder, probes
+from skerry.cluster.remote.node_pilots import STAY_LABEL, NodePilots
 from skerry.cluster.remote.pilot import Host, Pilot
 from skerry.cluster.remote.placement import RayNode, Shape, shape_for
 from skerry.cluster.remote.protocol import (
-    NODE_VARIABLE,
     Ended,
     Granted,
     MeshStatus,
@@ -60,15 +60,18 @@ _TITLE = (
 _EVERY_MACHINE = "all"  # is excluded by a mesh that waits for its turn, and should still be listed
 _RAYS_FILES = "RAY_AUTH_TOKEN_PATH", "RAY_TLS_SERVER_CERT", "RAY_TLS_SERVER_KEY", "RAY_TLS_CA_CERT"
 _removing = threading.Lock()
+# The machines of the last mesh of each size, in order of rank. What it saved is on their disks, and
+# the head's holders share this, so the next such mesh need not start twice to be beside its chunks.
+_seats: dict[tuple[int, int], tuple[str, ...]] = {}
 
 
 class PilotActor(Pilot):
     def __init__(self, driver_key: bytes, host: Host, all_cores: int) -> None:
         """`host` has all the memory that Ray counts, of which its cores get their share."""
-        node = json.loads(os.environ.get(NODE_VARIABLE, "{}"))
-        memory = node.get("memory") or min(host.memory, 0.9 * machine_memory())
-        host = host._replace(memory=int(memory * host.cores // all_cores))
-        super().__init__(driver_key, host, range(*node["ports"]) if node else None)
+        memory = min(host.memory, 0.9 * machine_memory())
+        super().__init__(
+            driver_key, host._replace(memory=int(memory * host.cores // all_cores)), None
+        )
 
     def get_offer(self) -> Offer:
         """Only an earlier release's holder calls this. Its driver then compares the versions."""
@@ -84,6 +87,41 @@ def _ask_for_offer(actor: Any) -> Any:
     A lambda is sent with its code, so the pilot of an earlier release answers in the same way.
     """
     return actor.__ray_call__.remote(lambda pilot: bytes(wire.frame(pilot.offer)))
+
+
+class _ActorPilots:
+    """On a cluster that the user started, only Ray can start a process."""
+
+    def __init__(self) -> None:
+        self._actors: list[Any] = []
+        self._starting: dict[Any, tuple[Host, Callable[[], Any]]] = {}  # by the offer that is owed
+        self._tries = Counter[Host]()
+
+    def start(self, driver_key: bytes, host: Host, node: Mapping[str, Any], inside: Any) -> None:
+        actor = _Actor.options(num_cpus=0, scheduling_strategy=inside)
+        self._ask(host, partial(actor.remote, driver_key, host, node["Resources"]["CPU"]))
+
+    def news(self) -> Iterator[tuple[Host, Offer | Failed]]:
+        for task in ray.wait(list(self._starting), num_returns=len(self._starting), timeout=0)[0]:
+            host, new_actor = self._starting.pop(task)
+            try:
+                yield host, wire.parse(ray.get(task), Offer)
+            except (ray.exceptions.RayError, wire.Garbled) as error:
+                cause = str(error).strip().splitlines()[-1]
+                # A busy Ray sometimes drops an actor before it runs, on a machine that is sound.
+                if "never ran" in cause and self._tries[host] < _TRIES:
+                    self._ask(host, new_actor)
+                else:
+                    yield host, Failed(cause)
+
+    def stop(self, within: float) -> None:
+        if stopping := [actor.stop.remote() for actor in self._actors]:
+            ray.wait(stopping, num_returns=len(stopping), timeout=within)
+
+    def _ask(self, host: Host, new_actor: Callable[[], Any]) -> None:
+        self._actors.append(new_actor())
+        self._starting[_ask_for_offer(self._actors[-1])] = host, new_actor
+        self._tries[host] += 1
 
 
 def _shared(look: Callable[[], _T]) -> Callable[[], _T]:
@@ -106,7 +144,7 @@ def _nodes() -> list[RayNode]:
     # A machine that has rejoined is listed twice, until Ray gives up on its former self.
     newest = {
         (node["NodeManagerAddress"], node["NodeManagerPort"]): node["NodeID"]
-        for node in sorted(alive, key=lambda node: node["Labels"].get("skerry-joined", ""))
+        for node in sorted(alive, key=lambda node: node["Labels"].get(STAY_LABEL, ""))
     }
     answering = {newest[place] for place in probes.answering(newest, _PROBE)}
     return [
@@ -162,7 +200,7 @@ def meshes() -> tuple[MeshStatus, ...]:
 def _name_of(node: dict[str, Any]) -> str:
     """Unless it was given a name, Ray calls a machine by its address."""
     name: str = node["NodeName"]
-    is_given = name != node["NodeManagerAddress"] or "skerry-joined" in node["Labels"]
+    is_given = name != node["NodeManagerAddress"] or STAY_LABEL in node["Labels"]
     return name if is_given else node["NodeManagerHostname"]
 
 
@@ -175,7 +213,8 @@ def _cores_by_node(group: dict[str, Any]) -> Counter[str]:
 
 
 class RayGroup:
-    def __init__(self, request: Request) -> None:
+    def __init__(self, request: Request, pilots: NodePilots | _ActorPilots) -> None:
+        self._pilots, self._size = pilots, (request.workers, request.machines)
         self._request, self._began = request, time.monotonic()
         self._since = round(time.time(), 3)
         self._title = f"skerry: {request.owner}, {request.workers} workers, since {self._since}"
@@ -183,22 +222,22 @@ class RayGroup:
         self._in_vain = Watchdog(_NOTICING)
         self._group: Any = None
         self._shape: Shape | None = None
-        self._actors: list[Any] = []
-        self._starting: dict[Any, tuple[Host, Callable[[], Any]]] = {}  # by the offer that is owed
-        self._tries = Counter[Host]()
+        self._hosts: list[Host] = []
         self._answered: dict[str, float] = {}  # when Ray last did on each machine, once one is late
-        self._offers: list[Offer] = []
+        self._offers: dict[Host, Offer] = {}
         self._state: Waiting | Granted | Ended = Waiting("")
         self._looked = 0.0
 
     def poll(self) -> Waiting | Granted | Ended:
         if isinstance(self._state, Waiting):
-            self._state = self._start() if self._actors else self._place(self._state)
+            self._state = self._start() if self._hosts else self._place(self._state)
         return self._state
 
     def confirm(self, renewal: Renew) -> None:
         """Any call to the head will do: while it is silent, the driver's renewals go unanswered."""
         ray.util.list_named_actors()
+        if renewal.seats:
+            _seats[self._size] = renewal.seats
 
     def time_left(self) -> float:
         return math.inf
@@ -209,8 +248,7 @@ class RayGroup:
         return any(sum(b.get("CPU", 0) for b in g["bundles"].values()) <= free for g in waiting)
 
     def release(self) -> None:
-        if stopping := [actor.stop.remote() for actor in self._actors]:
-            ray.wait(stopping, num_returns=len(stopping), timeout=_FREEING)
+        self._pilots.stop(_FREEING)
         if not comes_true(self._remove, within=_PLACING, pause=_SETTLE):
             self._remove(anyway=True)
 
@@ -280,29 +318,18 @@ class RayGroup:
             memory = resources.get("memory", 2**62)
             host = Host(key, _name_of(node), node["NodeManagerAddress"], cores, memory)
             inside = PlacementGroupSchedulingStrategy(self._group, bundles[key])
-            actor = _Actor.options(num_cpus=0, scheduling_strategy=inside)
-            self._ask(host, partial(actor.remote, self._request.key, host, resources["CPU"]))
+            self._pilots.start(self._request.key, host, node, inside)
+            self._hosts.append(host)
         self._quiet, self._cold = Watchdog(self._request.patience), Watchdog(COLD_START)
-
-    def _ask(self, host: Host, new_actor: Callable[[], Any]) -> None:
-        self._actors.append(new_actor())
-        self._starting[_ask_for_offer(self._actors[-1])] = host, new_actor
-        self._tries[host] += 1
 
     def _start(self) -> Waiting | Granted | Ended:
         assert self._shape
-        for task in ray.wait(list(self._starting), num_returns=len(self._starting), timeout=0)[0]:
-            host, new_actor = self._starting.pop(task)
-            try:
-                self._offers.append(wire.parse(ray.get(task), Offer))
-                self._quiet.feed()
-            except (ray.exceptions.RayError, wire.Garbled) as error:
-                cause = str(error).strip().splitlines()[-1]
-                # A busy Ray sometimes drops an actor before it runs, on a machine that is sound.
-                if "never ran" not in cause or self._tries[host] == _TRIES:
-                    return Ended(f"{host} failed to start: {cause}", suspects=(host.id,))
-                self._ask(host, new_actor)
-        late, spares = [host for host, _ in self._starting.values()], self._shape.spares
+        for host, answer in self._pilots.news():
+            if isinstance(answer, Failed):
+                return Ended(f"{host} failed to start: {answer.reason}", suspects=(host.id,))
+            self._offers[host] = answer
+            self._quiet.feed()
+        late, spares = [x for x in self._hosts if x not in self._offers], self._shape.spares
         if late and not self._quiet.expired():
             return self._state
         if len(late) > spares:
@@ -315,8 +342,9 @@ class RayGroup:
             names = ", ".join(map(str, late[:4]))
             reason = f"{names} did not start in {self._quiet.limit:g} s: paused, cut off or lost"
             return Ended(reason, suspects=tuple(host.id for host in late))
-        offers = tuple(sorted(self._offers, key=_natural_order))
-        return Granted(offers, spares - len(late), self._shape.instruction_sets)
+        offers = tuple(sorted(self._offers.values(), key=_natural_order))
+        seats = _seats.get(self._size, ())
+        return Granted(offers, spares - len(late), self._shape.instruction_sets, seats=seats)
 
 
 def _natural_order(offer: Offer) -> tuple[str, str]:
@@ -351,7 +379,7 @@ def _join_and_allocate(request: Request) -> RayGroup:
             f"Ray could not be joined. This machine must be one of its nodes, and all must have "
             f"Skerry installed. Ray said:\n  {error}"
         ) from None
-    return RayGroup(request)
+    return RayGroup(request, _ActorPilots())
 
 
 def main() -> None:
