@@ -11,11 +11,12 @@ def python_command(module: str, *arguments: str) -> list[str]:
 
     A batch system warns every process of a job with SIGUSR1 or SIGUSR2, which would end ours just
     when the script needs them to save its work. And if a script that ignores SIGCHLD passed that
-    on, ours could not wait for their own children.
+    on, ours could not wait for their own children. Imports make no garbage, and
+    looking for some would take a tenth of their time.
     """
     boot = (
-        "import signal as s, sys; s.signal(s.SIGUSR1, s.SIG_IGN); s.signal(s.SIGUSR2, s.SIG_IGN); "
-        "s.signal(s.SIGCHLD, s.SIG_DFL); "
-        f"sys.path.insert(0, sys.argv.pop(1)); from {module} import main; main()"
+        "import gc, signal as s, sys; s.signal(s.SIGUSR1, s.SIG_IGN); "
+        "s.signal(s.SIGUSR2, s.SIG_IGN); s.signal(s.SIGCHLD, s.SIG_DFL); gc.disable(); "
+        f"sys.path.insert(0, sys.argv.pop(1)); from {module} import main; gc.enable(); main()"
     )
     return [sys.executable, "-P", "-c", boot, str(Path(__file__).parents[1]), *arguments]

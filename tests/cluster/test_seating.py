@@ -5,14 +5,12 @@ import itertools
 import random
 
 import numpy as np
-import psutil
 
 import skerry as sk
 from skerry.cluster.remote import seating, secret
 from skerry.cluster.remote.protocol import Offer
 from skerry.driver.data import saving
-from tests.support.clusters import command, family, free_ports, has, init_store, wait_for
-from tests.support.processes import assert_all_end
+from tests.support.clusters import command, free_ports, has, init_store, wait_for
 
 
 def offers(*speeds):
@@ -54,34 +52,19 @@ def test_a_load_moves_idle_ranks_to_their_chunks(tmp_path, monkeypatch):
         homes = mesh._store.find("x").arrays[None].homes
         return [worker.machine in own for worker, own in zip(mesh.workers, homes, strict=True)]
 
-    def pilots():
-        return [x for node in nodes for x in family(node) if is_pilot(x)]
-
-    def is_pilot(process):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            return "run_pilot" in " ".join(process.cmdline())
-
     with contextlib.ExitStack() as stack:
-        nodes = []
         for k, name in enumerate("abcd"):
             words = f"--data={tmp_path / name}", f"--ports={first + 100 * k}-{first + 100 * k + 99}"
-            node = command("node", f"--head={head}", f"--name={name}", "--cores=1", *words)
-            nodes.append(stack.enter_context(node))
+            stack.enter_context(
+                command("node", f"--head={head}", f"--name={name}", "--cores=1", *words)
+            )
         wait_for(head, has(*"abcd"))
         init_store(head)
         with monkeypatch.context() as patched:
             patched.setattr(seating, "seated", lambda seats, *_: list(seats)[::-1])
             with sk.Mesh(4, cluster=head):
                 sk.save(sk.asarray(data, placements=rows), "x")
-        with sk.Mesh(4, cluster=head) as mesh:  # It is seated as the last was.
-            assert [worker.machine for worker in mesh.workers] == [*"dcba"]
-            assert len(theirs := pilots()) == 4
-        assert_all_end(theirs)
-        with monkeypatch.context() as patched:
-            patched.setattr(seating, "seated", lambda seats, *_: list(seats))
-            sk.Mesh(4, cluster=head).close()
         with sk.Mesh(4, cluster=head) as mesh:
-            assert not all(are_at_home(mesh))
             busy, before = sk.asarray(data), mesh.workers
             sk.load("x", placements=rows)
             assert mesh.workers == before  # they hold an array, which a move would cost

@@ -80,7 +80,6 @@ class Agent:
         adopt_orphans()  # so that what users' functions start can be ended with the mesh
         can_copy, endpoints = can_read_memory(), {}
         self._compilers = compiler.start(len(settings.ranks))
-        gc.freeze()  # so that collecting garbage does not copy the pages that workers share
         for rank in settings.ranks:
             endpoints[rank] = self._fork(rank, can_copy)
         self._memory = MemoryMonitor(settings.memory or sys.maxsize, self._monitors.values())
@@ -303,8 +302,11 @@ def main() -> None:
             starter.put(Failed(_UPGRADED), helpers.PATIENCE)
             os._exit(1)
         use_path(settings.path, settings.open_folders)
+        gc.disable()  # see `python_command`
         for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
             import_module(module)
+        gc.freeze()  # so that collecting garbage does not copy the pages that workers share
+        gc.enable()
         allow_many_files()  # a full transposition links every pair
         agent = Agent(settings)
     except Exception:  # The machine may be short of ports, processes or memory.

@@ -10,7 +10,6 @@ import platform
 import sys
 from collections.abc import Mapping
 from importlib import import_module
-from pathlib import Path
 
 import numpy as np
 
@@ -94,8 +93,13 @@ def _digest(data: bytes) -> str:
 
 def _digest_of_source() -> str:
     """Many commits share a version number, so only the code itself can tell them apart."""
-    files = sorted(Path(skerry.__file__).parent.rglob("[!.]*.py"))
-    return _digest(b"\0".join(file.read_bytes() for file in files))
+    digest = hashlib.sha256()
+    for folder, below, names in os.walk(os.path.dirname(skerry.__file__)):
+        below[:] = sorted(set(below) - {"__pycache__"})
+        for name in sorted(x for x in names if x.endswith(".py") and not x.startswith(".")):
+            with open(os.path.join(folder, name), "rb", buffering=0) as file:
+                digest.update(file.read() + b"\0")
+    return digest.hexdigest()[:8]
 
 
 SOURCE = _digest_of_source()  # It is taken now, as the files may be upgraded under this process.

@@ -1,0 +1,42 @@
+"""The pilots that `skerry node` starts for its head's holders."""
+
+import contextlib
+
+import psutil
+import pytest
+
+import skerry as sk
+from skerry.cluster.remote import seating, secret
+from skerry.cluster.remote.protocol import NODE, Offer, StartPilot, connect
+from tests.support.clusters import command, family, free_ports, has, wait_for
+from tests.support.processes import assert_all_end
+
+
+def is_pilot(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return "run_pilot" in " ".join(process.cmdline())
+
+
+def test_a_mesh_is_seated_as_the_last_and_its_pilots_end_with_it(tmp_path, monkeypatch):
+    monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "secret"))
+    first, nodes = free_ports(200), []
+    head = f"127.0.0.1:{first}"
+    with contextlib.ExitStack() as stack:
+        for k, name in enumerate("ab"):
+            words = f"--data={tmp_path / name}", f"--ports={first + 100 * k}-{first + 100 * k + 99}"
+            node = command("node", f"--head={head}", f"--name={name}", "--cores=1", *words)
+            nodes.append(stack.enter_context(node))
+        wait_for(head, has(*"ab"))
+        with monkeypatch.context() as patched:
+            patched.setattr(seating, "seated", lambda seats, *_: list(seats)[::-1])
+            sk.Mesh(2, cluster=head).close()
+        with sk.Mesh(2, cluster=head) as mesh:
+            assert [worker.machine for worker in mesh.workers] == [*"ba"]
+            pilots = [x for node in nodes for x in family(node) if is_pilot(x)]
+        assert len(pilots) == 2
+        assert_all_end(pilots)
+
+        link = connect(("127.0.0.1", first + 1), secret.read(secret.location()), NODE, 30)
+        with contextlib.closing(link), pytest.raises(ConnectionResetError):
+            link.put(StartPilot("an earlier stay", bytes(range(32)), "id", 1), 30)
+            link.take(Offer, 30)
