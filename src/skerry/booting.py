@@ -17,6 +17,7 @@ def python_command(module: str, *arguments: str) -> list[str]:
     boot = (
         "import gc, signal as s, sys; s.signal(s.SIGUSR1, s.SIG_IGN); "
         "s.signal(s.SIGUSR2, s.SIG_IGN); s.signal(s.SIGCHLD, s.SIG_DFL); gc.disable(); "
-        f"sys.path.insert(0, sys.argv.pop(1)); from {module} import main; gc.enable(); main()"
+        f"sys.path.insert(0, sys.argv.pop(1)); from {module} import main; "
+        "gc.freeze(); gc.enable(); main()"
     )
     return [sys.executable, "-P", "-c", boot, str(Path(__file__).parents[1]), *arguments]

@@ -6,6 +6,7 @@ driver, or the agent above it, then calls it.
 
 import contextlib
 import gc
+import mmap
 import os
 import select
 import signal
@@ -78,10 +79,9 @@ class Agent:
         self._grace: Watchdog | None = None  # runs from the first failure
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
         adopt_orphans()  # so that what users' functions start can be ended with the mesh
-        can_copy, endpoints = can_read_memory(), {}
+        can_copy = can_read_memory()
         self._compilers = compiler.start(len(settings.ranks))
-        for rank in settings.ranks:
-            endpoints[rank] = self._fork(rank, can_copy)
+        endpoints = self._fork_all(can_copy)
         self._memory = MemoryMonitor(settings.memory or sys.maxsize, self._monitors.values())
         on_tick = partial(self._beat, Heartbeat(True))
         self._relay = Relay(settings.deadline, settings.machine, settings.secret, on_tick)
@@ -101,25 +101,40 @@ class Agent:
             settings.machine, os.getpid(), address, endpoints, settings.name, sample
         )
 
-    def _fork(self, rank: int, can_copy: bool) -> Endpoint:
+    def _fork_all(self, can_copy: bool) -> dict[int, Endpoint]:
+        """Each mapping, and each channel to be closed, would make every later fork slower."""
+        settings, endpoints, links = self._settings, {}, dict[int, WorkerMonitor]()
+        pages = memoryview(mmap.mmap(-1, len(settings.ranks) * mmap.PAGESIZE))
+        for k, rank in enumerate(settings.ranks):
+            page = pages[k * mmap.PAGESIZE :][: mmap.PAGESIZE]
+            monitor = WorkerMonitor(rank, settings.label, settings.deadline, page)
+            endpoints[rank] = self._fork(monitor, links, can_copy)
+        for fd, monitor in links.items():
+            channel = Channel(socket.socket(fileno=fd))
+            self._monitors[Child(monitor.name, channel, frozenset([monitor.rank]))] = monitor
+        return endpoints
+
+    def _fork(
+        self, monitor: WorkerMonitor, links: dict[int, WorkerMonitor], can_copy: bool
+    ) -> Endpoint:
         settings, agent_pid = self._settings, os.getpid()
         listeners = [listen(settings.interface, settings.ports), listen_locally()]
         tcp, unix = listeners[0].getsockname(), listeners[1].getsockname().decode()
         ours, theirs = socket.socketpair()
-        monitor = WorkerMonitor(rank, settings.label, settings.deadline)
+        links[ours.detach()] = monitor
+        gc.freeze()  # so that collecting garbage does not copy the pages that workers share
         monitor.pid = os.fork()
         if not monitor.pid:
             try:
-                ours.close()
+                for fd in links:
+                    os.close(fd)
                 run_rank(settings, monitor, agent_pid, theirs, listeners)
                 sys.stdout.flush()
             finally:
                 os._exit(0)
-        endpoint = Endpoint(settings.machine, monitor.pid, tcp, unix, can_copy, settings.name)
         for sock in (theirs, *listeners):
             sock.close()
-        self._monitors[Child(monitor.name, Channel(ours), frozenset([rank]))] = monitor
-        return endpoint
+        return Endpoint(settings.machine, monitor.pid, tcp, unix, can_copy, settings.name)
 
     def serve(self, starter: Channel) -> Stop:
         """Pass messages both ways until it is time to stop."""
@@ -305,7 +320,7 @@ def main() -> None:
         gc.disable()  # see `python_command`
         for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
             import_module(module)
-        gc.freeze()  # so that collecting garbage does not copy the pages that workers share
+        gc.freeze()
         gc.enable()
         allow_many_files()  # a full transposition links every pair
         agent = Agent(settings)

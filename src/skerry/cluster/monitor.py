@@ -24,12 +24,14 @@ _SLACK, _EACH = 1.05, 64 * MiB  # a job at its `memory_limit` also has buffers, 
 
 
 class WorkerMonitor:
-    def __init__(self, rank: int, machine: str, deadline: float) -> None:
+    def __init__(self, rank: int, machine: str, deadline: float, page: memoryview) -> None:
+        """`page` is shared with the worker."""
         self.rank, self.pid = rank, 0
         self.name = f"rank {rank} on {machine}"
-        self.board = memoryview(mmap.mmap(-1, 8 * len(Slot))).cast("q")
+        self.board = page[: 8 * len(Slot)].cast("q")
         self.board[Slot.SINCE] = time.monotonic_ns()
-        self.bell = Semaphore(0)  # under MPI, it gives a busy worker a turn to answer pings
+        # Under MPI, this gives a busy worker a turn to answer pings.
+        self.bell = Semaphore(0, page[len(page) // 2 :])
         self.passed_on = 0  # the last batch that it has been sent
         self._seen = (0, 0, 0)
         self._delegated: int | None = None  # the work of its subprocesses, while it does none
