@@ -23,12 +23,12 @@ PATIENCE = 22.0  # seconds for which a helper may be stopped as it starts
 class Helper(subprocess.Popen[bytes]):
     """It runs a module's `main`, which calls `link_to_starter`. `options` are for `Popen`."""
 
-    def __init__(self, module: str, *arguments: str, **options: Any) -> None:
+    def __init__(self, module: str, *arguments: str, stdout: Any = 2, **options: Any) -> None:
         ours, theirs = socket.socketpair()
         ours.setblocking(False)
         self.channel, command = Channel(ours), python_command(module, *arguments)
         with theirs:
-            super().__init__(command, stdin=theirs.fileno(), **{"stdout": 2} | options)
+            super().__init__(command, stdin=theirs.fileno(), stdout=stdout, **options)
 
     def tell(self, settings: object) -> None:
         with contextlib.suppress(OSError):  # If it has ended already, `first_word` says how.

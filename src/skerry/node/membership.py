@@ -10,6 +10,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import skerry
 from skerry.booting import python_command
@@ -122,7 +123,7 @@ class Membership:
     def _new_pilot(self, order: StartPilot) -> helpers.Helper:
         config, environment = self._config, self._environment() | {"OPENBLAS_NUM_THREADS": "1"}
         with (self._folder / "workers.log").open("ab") as log:
-            options = {"stdout": log, "stderr": log, "cwd": "/", "env": environment}
+            options: dict[str, Any] = {"stdout": log, "stderr": log, "cwd": "/", "env": environment}
             pilot = helpers.Helper("skerry.node.run_pilot", process_group=0, **options)
         memory = config.memory * order.cores // config.cores
         host = Host(order.id, config.name, config.address, order.cores, memory)

@@ -71,8 +71,8 @@ def can_read_memory() -> bool:
 class Semaphore:
     """A POSIX semaphore. It is shared with forked children, and code without the GIL can use it."""
 
-    def __init__(self, value: int, shared: memoryview) -> None:
-        self._memory = ctypes.c_char.from_buffer(shared)
+    def __init__(self, value: int, shared: memoryview | None = None) -> None:
+        self._memory = ctypes.c_char.from_buffer(shared or mmap.mmap(-1, mmap.PAGESIZE))
         self.address = ctypes.addressof(self._memory)
         self._pointer = ctypes.c_void_p(self.address)
         _libc.sem_init(self._pointer, 1, value)
