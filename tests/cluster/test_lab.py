@@ -171,10 +171,10 @@ def test_neither_the_secret_nor_rays_token_is_on_the_wire():
     run_in_lab(listening_for_secrets)
 
 
-SLOW_ACTORS = """
+SLOW_PILOTS = """
 import os, socket, sys, time
 def hold(event, arguments):
-    if event == "import" and arguments[0] == "skerry" and "default_worker" in sys.argv[0]:
+    if event == "import" and arguments[0] == "skerry" and "run_pilot" in str(sys.orig_argv):
         while socket.gethostname() == "n3" and os.path.exists({flag!r}):
             os.utime({flag!r})
             time.sleep(0.1)
@@ -185,7 +185,7 @@ sys.addaudithook(hold)
 def a_slow_machine_misses_one_call():
     flag = Path("slow").absolute()
     Path("site").mkdir()
-    Path("site/sitecustomize.py").write_text(SLOW_ACTORS.format(flag=str(flag)))
+    Path("site/sitecustomize.py").write_text(SLOW_PILOTS.format(flag=str(flag)))
     os.environ["PYTHONPATH"] = os.path.abspath("site")
     lab = Lab()
     (raylet,) = (
