@@ -5,7 +5,7 @@ import math
 import queue
 import warnings
 import weakref
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -20,9 +20,9 @@ from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import StoreError
-from skerry.io.store import chunks
+from skerry.io.store import chunks, reading
 from skerry.io.store.format import cuts
-from skerry.io.store.format.grids import Slab, grid_for, reading_layout, slabs, trade
+from skerry.io.store.format.grids import Slab, grid_for, pace_for, reading_layout, slabs, trade
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
@@ -30,7 +30,7 @@ from skerry.io.store.saving import Order, batches, check_names
 from skerry.io.store.versions import Label, Version
 from skerry.layout import Layout, Spec
 from skerry.layout.chunks import decoded_in
-from skerry.layout.tiles import extent
+from skerry.layout.tiles import extent, intersect
 from skerry.ops import placing
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Reading, Task
@@ -42,6 +42,7 @@ from skerry.worker.shards import CHECK
 Choose = Callable[[Label, tuple[int, ...], np.dtype], Layout]  # where a saved array is to lie
 
 WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as workers do to start
+_MOST_BLOCKS = 256  # that a shard may span, and still be worth finding a home for
 _FOR_A_PLACE = 0.5  # seconds that a save waits for its place in line, before it goes on meanwhile
 _MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into slabs
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
@@ -208,7 +209,7 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
         return _restore_all(program, {label: _imagine(x) for label, x in specs.items()}, choose)
     store, machines, check = store_of(program), _machines(program), _check(program)
 
-    def find() -> tuple[Pin | None, dict[Label, chunks.Source]]:
+    def find() -> tuple[Pin | None, dict[Label, reading.Source]]:
         if program.checkpoints is None:
             version = store.find(name, dry_run=True)
             return None, {x: store.source(version, x, machines, check) for x in version.arrays}
@@ -223,7 +224,7 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
 
 
 def _restore_all(
-    program: Program, sources: Mapping[Label, chunks.Source], choose: Choose, pin: Pin | None = None
+    program: Program, sources: Mapping[Label, reading.Source], choose: Choose, pin: Pin | None = None
 ) -> dict[Label, Value]:
     def layout(label: Label, saved: Saved) -> Layout:
         return cuts.restored(saved, choose(label, saved.shape, np.dtype(saved.dtype)))
@@ -242,30 +243,33 @@ def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:
         return
     layout, store = choose(label, saved.shape, np.dtype(saved.dtype)), store_of(program)
     ranks = defaultdict[str | None, list[int]](list)
+    sides = tuple(side * count for side, count in zip(saved.chunk, saved.block))
+    coarse = saved._replace(chunk=sides, block=(1,) * len(sides))  # whose files are the blocks
     for rank in range(size) if layout.plain else ():
-        box = layout.box(rank)
-        # On a mesh of another shape a shard spans many blocks, and no one disk is its home.
-        if 0 < math.prod(extent(box)) < 2 * math.prod(saved.block) * math.prod(saved.chunk):
-            middle = tuple((s.start + s.stop) // 2 // n for s, n in zip(box, saved.chunk))
-            for disk in saved.homes[saved.block_of(middle)]:
-                ranks[disk].append(rank)
+        box, held = layout.box(rank), Counter[str]()
+        for index in coarse.indices(box) if coarse.count(box) <= _MOST_BLOCKS else ():
+            share = math.prod(extent(intersect(coarse.box(index), box) or ()))
+            held.update(dict.fromkeys(saved.homes[coarse.block_of(index)], share))
+        # On a mesh of another shape a shard spans many disks, and none of them is its home.
+        most = max([math.prod(extent(box)) / 4, *held.values()])
+        for disk in (x for x in held if held[x] == most):
+            ranks[disk].append(rank)
     program.session.move_to(lambda machine: ranks[store.disk_of(machine)])
 
 
-def _imagine(spec: Spec) -> chunks.Source:
+def _imagine(spec: Spec) -> reading.Source:
     """The chunks that a save would have made, on no disk."""
-    _, chunk, block = grid_for(spec)
-    saved = Saved("", spec.shape, spec.dtype.name, spec.dtype.itemsize, chunk, block, ())
-    return chunks.Source(saved._replace(cuts=cuts.of(spec.layout)), chunks.Disks((), {}))
+    saved = grid_for(spec).saved("", spec)._replace(cuts=cuts.of(spec.layout))
+    return reading.Source(saved, reading.Disks((), {}))
 
 
-def _emit(program: Program, step: Load, source: chunks.Source) -> list[Value]:
+def _emit(program: Program, step: Load, source: reading.Source) -> list[Value]:
     """The schedule decides whether it is loaded at once, or read as a file is."""
-    (spec,), chunk = step.results, source.saved.chunk
+    (spec,), chunk = step.results, source.saved.grain
     if not (spec.shape and spec.layout.plain):
         return program.emit(step)
     function = partial(chunks.stream, source=source, layout=spec.layout)
-    scratch = chunks.READ_BUFFERS * math.prod(chunk) * spec.dtype.itemsize
+    scratch = reading.scratch_for(source.saved, pace_for(spec.shard_bytes))
     window = tuple(map(range, spec.shape))
     read = LoadByChunks(function, (spec,), 0, scratch, window=window, grain=chunk, at_once=step)
     read.function = partial(function, flow=read.flow)
@@ -273,15 +277,16 @@ def _emit(program: Program, step: Load, source: chunks.Source) -> list[Value]:
 
 
 def _restore(
-    program: Program, label: Label, source: chunks.Source, layout: Layout, pin: Pin | None = None
+    program: Program, label: Label, source: reading.Source, layout: Layout, pin: Pin | None = None
 ) -> Value:
     """One saved array in exactly this layout. If it has gone, the value carries a `StoreError`."""
-    stage, dtype = reading_layout(layout, source.saved.chunk), np.dtype(source.saved.dtype)
+    stage, dtype = reading_layout(layout, source.saved.grain), np.dtype(source.saved.dtype)
     edges = trade(stage, layout)  # which saves a copy of the whole shard
     result, (buffered, moved) = Spec(layout if edges else stage, dtype), edges or (0, 0)
     read = partial(chunks.read, source=source, stage=stage, layout=result.layout)
-    scratch = chunks.READ_BUFFERS * source.saved.file_size + buffered * dtype.itemsize
-    count = decoded_in(tuple(map(range, stage.shape)), source.saved.chunk, stage)
+    pace = pace_for(stage.largest * dtype.itemsize)
+    scratch = reading.scratch_for(source.saved, pace) + buffered * dtype.itemsize
+    count = decoded_in(tuple(map(range, stage.shape)), source.saved.grain, stage)
     decoded = count * dtype.itemsize
     step = Load(read, (result,), moved * dtype.itemsize, scratch, True, decoded=decoded)
     (value,) = _emit(program, step, source)
@@ -353,9 +358,10 @@ def _aligned(values: Sequence[Value], slab: Slab | None) -> tuple[Save, list[Val
         else operations.align(operations.resolve(x), grid.layout)
         for x, grid in zip(values, grids)
     ]
-    chunk = max(math.prod(grid.chunk) * x.dtype.itemsize for x, grid in zip(values, grids))
-    scratch = chunks.BUFFERS * chunk
-    return Save(chunks.write, scratch=scratch, replies=True, may_fault=True, alone=True), blocks
+    scratch = max(chunks.scratch_for(y.saved("", x.spec), y.layout) for x, y in zip(values, grids))
+    step = Save(chunks.write, scratch=scratch, replies=True, may_fault=True, alone=True)
+    step.blocks = tuple(grid.inner for grid in grids)
+    return step, blocks
 
 
 def _slab_of(x: Value, layout: Layout, axis: int, start: int, stop: int) -> Value:

@@ -8,7 +8,7 @@
     catalog    names and versions; `saving` is a whole save, and `pins` holds what is being read
     versions   what one save wrote, and the copies of its manifest
     owners     whose a name is; `standalone` and `cluster` find the machines' own disks
-    chunks     the workers' part
+    chunks     the workers' part, with `writing` and `reading` for one file
     repair     lost copies and abandoned saves
 
 Nothing is imported here: a disk server has no use for the workers' part.

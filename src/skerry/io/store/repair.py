@@ -8,11 +8,13 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, nonce
-from skerry.io.store.disks.disk import is_sound, may_pass
+from skerry.io.store.disks.copying import copy_file
+from skerry.io.store.disks.disk import may_pass
 from skerry.io.store.disks.keys import namespace_of, split_version, version_folder
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.format.schema import is_header_of
@@ -220,7 +222,7 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, li
 
     With them come the disks that did not say what they have.
     """
-    fleet, size = catalog.fleet, saved.file_size
+    fleet = catalog.fleet
     holders: dict[Index, list[str]] = defaultdict(list)
     listings = fleet.ask(catalog.answering(), "sizes", saved.folder)
     members = catalog.persist("reach the store", catalog.view).roster.members
@@ -229,10 +231,10 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, li
         (disk, index)
         for disk, sizes in listings.items()
         for name in sizes
-        if sizes[name] == size and (index := saved.index_of(name)) is not None
+        if (index := saved.index_of(name)) is not None and sizes[name] == saved.file(index).size
     ]
     if deep:
-        calls = [(disk, "is_sound", saved.key(i), size, saved.mark(i)) for disk, i in copies]
+        calls = [(disk, "is_sound", *saved.file(i)) for disk, i in copies]
         sound = _paced(catalog, lambda call: fleet.call(*call), calls)
         unheard |= {disk for (disk, _), verdict in zip(copies, sound) if may_pass(verdict)}
         copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
@@ -260,22 +262,21 @@ def copy(
 
     alike = version.by_folded_case()[saved.folder.lower()]
     metadata = metadata_files(version.name, version.folder, alike)
-    roomy = [d for d, room in fleet.ask(list(disks), "room").items() if room >= saved.file_size]
+    least = min(saved.file(index).size for index in short)
+    roomy = [disk for disk, room in fleet.ask(list(disks), "room").items() if room >= least]
     disks = fleet.ask(roomy, "begin", metadata).keys()
 
     def fetch(index: Index) -> str | None:
         source = holders[index][0]
         elsewhere = {x for x in disks if fleet.machine_of(x) != fleet.machine_of(source)}
-        chunk = saved.key(index), saved.file_size, saved.mark(index)
+        file = saved.file(index)
         server = fleet.addresses[source].server
         for disk in itertools.islice(saved.preference(index, elsewhere), 3):
             with contextlib.suppress(OSError):
                 if server:
-                    fleet.call(disk, "fetch", *chunk, source, server)
-                elif is_sound(data := fleet.call(source, "get", chunk[0]), *chunk[1:]):
-                    fleet.call(disk, "repair", chunk[0], data)
+                    fleet.call(disk, "fetch", *file, {source: server})
                 else:
-                    break
+                    copy_file(file, [partial(fleet.call, source)], partial(fleet.call, disk))
                 return disk
         return None
 

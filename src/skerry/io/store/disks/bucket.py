@@ -15,7 +15,7 @@ from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
 from skerry.io.store.disks.stalls import advance
-from skerry.io.store.disks.volume import Bytes, Conflict
+from skerry.io.store.disks.volume import Append, Bytes, Conflict
 from skerry.system.threads import in_background
 from skerry.system.watchdog import TICK, Watchdog
 
@@ -84,6 +84,23 @@ class Bucket:
         except FileNotFoundError:
             seen.setdefault(key, "create")
             raise
+
+    @_outlasting_pauses
+    def read_part(
+        self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
+    ) -> Bytes:
+        with _as_os_errors():
+            try:
+                wanted: Any = {"suffix": -start} if start < 0 else (start, start + length)
+                return memoryview(obstore.get(self._store, key, options={"range": wanted}).bytes())
+            except BaseError:  # A range that has nothing in it is refused.
+                if length and obstore.head(self._store, key)["size"] > max(start, 0):
+                    raise
+                return b""
+
+    def append(self, key: str, where: Append, data: Bytes) -> str:
+        """An upload in parts takes as many requests as small files do, and more memory."""
+        raise OSError(errno.ENOTSUP, "a file in a bucket is written at once")
 
     def create(self, key: str, data: Bytes) -> None:
         self._put(key, data, "overwrite")

@@ -20,10 +20,11 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from skerry.io.store.disks.link import DiskAddress
+from skerry.net import rpc
 from skerry.system.threads import in_background
 from skerry.system.watchdog import Watchdog
 
-HEDGES = 2  # overdue requests that a process may leave running, each with a chunk's buffer
+HEDGES = 2  # overdue requests that a process may leave running, each with a buffer, by default
 _SLOWER = 3  # times what the other disks take, after which a request is overdue
 _LEAST_PATIENCE = 0.15  # seconds
 _SLACK = {"get": 0.0, "put": 1.0}  # seconds
@@ -60,6 +61,7 @@ class Courier:
             x.name: x.open(own=x.name == own, crowd=crowd, patience=patience) for x in addresses
         }
         self.own, self._lock = own, threading.Lock()
+        self.has_servers = any(isinstance(link, rpc.Client) for link in self.links.values())
         self._overdue, self._most_slack = set[_Request](), slack
         self._slack = dict.fromkeys(self.links, slack)
         self._seconds: dict[str, float] = {}  # that a request to each disk has taken of late
@@ -74,11 +76,14 @@ class Courier:
         operation: str,
         absent: frozenset[str] = frozenset(),
         check: Callable[[], object] = bool,
+        hedges: int = HEDGES,
+        grace: float | None = None,
     ) -> Outcome:
         """Make a request of `disks`, best first, until `needed` of them have done it.
 
         `FileNotFoundError` and `ValueError` speak of one chunk, and are not held against its disk.
-        `check` is called while disks are slow, and may raise to end the wait.
+        `check` is called while disks are slow, and may raise to end the wait. If a `grace` is
+        given, a disk has that many more seconds, and is then left even if no other is to be asked.
         """
         outcome, running, tried = Outcome({}, {}, []), dict[str, _Request](), 0
         answers = queue.SimpleQueue[tuple[str, bool, Any]]()
@@ -103,7 +108,7 @@ class Courier:
                     continue
                 running[disk] = _Request(disk, time.monotonic())
                 in_background(make, running[disk])
-            elif not running:
+            elif not running or (grace is not None and not hoped_for):
                 break
             else:
                 try:
@@ -114,7 +119,7 @@ class Courier:
                     if is_lost or self._is_hopeless(running.values(), operation):
                         outcome.errors.update(dict.fromkeys(running, TimeoutError("it is stuck")))
                         break
-                    self._find_overdue(running.values())
+                    self._find_overdue(running.values(), hedges, grace or 0.0)
                 else:
                     (outcome.results if is_done else outcome.errors)[disk] = answer
                     del running[disk]
@@ -139,17 +144,22 @@ class Courier:
         yield from sorted(later, key=lambda x: (x in absent or x in self._hung, is_overdue(x)))
         yield from disks
 
+    def patience(self, disk: str) -> float:
+        """The seconds that a request to it may take, if it has no slack left."""
+        with self._lock:
+            return self._patience(disk)
+
     def _patience(self, disk: str) -> float:
         """Our own disk is a poor yardstick: behind a slow link, every other would seem slow."""
         others = [x for other, x in self._seconds.items() if other not in (disk, self.own)]
         others = others or [x for other, x in self._seconds.items() if other != disk] or [0]
         return max(_LEAST_PATIENCE, _SLOWER * statistics.median_low(others))
 
-    def _find_overdue(self, calls: Iterable[_Request]) -> None:
+    def _find_overdue(self, calls: Iterable[_Request], hedges: int, grace: float) -> None:
         with self._lock:
             for call in calls:
-                patience = self._patience(call.disk) + self._slack[call.disk]
-                if time.monotonic() - call.began > patience and len(self._overdue) < HEDGES:
+                patience = self._patience(call.disk) + self._slack[call.disk] + grace
+                if time.monotonic() - call.began > patience and len(self._overdue) < hedges:
                     self._overdue.add(call)
 
     def _note(self, call: _Request, error: Exception | None, operation: str) -> None:

@@ -26,17 +26,19 @@ from typing import Any
 
 from skerry.io.store.disks.documents import RETIRED, StoredDocuments
 from skerry.io.store.disks.keys import (
+    DRAFT,
     IN_VERSION,
     PIN,
     VERSION,
     checked,
+    draft_of,
     kept_key,
     pinned_version,
     split_version,
 )
 from skerry.io.store.disks.stalls import advance, unless_hung
-from skerry.io.store.disks.volume import MANIFESTS, Bytes, Conflict, Folders, Volume
-from skerry.io.store.format.manifest import checksum_of
+from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Conflict, Folders, Volume
+from skerry.io.store.format import shards
 from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 
@@ -44,13 +46,14 @@ _MOST_CONFLICTS = 32
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
 _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
+_LEFT_BEHIND = 3600.0  # seconds since a file's draft was written to
 _CLOCK, _SCRUBBED = ".skerry-clock", ".skerry-scrubbed"
 
 
 class Disk:
     _METHODS = frozenset(
         {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
-        | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired"}
+        | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired", "append", "abandon"}
         | {"note_scrub", "since_scrub", "put_manifest", "get_manifest", "hash_manifest"}
     )
 
@@ -65,7 +68,7 @@ class Disk:
 
     def _call(self, method: str, arguments: tuple[Any, ...], into: memoryview | None) -> Any:
         if method == "get":
-            return self._volume.read(_path(arguments[0]), into)
+            return self._get(into, *arguments)
         if method in self._METHODS:
             return getattr(self, method)(*arguments)
         if method == "contents":
@@ -78,6 +81,21 @@ class Disk:
         if method == "accept":
             return self._accept(*arguments)
         return self._atomically(partial(self._voter.answer, method, *arguments))
+
+    def _get(
+        self,
+        into: memoryview | None,
+        key: str,
+        _ticket: str = "",
+        start: int = 0,
+        length: int | None = None,
+        is_direct: bool = True,
+    ) -> Bytes:
+        if length is None:
+            return self._volume.read(_path(key), into)
+        if not 0 <= length <= shards.LONGEST_READ:
+            raise OSError(errno.EMSGSIZE, "that is too much to read at once")
+        return self._volume.read_part(_path(key), start, length, is_direct, into)
 
     def _atomically(self, change: Callable[[], Any]) -> Any:
         for _ in range(_MOST_CONFLICTS):
@@ -146,7 +164,13 @@ class Disk:
             self._volume.remove(_path(f"{folder}/{name}"))
             advance()
         self._volume.sync_folder(_path(folder))
-        return sum(name.startswith("c") for name in self.sizes(folder).keys() - set(strays))
+        names = self.sizes(folder).keys() - set(strays)
+        drafts = {name for name in names if name.endswith(DRAFT)}
+        for name in drafts:  # of a repair that was cut short
+            with contextlib.suppress(OSError):
+                if self._volume.age(path := _path(f"{folder}/{name}")) > _LEFT_BEHIND:
+                    self._volume.remove(path)
+        return sum(name.startswith("c") for name in names - drafts)
 
     def drop(self, version: str, keep_chunks: bool = False) -> None:
         if not keep_chunks:
@@ -262,29 +286,37 @@ class Disk:
     def sizes(self, folder: str) -> dict[str, int]:
         return self._volume.sizes(_path(folder))
 
-    def put(self, key: str, data: Bytes) -> None:
+    def put(self, key: str, _checksum: int, data: Bytes) -> None:
+        """A whole file. The checksum is for a server, as the data has come a long way to it."""
         self._need_room(data)
         self._volume.create(_path(key), data)
 
-    def repair(self, key: str, data: Bytes) -> None:
-        """Put a chunk into a version that others may be reading."""
+    def repair(self, key: str, _checksum: int, data: Bytes) -> None:
+        """The same, in a version that others may be reading."""
         self._need_room(data)
         self._volume.replace(_path(key), data)
 
-    def is_sound(self, key: str, size: int, mark: str) -> bool:
-        return is_sound(self._volume.read(_path(key)), size, mark)
+    def append(
+        self, key: str, nonce: str, token: str, start: int, is_last: bool, _: int, data: Bytes
+    ) -> str:
+        """One piece of a larger file; see `Upload`."""
+        try:
+            self._need_room(data)
+        except OSError:
+            self.abandon(key, nonce)
+            raise
+        return self._volume.append(_path(key), Append(nonce, token, start, is_last), data)
+
+    def abandon(self, key: str, nonce: str) -> None:
+        self._volume.remove(_path(draft_of(key, nonce)))
+
+    def is_sound(self, key: str, size: int, mark: str, count: int = 0) -> bool:
+        file = shards.File(key, size, mark, count)
+        return shards.is_sound(file, partial(self._get, None, key, ""), advance)
 
     def _need_room(self, data: Bytes) -> None:
         if self.room() < len(data):
             raise OSError(errno.ENOSPC, "No space left on device")
-
-
-def is_sound(chunk: Bytes, size: int, mark: str) -> bool:
-    import google_crc32c
-
-    # The CRC of any data followed by its own CRC is this constant.
-    whole = len(chunk) == size and google_crc32c.value(bytes(chunk)) == 0x48674BC7
-    return whole and checksum_of(chunk).startswith(mark)
 
 
 def may_pass(outcome: object) -> bool:

@@ -34,6 +34,7 @@ _LONGEST_HEAD = 64 * KiB
 LONGEST_MANIFEST = 32 * MiB  # A server decodes it whole, to repair that version.
 _STAMP = re.compile(rf"[0-9a-f]{{16}}(-[0-9a-f]{{8}}){{1,{_LONGEST_HEAD // 9}}}")
 _OF_ONE_PATH = {"put", "repair", "fetch", "is_sound", "sizes", "finish", "renew", "drop"}
+_OF_ONE_PATH |= {"append", "abandon"}
 
 
 class Guard:
@@ -59,7 +60,7 @@ class Guard:
                 return self._read(roster, key)
             case ["entries", roster]:
                 return self._entries(roster)
-            case ["get", str(path), str(ticket)]:
+            case ["get", str(path), str(ticket), *_]:
                 self._need(self._may_read(path.partition("/")[0], ticket))
             case ["reserve", _, str(key), str(stamp)]:
                 self._need(self._owns(key) and _STAMP.fullmatch(stamp))

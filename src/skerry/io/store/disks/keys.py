@@ -20,7 +20,13 @@ _PART = r"\w[\w.%-]{0,200}"
 IN_VERSION = re.compile(rf"{VERSION.pattern}(/{_PART}){{0,2}}", re.ASCII)
 # The files of a version. In a folder that others may use, no file of another name is ever removed.
 VERSION_FILE = re.compile(r"zarr\.json|c(\.\d+)*")
+DRAFT, _NONCE = ".draft", re.compile("[0-9a-f]{8}")
 CHECKPOINTS = "skerry-checkpoints"  # A mesh's own saves have names in this folder.
+
+
+def draft_of(file: str, nonce: str) -> str:
+    """What a file is called until it is whole."""
+    return f"{file}.{checked(_NONCE, nonce)}{DRAFT}"
 
 
 def key_of(name: str, owner: str = "") -> str:

@@ -9,9 +9,9 @@ from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
 from skerry.units import MiB
 
-PROTOCOL = 2  # Each request begins with it, as in "2/seat". Those of protocol 1 had no number.
+PROTOCOL = 3  # Each request begins with it, as in "3/seat". Those of protocol 1 had no number.
 TRUSTED, _PERSON = "client", "person "  # in callers' certificates
-# A chunk has at most 4 MiB. The longest message is a record of format 1, which lists its arrays.
+# A piece of a file has at most 4 MiB. The longest message is a record of format 1, which lists its arrays.
 EACH_PERSON = Limits(
     links=1024, calls=32, memory=256 * MiB, message=16 * MiB, attachment=8 * MiB, silence=20
 )

@@ -9,7 +9,8 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from skerry.cluster import helpers
-from skerry.io.store.disks.disk import Disk, is_sound
+from skerry.io.store.disks.copying import copy_file
+from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.guard import Guard
 from skerry.io.store.disks.link import (
     EACH_PERSON,
@@ -21,11 +22,12 @@ from skerry.io.store.disks.link import (
     person_in,
 )
 from skerry.io.store.disks.stalls import Stalls
+from skerry.io.store.format import shards
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
 from skerry.system.linux import allow_many_files
 
-_WRITES = "put", "repair"
+_WRITES = "put", "repair", "append"
 
 
 class ServerSettings(NamedTuple):
@@ -68,8 +70,8 @@ class DiskServer:
             return self._services[method]()
         if method in _WRITES:
             # TLS vouches for the network, and this for the memory at both ends of it.
-            _, chunk = arguments
-            if not is_sound(chunk, len(chunk), mark=""):
+            *_, checksum, data = arguments
+            if shards.crc(data) != checksum:
                 raise OSError(errno.EBADMSG, "the chunk was damaged on its way")
         if caller == TRUSTED:
             return self._call(method, *arguments)
@@ -81,14 +83,13 @@ class DiskServer:
         with self._stalls.watching(writes=method in _WRITES):
             return self._disk.call(method, *arguments)
 
-    def _fetch(self, key: str, size: int, mark: str, name: str, server: Sequence[Any]) -> None:
-        """Copy a chunk here from another disk, so that no data passes through whoever asked."""
-        source = DiskAddress(name, "", (server[0], server[1]), self._secret).open()
-        with contextlib.closing(source):
-            chunk = source.call("get", key)
-        if not is_sound(chunk, size, mark):
-            raise OSError(errno.EBADMSG, f"the copy on {name} is damaged")
-        self._call("repair", key, chunk)
+    def _fetch(self, key: str, size: int, mark: str, count: int, sources: Mapping[str, Any]) -> None:
+        """Copy a file here from the disks with these names and servers, so that no data passes
+        through whoever asked."""
+        with contextlib.ExitStack() as stack:
+            addresses = (DiskAddress(k, "", (x[0], x[1]), self._secret) for k, x in sources.items())
+            links = [stack.enter_context(contextlib.closing(x.open())) for x in addresses]
+            copy_file(shards.File(key, size, mark, count), [x.call for x in links], self._call)
 
 
 def _limits(caller: str) -> Limits:

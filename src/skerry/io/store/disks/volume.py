@@ -14,11 +14,13 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, partial
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
-from skerry.io.store.disks import beneath, rights
-from skerry.io.store.disks.keys import VERSION, VERSION_FILE
+from skerry.io.store.disks import beneath, direct, rights
+from skerry.io.store.disks.keys import VERSION, VERSION_FILE, draft_of
 from skerry.io.store.disks.stalls import advance
+from skerry.io.store.format.shards import LONGEST_READ
+from skerry.net import rooms
 from skerry.system.watchdog import Watchdog
 from skerry.units import KiB, MiB
 
@@ -53,11 +55,29 @@ class NotPrivate(PermissionError):
     """A private folder turns out to be another account's, or everybody's."""
 
 
+class Append(NamedTuple):
+    """Where a piece of a file goes."""
+
+    nonce: str  # of its draft
+    token: str  # what the piece before it returned
+    start: int
+    is_last: bool
+
+
 class Volume(Protocol):
     """Keys are relative paths, which the caller has checked. Failures are `OSError`."""
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
         """It may use the start of `into`, and then reads no more than fits."""
+
+    def read_part(
+        self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
+    ) -> Bytes:
+        """As much of it as there is. A negative `start` is counted from the end."""
+
+    def append(self, key: str, where: Append, data: Bytes) -> str:
+        """Add to a draft. Its last piece gives it the name `key`, and it is then as safe as if it
+        had been `create`d. One that fails removes it."""
 
     def create(self, key: str, data: Bytes) -> None:
         """Write into a folder that exists. It is safe once that folder is synced."""
@@ -97,17 +117,51 @@ class Folder:
     def __init__(self, root: str | Path, is_private: bool = False) -> None:
         self._root, self._is_private = Path(root).absolute(), is_private
         self._here = threading.local()  # a thread's state within `locked`
-        self._is_slow = False
+        self._is_slow, self._run = False, secrets.token_hex(8)
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
         with self._opened(key, os.O_RDONLY) as fd, open(fd, "rb", closefd=False) as file:
-            if into is None:
-                return file.read()
+            if into is None:  # A version's large files are read in parts.
+                is_large = key.startswith("versions/") and os.fstat(fd).st_size > LONGEST_READ
+                return file.read(LONGEST_READ if is_large else -1)
             filled = 0
             while count := file.readinto(into[filled : filled + _PIECE]):
                 filled += count
                 advance()
             return into[:filled]
+
+    def read_part(
+        self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
+    ) -> Bytes:
+        with self._opened(key, os.O_RDONLY) as fd:
+            start = max(0, os.fstat(fd).st_size + start) if start < 0 else start
+            return direct.read(fd, start, (into or rooms.take(length))[:length], is_direct)
+
+    def append(self, key: str, where: Append, data: Bytes) -> str:
+        """The token shows that the draft is still the file that we made, and that this process has
+        not been restarted, as by a power cut that took some of what it had not yet synced."""
+        draft = draft_of(key, where.nonce)
+        try:
+            with self._opened(draft, os.O_WRONLY) if where.start else self._for_writing(draft) as fd:
+                token = f"{self._run} {(status := os.fstat(fd)).st_ino}"
+                if where.start and (token, status.st_size) != (where.token, where.start):
+                    raise OSError(errno.ESTALE, "a file was lost or changed as it was written")
+                # An error in writing the cache back is told only to those who have the file open.
+                if not direct.write(fd, where.start, data) or where.is_last:
+                    os.fsync(fd)
+            if where.is_last:
+                self._rename(draft, key)
+        except OSError as error:
+            with contextlib.suppress(OSError):
+                Folder.remove(self, draft)
+            if isinstance(error, FileNotFoundError) and where.start:  # Its folder may be there.
+                raise OSError(errno.ESTALE, "a file was removed as it was written") from None
+            raise
+        return token
+
+    def _rename(self, key: str, new_key: str) -> None:
+        with self._place(key) as (source, old), self._place(new_key) as (target, new):
+            os.rename(old, new, src_dir_fd=source, dst_dir_fd=target)
 
     def create(self, key: str, data: Bytes) -> None:
         began, rest = time.monotonic(), memoryview(data)
@@ -126,8 +180,7 @@ class Folder:
                 if turn and not os.path.lexists(self._root / key):
                     self._put_by_spare()  # A new record keeps its inode, so it may not have this.
                 self.create(draft, data)
-                with self._place(draft) as (source, old), self._place(key) as (target, new):
-                    os.rename(old, new, src_dir_fd=source, dst_dir_fd=target)
+                self._rename(draft, key)
             except OSError:
                 Folder.remove(self, draft)
                 raise
@@ -137,7 +190,7 @@ class Folder:
             with _in_turn():
                 self._using_ballast(partial(write, f"{turn}/draft"))
         else:
-            write(f"{key}.{secrets.token_hex(4)}.draft")
+            write(draft_of(key, secrets.token_hex(4)))
         with self._entry(key) as (folder, _):
             beneath.sync(folder)
 
@@ -615,11 +668,36 @@ class Folders(Folder):
             return False
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
+        return self._from_any(Folder.read, key, into)
+
+    def read_part(
+        self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
+    ) -> Bytes:
+        return self._from_any(Folder.read_part, key, start, length, is_direct, into)
+
+    def age(self, key: str) -> float:
+        age: float = self._from_any(Folder.age, key)
+        return age
+
+    def _from_any(self, look: Callable[..., Any], key: str, *arguments: Any) -> Any:
         *others, last = self._parts(key)
         for part in others:
             with contextlib.suppress(FileNotFoundError):
-                return Folder.read(part, key, into)
-        return Folder.read(last, key, into)
+                return look(part, key, *arguments)
+        return look(last, key, *arguments)
+
+    def append(self, key: str, where: Append, data: Bytes) -> str:
+        """A file stays on the drive that it begins on, and replaces any copy on another."""
+        draft, parts = draft_of(key, where.nonce), self._parts(key)
+        if where.start:
+            own = next((part for part in parts[1:] if (part._root / draft).exists()), parts[0])
+        else:
+            own = self._choose(key, len(data))
+        token = Folder.append(own, key, where, data)
+        for part in parts if where.is_last else ():
+            if part is not own and (part._root / key).exists():
+                Folder.remove(part, key)
+        return token
 
     def create(self, key: str, data: Bytes) -> None:
         Folder.create(self._choose(key, len(data)), key, data)

@@ -12,6 +12,7 @@ from skerry.io.store.format.schema import FORMAT, ITEM_SIZES, Digest, TooNew, ch
 from skerry.units import MiB
 
 PART = 4 * MiB  # A manifest is sent and kept in parts, so that no message limits its length.
+_FEATURES = {"sharding": "inner", "blosc": "codec"}  # each with the field of an array that uses it
 
 
 class _Array(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -26,12 +27,14 @@ class _Array(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     homes: tuple[tuple[Annotated[int, msgspec.Meta(ge=0)], ...], ...]  # indices into `disks`
     marks: str
     cuts: Any = None
+    inner: tuple[int, ...] | None = None
+    codec: Any = None
+    sizes: tuple[int, ...] = ()
 
 
 class _Head(msgspec.Struct):
     format: int
-    # What a reader must know beyond the plain layout, such as "sharding". This one knows of none.
-    features: list[str]
+    features: list[str]  # what a reader must know, beyond files that are each one bare chunk
 
 
 class _Manifest(_Head, forbid_unknown_fields=True):
@@ -49,17 +52,20 @@ def encode(store: str, folder: str, copies: int, arrays: Mapping[str | None, Sav
     def entry(label: str | None, x: Saved) -> _Array:
         homes = tuple(tuple(numbers[disk] for disk in homes) for homes in x.homes)
         member = x.folder.rpartition("/")[2]
-        return _Array(label, member, x.shape, x.dtype, x.chunk, x.block, homes, x.marks, x.cuts)
+        later = x.marks, x.cuts, x.inner, x.codec, x.sizes
+        return _Array(label, member, x.shape, x.dtype, x.chunk, x.block, homes, *later)
 
     entries = [entry(label, saved) for label, saved in arrays.items()]
-    return msgspec.json.encode(_Manifest(FORMAT, [], store, folder, copies, disks, entries))
+    used = [k for k, x in _FEATURES.items() if any(getattr(y, x) is not None for y in entries)]
+    return msgspec.json.encode(_Manifest(FORMAT, used, store, folder, copies, disks, entries))
 
 
 def decode(text: bytes, folder: str) -> dict[str | None, Saved]:
     """Anybody may have written it. Raises `ValueError` if no save could have."""
     try:
-        if features := msgspec.json.decode(text, type=_Head).features:
-            raise TooNew(f"the feature {features[0][:40]!r}")
+        for feature in msgspec.json.decode(text, type=_Head).features:
+            if feature not in _FEATURES:
+                raise TooNew(f"the feature {feature[:40]!r}")
         manifest = msgspec.json.decode(text, type=_Manifest)
         if manifest.version != folder:
             raise ValueError("it is another version's")
@@ -71,7 +77,8 @@ def decode(text: bytes, folder: str) -> dict[str | None, Saved]:
 def _saved(x: _Array, folder: str, disks: Sequence[str]) -> Saved:
     homes = [[disks[number] for number in homes] for homes in x.homes]
     array = f"{folder}/{x.member}", x.shape, x.dtype, ITEM_SIZES.get(x.dtype, 0)
-    check_array(saved := msgspec.convert((*array, x.chunk, x.block, homes, x.marks, x.cuts), Saved))
+    later = x.marks, x.cuts, x.inner, x.codec, x.sizes
+    check_array(saved := msgspec.convert((*array, x.chunk, x.block, homes, *later), Saved))
     if len(saved.marks) < math.prod(saved.grid):  # So its length bounds the cost of its repair.
         raise ValueError("some chunks have no mark")
     return saved

@@ -1,29 +1,55 @@
 """Fitting Zarr's regular grid of chunks to uneven shards. Pure."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache, reduce
 from typing import NamedTuple
 
 import numpy as np
 
+from skerry.io.store.format.manifest import BLOSC, Saved
+from skerry.io.store.format.shards import PIECE
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.tiles import Box, intersect
-from skerry.units import KiB, MiB
+from skerry.units import GiB, KiB, MiB
 
 _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its bytes
-_SMALLEST_CHUNK, _LARGEST_CHUNK = 1 * MiB, 4 * MiB
+_CHUNK = 512 * KiB  # at most, so that it stays in the cache while it is coded
+_SMALLEST_FILE, _LARGEST_FILE = 8 * MiB, 1 * GiB  # if a block has more than one
+_SHORT_ROW = 512  # bytes, below which copying a chunk costs more for its rows than for its elements
+_MISFIT = 200  # how much worse a cut is, for each share of a shard that it moves or pads
+PEERS = 8  # disks that one worker sends to at once, each of which needs a file of its own
 _MOST_SOURCES = 32  # shards that are gathered to make up one block, however small they are
+_PRIMES = 2, 3, 5, 7, 11, 13
 _SLABS = 8  # into which a block is cut, at most
 _SLACK = 1.15  # reading this much too much is cheaper than an exchange
 
 
 class Grid(NamedTuple):
     layout: Layout  # each worker's shard is a whole block, or empty
-    chunk: tuple[int, ...]
-    block: tuple[int, ...]  # in chunks
+    chunk: tuple[int, ...]  # of a file
+    block: tuple[int, ...]  # in files
+    inner: tuple[int, ...]
+
+    def saved(self, folder: str, spec: Spec) -> Saved:
+        """With no homes yet. An array of one chunk for each worker is not worth compressing."""
+        dtype, is_large = spec.dtype, math.prod(self.block) > 1 or self.chunk != self.inner
+        saved = Saved(folder, spec.shape, dtype.name, dtype.itemsize, self.chunk, self.block, ())
+        return saved._replace(inner=self.inner, codec=BLOSC if is_large else None)
+
+
+class Pace(NamedTuple):
+    """How much of a shard is on its way to or from the disks at a time."""
+
+    streams: int
+    piece: int  # bytes
+
+
+def pace_for(nbytes: int) -> Pace:
+    streams = min(max(round(nbytes / _SMALLEST_FILE), 2), PEERS)
+    return Pace(streams, min(max(nbytes // 256 // MiB * MiB, 1 * MiB + 32 * KiB), PIECE))
 
 
 class Slab(NamedTuple):
@@ -39,8 +65,12 @@ class Slab(NamedTuple):
 
 
 @lru_cache(maxsize=256)
-def grid_for(spec: Spec) -> Grid:
-    """As close to the array's own layout as can be, so that saving moves little but halos."""
+def grid_for(spec: Spec, appends: bool = True) -> Grid:
+    """As close to the array's own layout as can be, so that saving moves little but halos.
+
+    Unless the store `appends`, each file is small enough to be written at once. Only the files'
+    shape depends on that.
+    """
     layout, itemsize = spec.layout, spec.dtype.itemsize
     axes = [list(dim.axes) for dim in layout.dims]
     for axis, d in spread(layout.mesh, layout.replicas, [x.longest for x in layout.dims]).items():
@@ -54,22 +84,74 @@ def grid_for(spec: Spec) -> Grid:
         span[d] = max(1, min(layout.shape[d], span[d] * short, shard * sources))
         sources //= -(-span[d] // shard)
 
-    limit = min(max(math.prod(span) * itemsize // 16, _SMALLEST_CHUNK), _LARGEST_CHUNK) // itemsize
-    chunk = list(span)
-    for d in range(len(span)):
-        chunk[d] = _side(
-            span[d], max(1, limit // math.prod(chunk[d + 1 :]) // math.prod(chunk[:d]))
-        )
-    block = tuple(-(-whole // side) for whole, side in zip(span, chunk))
+    cuts = _cuts(span, parts, itemsize)
+    counts = _counts(cuts, len(span))
+    inner = [-(-whole // count) for whole, count in zip(span, counts)]
+    size = math.prod(inner) * math.prod(counts) * itemsize
+    wanted = max(min(round(size / _SMALLEST_FILE), PEERS), -(-size // _LARGEST_FILE))
+    rest, taken = sorted(cuts, key=lambda cut: cut[::-1]), list[_Cut]()
+
+    def take(count: int, suits: Callable[[_Cut], bool] = bool) -> None:
+        for cut in filter(suits, list(rest)):
+            if math.prod(ways for _, ways in taken) < count:
+                taken.append(cut)
+                rest.remove(cut)
+
+    if not layout.plain and size > _SMALLEST_FILE:  # Each of its `slabs` must be whole files.
+        take(_SLABS, lambda cut: cut[0] == _slab_dim(counts))
+        wanted = max(wanted, min(round(size / _SMALLEST_FILE), _SLABS * PEERS))
+    take(wanted)
+    take(0 if appends else -(-size // (2 * pace_for(size).piece)))
+    block = _counts(taken, len(span))
+    chunk = [side * count // files for side, count, files in zip(inner, counts, block)]
     dims = (
         Dim.cut(along, (min(size, k * side * count) for k in range(ways + 1)))
         for along, size, side, count, ways in zip(axes, layout.shape, chunk, block, parts)
     )
-    return Grid(Layout(layout.mesh, dims), tuple(chunk), block)
+    return Grid(Layout(layout.mesh, dims), tuple(chunk), tuple(block), tuple(inner))
+
+
+_Cut = tuple[int, int]  # a dimension, and into how many parts each of its parts so far is cut
+
+
+def _counts(cuts: Sequence[_Cut], ndim: int) -> list[int]:
+    return [math.prod(ways for dim, ways in cuts if dim == d) for d in range(ndim)]
+
+
+def _slab_dim(counts: Sequence[int]) -> int:
+    return counts.index(max(counts))
+
+
+def _cuts(span: Sequence[int], parts: Sequence[int], itemsize: int) -> list[_Cut]:
+    """Those that make inner chunks of a block. Any few of them make files of whole chunks.
+
+    Stages stream along the first dimension, and hold a chunk's thickness of it, so that is made
+    thin first. Then all are cut about equally often, so that a selection reads little whichever
+    way it lies. A cut that does not come out even pads each block, and shifts all the later ones.
+    """
+
+    def side(d: int, ways: int = 1) -> int:
+        return -(-span[d] // (counts[d] * ways))
+
+    def price(cut: _Cut) -> float:
+        d, ways = cut
+        misfit = (side(d, ways) * ways - side(d)) * counts[d] * parts[d] / span[d]
+        is_short = d == len(span) - 1 and side(d, ways) * itemsize < _SHORT_ROW
+        return counts[d] * ways * (1 + _MISFIT * misfit) * (1 + 7 * is_short)
+
+    cuts, counts, size = list[_Cut](), [1] * len(span), math.prod(span) * itemsize
+    thickest = max(1 * MiB, min(size // 16, 4 * MiB), min(size // 64, 128 * MiB))
+    while math.prod(map(side, range(len(span)))) * itemsize > _CHUNK:
+        is_thick = side(0) > 1 and side(0) * size // span[0] > thickest
+        dims = [0] if is_thick else [d for d in range(len(span)) if side(d) > 1]
+        options = [(d, ways) for d in dims for ways in (*_PRIMES, side(d)) if ways <= side(d)]
+        cuts.append(cut := min(options, key=price))
+        counts[cut[0]] *= cut[1]
+    return cuts
 
 
 def slabs(spec: Spec) -> list[Slab]:
-    """Every block, in a few parts that are whole chunks, or none if it cannot be cut."""
+    """Every block, in a few parts that are whole files, or none if it cannot be cut."""
     grid = grid_for(spec)
     counts = np.minimum(grid.block, _SLABS)
     if counts[d := int(counts.argmax())] < 2:
@@ -130,13 +212,6 @@ def edges(ours: Layout, theirs: Layout, rank: int) -> dict[int, Box]:
         near &= (cuts[part] < side.stop) & (side.start < cuts[part + 1])
     others = (peer for peer in np.flatnonzero(near).tolist() if peer != rank)
     return {peer: common for peer in others if (common := intersect(box, theirs.box(peer)))}
-
-
-def _side(length: int, most: int) -> int:
-    """A chunk's side, up to `most`, whose multiples overshoot `length` least."""
-    fewest = -(-length // most)
-    sides = (-(-length // count) for count in range(fewest, min(2 * fewest, fewest + 64)))
-    return min(sides, key=lambda side: -length % side)
 
 
 def _touched(layout: Layout, chunk: Sequence[int]) -> int:

@@ -7,10 +7,9 @@ from typing import Annotated, Any
 import msgspec
 
 from skerry.io.store.format.manifest import Saved
-from skerry.units import MiB
+from skerry.io.store.format.shards import LONGEST_READ, MOST_CHUNKS
 
 FORMAT = 2  # It is written, and every earlier one is read too.
-_LARGEST_CHUNK = 64 * MiB  # far above any that we write
 _LARGEST_ARRAY = 2**63 - 1  # bytes, as in NumPy
 ITEM_SIZES = {"bool": 1} | {
     f"{kind}{8 * size}": size
@@ -71,8 +70,15 @@ def check_array(saved: Saved) -> None:
         raise ValueError("an array is larger than any can be")
     sides = zip(saved.shape, saved.chunk, saved.block, strict=True)
     blocks = math.prod(-(-size // (chunk * block)) for size, chunk, block in sides)
-    if blocks != len(saved.homes) or saved.file_size > _LARGEST_CHUNK:
+    if blocks != len(saved.homes) or saved.grain_bytes > LONGEST_READ // 2:
         raise ValueError("an array's chunks and blocks do not fit its shape")
+    if saved.inner is None:
+        if saved.codec or saved.sizes:
+            raise ValueError("only sharded files are compressed")
+        return
+    divides = not any(whole % side for whole, side in zip(saved.chunk, saved.inner, strict=True))
+    if not divides or saved.chunks_in_file > MOST_CHUNKS or len(saved.sizes) != math.prod(saved.grid):
+        raise ValueError("an array's inner chunks and sizes do not fit its files")
 
 
 def name_in_header(header: Any) -> str:

@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any
 
 import zarr
-from zarr.codecs import BytesCodec, Crc32cCodec
+from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec
 from zarr.storage import MemoryStore
 
 from skerry.io.store.format.manifest import Saved
@@ -41,11 +41,20 @@ def _metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[st
             member,
             shape=saved.shape,
             dtype=saved.dtype,
-            chunks=saved.chunk,
+            chunks=saved.grain,
+            shards=None if saved.inner is None else saved.chunk,
             chunk_key_encoding={"name": "default", "separator": "."},
             filters=(),
             serializer=BytesCodec(endian="little"),
-            compressors=Crc32cCodec(),
+            compressors=[*_compressors(saved), Crc32cCodec()],
             dimension_names=[f"{member}_{d}" for d in range(len(saved.shape))],  # xarray needs some
         )
     return {f"{version}/{key}": text.to_bytes().decode() for key, text in written.items()}
+
+
+def _compressors(saved: Saved) -> list[Any]:
+    if not saved.codec:
+        return []
+    name: Any = saved.codec[0]
+    shuffle: Any = ("noshuffle", "shuffle", "bitshuffle")[saved.codec[2]]
+    return [BloscCodec(cname=name, clevel=saved.codec[1], shuffle=shuffle, typesize=saved.itemsize)]

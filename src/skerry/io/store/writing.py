@@ -1,0 +1,145 @@
+"""Writing one file of a save to all its disks at once, and going around those that fail or lag."""
+
+import itertools
+import math
+import time
+from collections.abc import Callable, Iterator, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.io.store.disks.copying import Upload
+from skerry.io.store.disks.courier import Courier
+from skerry.io.store.disks.keys import draft_of
+from skerry.io.store.format import shards
+from skerry.io.store.format.codec import Encoder
+from skerry.io.store.format.grids import Pace
+from skerry.io.store.format.manifest import Index, Saved, file_name
+from skerry.layout.tiles import Box, intersect
+from skerry.net import rooms
+
+_PASSES = 3  # over one file, after which a slow disk is waited for
+
+
+class Job(NamedTuple):
+    """What all the files of one array on one worker have in common."""
+
+    saved: Saved
+    read: Callable[[Box], np.ndarray]  # a box of the array
+    prepare: Callable[[str], None]  # sees that a disk has the array's folder
+    courier: Courier
+    operation: str
+    pace: Pace
+    check: Callable[[], None]  # may raise, to end the work
+
+
+class FileWriter:
+    """Each piece is encoded once, and sent to every copy's disk. If a disk drops out on the way,
+    the others go on, and the file is then encoded again for a new one."""
+
+    def __init__(self, job: Job, index: Index) -> None:
+        self._job, self._index = job, index
+        self.homes = job.saved.homes[job.saved.block_of(index)]
+        self.size, self.mark = 0, ""
+        self.holders: list[str] = []  # these have synced it
+        self.errors: dict[str, OSError] = {}
+        self.strays: list[tuple[str, str]] = []  # disks, and the files that they may be left with
+        self._laggards = set[str]()
+
+    def write(self) -> bool:
+        """Whether it now has all its copies."""
+        for turn in itertools.count(1):
+            if len(self.holders) == len(self.homes):
+                break
+            # A missing folder means that the draft has been cleared away.
+            if not self._pass(turn < _PASSES) or FileNotFoundError in map(type, self.errors.values()):
+                return False
+        self.strays = [x for x in self.strays if x[0] not in self.holders or x[1] != self._name]
+        return True
+
+    @property
+    def _name(self) -> str:
+        return file_name(self._index)
+
+    def _candidates(self) -> Iterator[str]:
+        """Those that were only slow come last, since they may be all that is left."""
+        for disk in self._job.saved.preference(self._index, self._job.courier.links):
+            if not (disk in self.holders or disk in self.errors or disk in self._laggards):
+                yield disk
+        yield from sorted(self._laggards.difference(self.holders, self.errors))
+
+    def _pass(self, may_drop: bool) -> bool:
+        """Send the file to as many disks as still need it. False if too few would take it."""
+        job, encoder, needed = self._job, Encoder(self._job.saved), len(self.homes) - len(self.holders)
+        uploads: dict[str, Upload] = {}
+        began, grace, disks = time.monotonic(), 0.0, self._candidates()
+        for number, piece in enumerate(self._pieces(encoder)):
+            sent = time.monotonic()
+            request = self._request(uploads, piece, bool(encoder.mark))
+            spare = len(job.courier.links) - len({*self.errors, *self._laggards}) - len(self.homes)
+            limit = None if not number else grace if may_drop and spare > 0 else math.inf
+            done, errors, overdue = job.courier.race(
+                *(disks, request, needed, job.operation),
+                check=job.check,
+                hedges=job.pace.streams,
+                grace=limit,
+            )
+            self._note(uploads, errors, overdue)
+            if len(done) < needed and not number:
+                return False
+            if not done:
+                return True
+            disks, needed, now = iter(list(done)), len(done), time.monotonic()
+            # Starting again costs as much as has been spent, so a hiccup is borne for that long.
+            grace += min(map(job.courier.patience, done)) - (now - sent)
+            grace = max(0.0, min(grace, now - began))
+        if self.mark not in ("", encoder.mark):
+            raise RuntimeError("an array gave other values when it was read again for a save")
+        self.size, self.mark = encoder.size, encoder.mark
+        self.holders += disks
+        return True
+
+    def _request(
+        self, uploads: dict[str, Upload], piece: memoryview, is_last: bool
+    ) -> Callable[[str], None]:
+        def request(disk: str) -> None:
+            if disk not in uploads:
+                # A disk may be sent the file a second time, and must then not write it in place.
+                is_again = disk in self._laggards
+                uploads[disk] = Upload(links[disk].call, job.saved.key(self._index), is_again)
+                if disk not in self.homes:
+                    job.prepare(disk)
+            uploads[disk].send(piece, checksum, is_last)
+
+        job, links = self._job, self._job.courier.links
+        checksum = shards.crc(piece) if job.courier.has_servers else 0
+        return request
+
+    def _note(
+        self, uploads: Mapping[str, Upload], errors: Mapping[str, Exception], overdue: list[str]
+    ) -> None:
+        for disk, error in errors.items():
+            if not isinstance(error, OSError):
+                raise error
+            self.errors[disk] = error
+        self._laggards.update(overdue)
+        for disk in {*errors, *overdue}:
+            self.strays.append((disk, self._name))
+            if upload := uploads.get(disk):
+                self.strays.append((disk, draft_of(self._name, upload.nonce)))
+
+    def _pieces(self, encoder: Encoder) -> Iterator[memoryview]:
+        """Each has a room of its own, which a request that is left behind goes on holding."""
+        saved, everything = self._job.saved, tuple(slice(0, n) for n in self._job.saved.shape)
+        least = Encoder.least_room(saved)
+        size = min(max(self._job.pace.piece, least), least * saved.chunks_in_file)
+        room = rooms.take(size)
+        for _, place in saved.chunks_of(self._index):
+            box = intersect(place, everything)
+            if box is not None and not encoder.has_room(room):
+                yield encoder.piece(room)
+                del room
+                room = rooms.take(size)
+            self._job.check()
+            encoder.add(None if box is None else self._job.read(box), room)
+        yield encoder.piece(room)
