@@ -154,14 +154,15 @@ def _pin_if_current(program: Program, version: Version) -> Pin | None:
 def shelve(new_name: Callable[[], str], value: Value) -> Source:
     """Save a checkpoint, under a name of its own."""
     name, store = new_name(), store_of(value.program)
-    discard = partial(store.remove, name, _check(value.program))
+    main = value.program.owner._program  # which outlasts a replay's
+    discard = partial(store.remove, name, _check(main))
     try:
         version = _commit(value.program, name, {None: value})
         pin = store.pin(name, _check(value.program))  # or `skerry store rm` could take it
     except BaseException:  # it may have been committed all the same, if there is a store
-        assert value.program.checkpoints
+        assert main.checkpoints
         if store.identity:
-            value.program.checkpoints.lineage.unused.append(discard)
+            main.checkpoints.lineage.unused.append(discard)
         raise
 
     def unpin_and_discard() -> None:
@@ -327,8 +328,10 @@ def _check(program: Program) -> Callable[[], None]:
 
     def check() -> None:
         session = program.session
-        if session:  # a supervisor's own check would wait for a recovery instead of raising
-            (session.current if isinstance(session, Supervisor) else session).check()
+        if isinstance(session, Supervisor):  # whose own check would wait for a recovery
+            session = session.newest if session.is_replaying else session.current
+        if session:
+            session.check()
 
     return check
 

@@ -112,17 +112,18 @@ def write(
     courier = courier_for(disks.addresses, own, "put", disks.crowd, disks.patience)
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(list), [])
     tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
+    cores = threading.Semaphore(worker.cores)
     streams, piece = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
     for shard, target in zip(shards, targets, strict=True):
         if target.layout.is_first_copy(worker.rank):
             box, saved = target.layout.box(worker.rank), target.saved
             box = slab.of(box) if slab else box
             most = piece if target.appends else Encoder.least_room(saved) * saved.chunks_in_file
-            how = courier, disks.operation, Pace(streams, most), look
+            how = courier, disks.operation, Pace(streams, most), cores, look
             job = Job(saved, partial(read, shard, box), partial(prepare, target), *how)
             tasks += [(job, index) for index in saved.indices(box)]
     try:
-        with worker.timing(Slot.WROTE):
+        with worker.timing(Slot.WROTE), memory.recycling():
             if disks.identity and not any(address.server for address in disks.addresses):
                 _for_each(worker, find_store, [disks.addresses], 1)
             _for_each(worker, put, tasks, streams)
@@ -141,7 +142,7 @@ def read_box(worker: Worker, source: Source, box: Box, out: np.ndarray) -> int:
     It involves no other rank and not the driver. It raises `StoreError` if a chunk has no sound
     copy, and `out` is then only partly filled.
     """
-    return _scatter(worker, Reader(source, worker.rank, out.nbytes, False), box, [(box, out)])
+    return _scatter(worker, Reader(source, worker.rank, out.nbytes, worker.cores), box, [(box, out)])
 
 
 class Unloaded(Chunked):
@@ -207,7 +208,7 @@ def read(
 
 def carried(source: Source, check: Callable[[], object]) -> Source:
     """The source with its chunks in it, so that a thousand ranks need not ask one disk for them."""
-    reader, indices = Reader(source, None, 0, True), list(source.saved.indices())
+    reader, indices = Reader(source), list(source.saved.indices())
     found = in_parallel(reader.whole_file, indices, waiting=check)
     if any(isinstance(data, OSError) for data in found):
         return source  # the workers will meet the error, and say what it is
@@ -216,7 +217,7 @@ def carried(source: Source, check: Callable[[], object]) -> Source:
 
 def _reader(worker: Worker, source: Source, layout: Layout) -> Reader:
     size = layout.largest * source.saved.itemsize
-    return Reader(source, worker.rank, size, is_shared=layout.ways(layout.replicas) > 1)
+    return Reader(source, worker.rank, size, worker.cores, is_shared=layout.ways(layout.replicas) > 1)
 
 
 def _scatter(
@@ -236,13 +237,15 @@ def _scatter(
         else:
             later.append(pieces)
 
+    def place_chunk(place: Box, chunk: np.ndarray) -> None:
+        for box, array in targets:
+            if (both := intersect(place, box)) is not None:
+                note(array, part := inside(chunk, relative(both, place)))
+                inside(array, relative(both, box))[...] = part
+
     def get(piece: Piece) -> None:
         spill.trim(is_running=True)
-        for place, chunk in reader.chunks(piece):
-            for box, array in targets:
-                if (both := intersect(place, box)) is not None:
-                    note(array, part := inside(chunk, relative(both, place)))
-                    inside(array, relative(both, box))[...] = part
+        reader.read(piece, place_chunk)
         counts.append(size := len(piece.places) * reader.saved.grain_bytes)
         worker.board[Slot.FILED] += size
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
@@ -76,14 +77,16 @@ class Reader:
 
     Args:
         size: The bytes of the shard that it reads for, to which its buffers are suited.
+        cores: How many threads decode at a time. More would only fight over Python's lock.
         is_shared: Other workers will read the same chunks, so the page cache is of use.
     """
 
-    def __init__(self, source: Source, rank: int | None, size: int, is_shared: bool) -> None:
+    def __init__(self, source: Source, rank: int | None = None, size: int = 0, cores: int = 1, is_shared: bool = False) -> None:
         self._source, self.saved, self._rank = source, source.saved, rank
         self.pace, self._is_shared = pace_for(size), is_shared
         self.operation, self._turns = source.disks.operation, itertools.count(rank or 0)
         self._known: dict[Index, _Known] = {}
+        self._cores = threading.Semaphore(cores)
         self._is_small = _largest_file(self.saved) <= self.pace.piece or self.saved.inner is None
 
     def pieces(self, index: Index, box: Box) -> list[Piece]:
@@ -100,17 +103,18 @@ class Reader:
             for run in shards.runs(numbers, self.pace.piece)
         ]
 
-    def chunks(self, piece: Piece) -> Iterator[tuple[Box, np.ndarray]]:
-        """Each one's place and elements, which last until the next is asked for."""
+    def read(self, piece: Piece, use: Callable[[Box, np.ndarray], None]) -> None:
+        """`use` is given each chunk's place, and its elements for as long as that call lasts."""
         _, payloads = self._fetch(piece)
-        spare = np.empty(self.saved.grain_bytes if self.saved.codec else 0, np.uint8)
-        for place, payload in zip(piece.places.values(), payloads, strict=True):
-            try:
-                chunk = codec.decode(self.saved, payload, spare)
-            except ValueError as error:
-                key = self.saved.key(piece.file)
-                raise StoreError(f"a chunk in {key} makes no sense: {error}") from None
-            yield place, chunk
+        with self._cores:
+            spare = rooms.take(self.saved.grain_bytes) if self.saved.codec else None
+            for place, payload in zip(piece.places.values(), payloads, strict=True):
+                try:
+                    chunk = codec.decode(self.saved, payload, spare)
+                except ValueError as error:
+                    key = self.saved.key(piece.file)
+                    raise StoreError(f"a chunk in {key} makes no sense: {error}") from None
+                use(place, chunk)
 
     def whole_file(self, index: Index) -> bytes:
         """Only for a small one."""
@@ -147,7 +151,8 @@ class Reader:
 
         def get_run(link: Any) -> tuple[Bytes, list[Bytes]]:
             first, last = (_entry(known.entries, k) for k in (min(places), max(places)))
-            room = rooms.take(shards.paged(last.stop) - first.start)
+            size = shards.paged(last.stop) - first.start
+            room = rooms.take(max(size, self.pace.piece))[:size]  # One size is easier to reuse.
             where = first.start, len(room), not self._is_shared
             data = memoryview(link.call("get", key, ticket, *where, into=room))
             return data, checked(data, known.entries, first.start)

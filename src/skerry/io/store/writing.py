@@ -2,7 +2,9 @@
 
 import itertools
 import math
+import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -30,6 +32,7 @@ class Job(NamedTuple):
     courier: Courier
     operation: str
     pace: Pace
+    cores: threading.Semaphore  # More threads than these would only fight over Python's lock.
     check: Callable[[], None]  # may raise, to end the work
 
 
@@ -133,13 +136,15 @@ class FileWriter:
         saved, everything = self._job.saved, tuple(slice(0, n) for n in self._job.saved.shape)
         least = Encoder.least_room(saved)
         size = min(max(self._job.pace.piece, least), least * saved.chunks_in_file)
-        room = rooms.take(size)
-        for _, place in saved.chunks_of(self._index):
-            box = intersect(place, everything)
-            if box is not None and not encoder.has_room(room):
-                yield encoder.piece(room)
-                del room
-                room = rooms.take(size)
-            self._job.check()
-            encoder.add(None if box is None else self._job.read(box), room)
-        yield encoder.piece(room)
+        boxes = deque(intersect(place, everything) for _, place in saved.chunks_of(self._index))
+        while boxes:
+            yield self._piece(encoder, boxes, size)
+
+    def _piece(self, encoder: Encoder, boxes: deque[Box | None], size: int) -> memoryview:
+        with self._job.cores:
+            room = rooms.take(size)
+            while boxes and (boxes[0] is None or encoder.has_room(room)):
+                self._job.check()
+                box = boxes.popleft()
+                encoder.add(None if box is None else self._job.read(box), room)
+            return encoder.piece(room)

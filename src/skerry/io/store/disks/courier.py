@@ -16,12 +16,12 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
+from skerry.io.store.disks import warm
 from skerry.io.store.disks.link import DiskAddress
 from skerry.net import rpc
-from skerry.system.threads import in_background
 from skerry.system.watchdog import Watchdog
 
 HEDGES = 2  # overdue requests that a process may leave running, each with a buffer, by default
@@ -107,7 +107,7 @@ class Courier:
                     outcome.errors[disk] = TimeoutError("it does not answer")
                     continue
                 running[disk] = _Request(disk, time.monotonic())
-                in_background(make, running[disk])
+                warm.run(partial(make, running[disk]))
             elif not running or (grace is not None and not hoped_for):
                 break
             else:

@@ -12,45 +12,47 @@ from collections.abc import Callable
 import numpy as np
 
 from skerry.io.store.disks.stalls import advance
-from skerry.io.store.format.shards import PAGE, Bytes
-from skerry.units import MiB
-
-_STEP = 2 * MiB  # is moved between one sign of progress and the next
+from skerry.io.store.disks.warm import OpenFile
+from skerry.io.store.format.shards import PAGE, PIECE, Bytes
 
 
-def write(fd: int, start: int, data: Bytes) -> bool:
-    """It returns whether the data went directly. Either way, it is safe only after a sync."""
-    return _move(os.pwritev, fd, start, memoryview(data), True)[1]
+def write(file: OpenFile, start: int, data: Bytes) -> None:
+    """Whether or not it went directly, it is safe only after a sync."""
+    if _move(os.pwritev, file, start, memoryview(data), True) < len(data):
+        raise OSError(errno.EIO, "the disk took only a part of a write")
 
 
-def read(fd: int, start: int, into: memoryview, is_direct: bool) -> memoryview:
-    return into[: _move(os.preadv, fd, start, into, is_direct)[0]]
+def read(file: OpenFile, start: int, into: memoryview, is_direct: bool) -> memoryview:
+    return into[: _move(os.preadv, file, start, into, is_direct)]
 
 
 def _move(
-    call: Callable[..., int], fd: int, start: int, data: memoryview, is_direct: bool
-) -> tuple[int, bool]:
+    call: Callable[..., int], file: OpenFile, start: int, data: memoryview, is_direct: bool
+) -> int:
     address, done = np.frombuffer(data, np.uint8).__array_interface__["data"][0], 0
-    is_direct = is_direct and not (address | start | len(data)) % PAGE and _make_direct(fd, True)
+    is_direct = is_direct and not (address | start | len(data)) % PAGE
+    if is_direct != file.is_direct:
+        _make_direct(file, is_direct)
     while done < len(data):
+        was_direct = file.is_direct
         try:
-            count = call(fd, [data[done : done + _STEP]], start + done)
+            count = call(file.fd, [data[done : done + PIECE]], start + done)
         except OSError as error:
-            if not (is_direct and error.errno == errno.EINVAL):  # Its blocks may be larger.
+            if not (was_direct and error.errno == errno.EINVAL):  # Its blocks may be larger.
                 raise
-            is_direct = _make_direct(fd, False)
+            _make_direct(file, False)
+            if file.is_direct:
+                raise
             continue
         if not count:
             break
         done += count
         advance()
-    return done, is_direct
+    return done
 
 
-def _make_direct(fd: int, is_direct: bool) -> bool:
-    """Whether it is now."""
+def _make_direct(file: OpenFile, is_direct: bool) -> None:
     with contextlib.suppress(OSError):
-        flags = fcntl.fcntl(fd, fcntl.F_GETFL) & ~os.O_DIRECT
-        fcntl.fcntl(fd, fcntl.F_SETFL, flags | os.O_DIRECT * is_direct)
-        return is_direct
-    return False
+        flags = fcntl.fcntl(file.fd, fcntl.F_GETFL) & ~os.O_DIRECT
+        fcntl.fcntl(file.fd, fcntl.F_SETFL, flags | os.O_DIRECT * is_direct)
+        file.is_direct = is_direct

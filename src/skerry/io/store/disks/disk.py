@@ -64,7 +64,8 @@ class Disk:
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
-        return unless_hung(lambda: self._call(method, arguments, into))
+        is_piece = method == "append" or (method == "get" and len(arguments) > 2)
+        return unless_hung(lambda: self._call(method, arguments, into), is_piece)
 
     def _call(self, method: str, arguments: tuple[Any, ...], into: memoryview | None) -> Any:
         if method == "get":
@@ -89,7 +90,7 @@ class Disk:
         _ticket: str = "",
         start: int = 0,
         length: int | None = None,
-        is_direct: bool = True,
+        is_direct: bool = False,
     ) -> Bytes:
         if length is None:
             return self._volume.read(_path(key), into)

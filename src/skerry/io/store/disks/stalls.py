@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
+from skerry.io.store.disks import warm
 from skerry.system.threads import attended
 from skerry.system.watchdog import TICK, Watchdog
 
@@ -30,7 +31,7 @@ def _watchdogs() -> tuple[Watchdog, ...]:
     return getattr(_current, "watchdogs", ())
 
 
-def unless_hung(call: Callable[[], _T]) -> _T:
+def unless_hung(call: Callable[[], _T], is_one_of_many: bool = False) -> _T:
     """Make a call on a thread, which is left behind if it stops advancing."""
     watchdog, others = Watchdog(HUNG_AFTER), _watchdogs()
 
@@ -42,7 +43,7 @@ def unless_hung(call: Callable[[], _T]) -> _T:
         if watchdog.expired():
             raise stuck()
 
-    return attended(work, look)
+    return (warm.attended if is_one_of_many else attended)(work, look)
 
 
 class Stalls:

@@ -16,7 +16,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
-from skerry.io.store.disks import beneath, direct, rights
+from skerry.io.store.disks import beneath, direct, rights, warm
 from skerry.io.store.disks.keys import VERSION, VERSION_FILE, draft_of
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.format.shards import LONGEST_READ
@@ -133,25 +133,39 @@ class Folder:
     def read_part(
         self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
     ) -> Bytes:
-        with self._opened(key, os.O_RDONLY) as fd:
-            start = max(0, os.fstat(fd).st_size + start) if start < 0 else start
-            return direct.read(fd, start, (into or rooms.take(length))[:length], is_direct)
+        opened = partial(self._opened, key, os.O_RDONLY)
+        if is_direct and start >= 0:
+            file = warm.file((self._run, key), opened)
+        else:
+            with opened() as fd:
+                file = warm.OpenFile(fd)
+            start = max(0, os.fstat(file.fd).st_size + start) if start < 0 else start
+        return direct.read(file, start, (into or rooms.take(length))[:length], is_direct)
 
     def append(self, key: str, where: Append, data: Bytes) -> str:
         """The token shows that the draft is still the file that we made, and that this process has
         not been restarted, as by a power cut that took some of what it had not yet synced."""
         draft = draft_of(key, where.nonce)
+        name = self._run, draft, os.O_WRONLY
         try:
-            with self._opened(draft, os.O_WRONLY) if where.start else self._for_writing(draft) as fd:
-                token = f"{self._run} {(status := os.fstat(fd)).st_ino}"
-                if where.start and (token, status.st_size) != (where.token, where.start):
-                    raise OSError(errno.ESTALE, "a file was lost or changed as it was written")
-                # An error in writing the cache back is told only to those who have the file open.
-                if not direct.write(fd, where.start, data) or where.is_last:
-                    os.fsync(fd)
+            if where.start:
+                file = warm.file(name, partial(self._opened, draft, os.O_WRONLY))
+            else:
+                warm.forget(name)
+                file = warm.file(name, partial(self._for_writing, draft))
+            token = f"{self._run} {(status := os.fstat(file.fd)).st_ino}"
+            is_same = (token, status.st_size) == (where.token, where.start) and status.st_nlink
+            if where.start and not is_same:
+                raise OSError(errno.ESTALE, "a file was lost or changed as it was written")
+            direct.write(file, where.start, data)
+            # An error in writing the cache back may be told only to those who have the file open.
+            if where.is_last or not file.is_direct:
+                os.fsync(file.fd)
             if where.is_last:
+                warm.forget(name)
                 self._rename(draft, key)
         except OSError as error:
+            warm.forget(name)
             with contextlib.suppress(OSError):
                 Folder.remove(self, draft)
             if isinstance(error, FileNotFoundError) and where.start:  # Its folder may be there.
@@ -162,6 +176,7 @@ class Folder:
     def _rename(self, key: str, new_key: str) -> None:
         with self._place(key) as (source, old), self._place(new_key) as (target, new):
             os.rename(old, new, src_dir_fd=source, dst_dir_fd=target)
+        warm.forget((self._run, new_key))
 
     def create(self, key: str, data: Bytes) -> None:
         began, rest = time.monotonic(), memoryview(data)

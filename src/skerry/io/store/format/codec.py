@@ -4,7 +4,6 @@ by Blosc, and then a CRC-32C.
 Workers need nothing else of Zarr, so they are spared the time and memory of importing it.
 """
 
-import math
 import struct
 from typing import Any
 
@@ -14,11 +13,13 @@ from numcodecs import blosc
 from skerry.io.store.format import shards
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.shards import CHECKSUM, Bytes, Entry
+from skerry.net import rooms
 
 # Blosc's header: two versions, flags, an element's size, and the lengths of the elements, of one
 # block of them, and of the whole.
 _HEADER = struct.Struct("<BBBBIII")
 _VERSIONS, _UNCOMPRESSED = (2, 1), 0x02
+_BLOCK = 2**13  # elements. With more, Blosc's buffers are fresh pages for every chunk
 _WORTHWHILE = 1.1  # the least ratio that is worth decoding
 _SKIPPED = 15  # chunks that are not tried, after one that did not shrink as much
 
@@ -36,7 +37,6 @@ class Encoder:
         self._saved, self._dtype = saved, np.dtype(saved.dtype).newbyteorder("<")
         self._entries: list[Entry | None] = []
         self._end = self._to_skip = 0
-        self._gathered: np.ndarray | None = None
         self.size, self.mark = 0, ""  # of the pieces so far, and of the finished file
 
     def add(self, chunk: np.ndarray | None, room: memoryview) -> None:
@@ -86,11 +86,9 @@ class Encoder:
         if self._to_skip:
             self._to_skip -= 1
         else:
-            if self._gathered is None:
-                self._gathered = np.empty(math.prod(saved.grain), self._dtype)
             name, level, shuffle = saved.codec
-            elements = self._gather(chunk, self._gathered)
-            packed = blosc.compress(elements, name.encode(), level, shuffle)
+            elements = self._gather(chunk, np.frombuffer(rooms.take(size), self._dtype))
+            packed = blosc.compress(elements, name.encode(), level, shuffle, _BLOCK)
             if len(packed) * _WORTHWHILE <= size:
                 out[: len(packed)] = packed
                 return len(packed)

@@ -16,7 +16,7 @@ from skerry.layout.tiles import Box, intersect
 from skerry.units import GiB, KiB, MiB
 
 _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its bytes
-_CHUNK = 512 * KiB  # at most, so that it stays in the cache while it is coded
+_CHUNK = 1 * MiB  # at most
 _SMALLEST_FILE, _LARGEST_FILE = 8 * MiB, 1 * GiB  # if a block has more than one
 _SHORT_ROW = 512  # bytes, below which copying a chunk costs more for its rows than for its elements
 _MISFIT = 200  # how much worse a cut is, for each share of a shard that it moves or pads
@@ -48,20 +48,8 @@ class Pace(NamedTuple):
 
 
 def pace_for(nbytes: int) -> Pace:
-    streams = min(max(round(nbytes / _SMALLEST_FILE), 2), PEERS)
-    return Pace(streams, min(max(nbytes // 256 // MiB * MiB, 1 * MiB + 32 * KiB), PIECE))
-
-
-class Slab(NamedTuple):
-    """A stretch of every shard along one dimension, counted from the shard's own start."""
-
-    dim: int
-    start: int
-    stop: int
-
-    def of(self, box: Box) -> Box:
-        rows = range(box[self.dim].start, box[self.dim].stop)[self.start : self.stop]
-        return (*box[: self.dim], slice(rows.start, rows.stop), *box[self.dim + 1 :])
+    piece = min(max(nbytes // 16 // _CHUNK * _CHUNK, _CHUNK + 32 * KiB), PIECE)
+    return Pace(min(max(nbytes // (16 * PIECE), 2), PEERS), piece)
 
 
 @lru_cache(maxsize=256)
@@ -97,11 +85,11 @@ def grid_for(spec: Spec, appends: bool = True) -> Grid:
                 taken.append(cut)
                 rest.remove(cut)
 
-    if not layout.plain and size > _SMALLEST_FILE:  # Each of its `slabs` must be whole files.
+    if cuts and not layout.plain:  # Each of its `slabs` must be whole files.
         take(_SLABS, lambda cut: cut[0] == _slab_dim(counts))
         wanted = max(wanted, min(round(size / _SMALLEST_FILE), _SLABS * PEERS))
     take(wanted)
-    take(0 if appends else -(-size // (2 * pace_for(size).piece)))
+    take(0 if appends else -(-size // pace_for(size).piece))
     block = _counts(taken, len(span))
     chunk = [side * count // files for side, count, files in zip(inner, counts, block)]
     dims = (
@@ -133,15 +121,16 @@ def _cuts(span: Sequence[int], parts: Sequence[int], itemsize: int) -> list[_Cut
     def side(d: int, ways: int = 1) -> int:
         return -(-span[d] // (counts[d] * ways))
 
-    def price(cut: _Cut) -> float:
+    def price(cut: _Cut) -> tuple[bool, float]:
         d, ways = cut
         misfit = (side(d, ways) * ways - side(d)) * counts[d] * parts[d] / span[d]
         is_short = d == len(span) - 1 and side(d, ways) * itemsize < _SHORT_ROW
-        return counts[d] * ways * (1 + _MISFIT * misfit) * (1 + 7 * is_short)
+        excess = max(1, ways / needed / 2) ** 3  # which leaves chunks under half their size
+        return is_short, counts[d] * ways * (1 + _MISFIT * misfit) * excess
 
     cuts, counts, size = list[_Cut](), [1] * len(span), math.prod(span) * itemsize
     thickest = max(1 * MiB, min(size // 16, 4 * MiB), min(size // 64, 128 * MiB))
-    while math.prod(map(side, range(len(span)))) * itemsize > _CHUNK:
+    while (needed := math.prod(map(side, range(len(span)))) * itemsize / _CHUNK) > 1:
         is_thick = side(0) > 1 and side(0) * size // span[0] > thickest
         dims = [0] if is_thick else [d for d in range(len(span)) if side(d) > 1]
         options = [(d, ways) for d in dims for ways in (*_PRIMES, side(d)) if ways <= side(d)]
