@@ -1,6 +1,7 @@
 """Whatever arrives on a disk's socket, or is found in its files, does no harm."""
 
 import contextlib
+import itertools
 import select
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,8 @@ from hypothesis import strategies as st
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.volume import Folder
-from skerry.io.store.format.codec import Codec
+from skerry.io.store.format import shards
+from skerry.io.store.format.codec import Encoder
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.places import StandIns
 from skerry.io.store.protocol.voter import Refused, Voter
@@ -87,15 +89,23 @@ def test_a_server_gives_no_memory_to_a_wrong_length(served, length):
 
 def test_a_disk_does_not_acknowledge_a_chunk_that_fails_its_own_checksum(served):
     _, address = served
-    saved = Saved(f"{VERSION}/x", (3,), "float64", 8, (3,), (1,), ())
-    sound, key = bytes(Codec(saved).encode(np.ones(3))), f"{VERSION}/x/c.0"
+    sound, key = file_of(np.ones(4))[1], f"{VERSION}/x/c.0"
     with contextlib.closing(address.open()) as link:
         link.call("begin", {f"{VERSION}/x/zarr.json": "{}"})
-        link.call("put", key, sound)
-        for method in ("put", "repair"):
+        link.call("put", key, shards.crc(sound), sound)
+        for request in ("put", key), ("repair", key), ("append", key, "0" * 8, "", 0, True):
             with pytest.raises(OSError, match="damaged"):
-                link.call(method, key, sound[2:4] + sound[6:8] + sound[4:])
+                link.call(*request, shards.crc(sound), sound[2:4] + sound[6:8] + sound[4:])
         assert link.call("get", key) == sound
+
+
+def file_of(data, inner=4):
+    saved = Saved(f"{VERSION}/x", (4,), "float64", 8, (4,), (1,), (), inner=(inner,))
+    encoder, room = Encoder(saved), memoryview(bytearray(2**14))
+    for chunk in data.reshape(-1, inner):
+        encoder.add(chunk, room)
+    content = bytes(encoder.piece(room))
+    return saved.marked({(0,): (encoder.size, encoder.mark)}).file((0,)), content
 
 
 def damaged(sound):
@@ -116,11 +126,26 @@ def test_any_damage_to_a_record_is_noticed(tmp_path):
             documents.get(KEY)
 
 
-def test_any_damage_to_a_chunk_is_noticed():
-    codec = Codec(Saved(f"{VERSION}/x", (3,), "float64", 8, (3,), (1,), ()))
-    for content in damaged(bytes(codec.encode(np.zeros(3)))):
-        with pytest.raises(ValueError):
-            codec.decode(content)
+@pytest.mark.parametrize("inner", [None, 4, 2])
+def test_any_damage_to_a_file_is_noticed(inner):
+    """A file of two chunks is two pages long, so only some of its accidents are tried."""
+
+    def is_sound(content):
+        def get(start=0, length=None):
+            return content[start:][:length]
+
+        with contextlib.suppress(ValueError):
+            return b"".join(shards.sound_pieces(file, [get], shards.PAGE)) == sound
+        return None
+
+    if inner:
+        file, sound = file_of(np.zeros(4), inner)
+    else:  # as earlier releases wrote
+        sound = bytes(32) + shards.crc(bytes(32)).to_bytes(4, "little")
+        file = shards.File("", len(sound), sound[-4:].hex())
+    assert is_sound(sound)
+    for content in itertools.islice(damaged(sound), 0, None, 7 if inner == 2 else 1):
+        assert is_sound(content) is None
 
 
 def test_a_caller_that_a_flooded_disk_drops_calls_again(served):

@@ -184,7 +184,7 @@ def save_after_an_abandoned_draft():
         from skerry.io.store.saving import Draft
         Draft.finish = lambda _: os.kill(os.getpid(), 9)
         with sk.Mesh(2, machines=2, store={str(root)!r}):
-            sk.save(sk.ones({LARGE}), "abandoned")
+            sk.save(sk.random.default_rng(0).integers(-2**63, 2**63 - 1, {LARGE}), "abandoned")
         """
     assert subprocess.run([sys.executable, *script(code)]).returncode == -signal.SIGKILL
     assert shutil.disk_usage(root / "machine-0").free < field(0, LARGE).nbytes

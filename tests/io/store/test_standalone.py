@@ -23,8 +23,7 @@ from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of, pin_name, readers_key, split_version
 from skerry.io.store.disks.link import disk_secret
-from skerry.io.store.format.codec import Codec
-from skerry.io.store.format.manifest import Saved
+from skerry.io.store.format.shards import crc
 from skerry.io.store.protocol.voter import Voter
 from skerry.io.store.saving import Draft
 from skerry.layout import Layout, Spec
@@ -298,9 +297,13 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("get", path, ""),
             ("get", path, version.ticket),
             ("get", f"{own}-{stamp}/../{path}", ""),
-            ("put", path, chunk),
-            ("repair", path, chunk),
-            ("fetch", path, len(chunk), "", "machine-0", ["127.0.0.1", servers.ports[0]]),
+            ("get", path, "", 0, 9),
+            ("get", path, version.ticket, -9, 9),
+            ("put", path, crc(chunk), chunk),
+            ("repair", path, crc(chunk), chunk),
+            ("append", path, "0" * 8, "", 0, True, crc(chunk), chunk),
+            ("abandon", path, "0" * 8),
+            ("fetch", path, len(chunk), "", 1, {"machine-0": ["127.0.0.1", servers.ports[0]]}),
             ("is_sound", path, len(chunk), ""),
             ("sizes", saved.folder),
             ("begin", {path: "text"}),
@@ -351,7 +354,7 @@ def test_no_record_of_one_person_stops_the_repair_of_anothers_save(servers):
         sk.save(sk.asarray(field(0)), "x")
     victim = chunk_files(servers.root)[0]
     servers.become("bob")
-    stamp, sound_chunk = f"{1:016x}-{0:08x}", Codec(Saved("", (1,), "uint8", 1, (1,), (1,), ()))
+    stamp, sound_chunk = f"{1:016x}-{0:08x}", b"1" + crc(b"1").to_bytes(4, "little")
 
     def array(name, shape, dtype="uint8", chunk=(1,), homes=([],)):
         folder = f"{key_of(name, 'bob')}-{stamp}/data"
@@ -380,7 +383,7 @@ def test_no_record_of_one_person_stops_the_repair_of_anothers_save(servers):
                 Disk(f"{servers.root}/disks/{disk}").call(*request)
         folder = refused["dtype"]["arrays"][0][1][0]
         catalog.fleet.call(disks[0], "begin", {f"{folder}/zarr.json": ""})
-        catalog.fleet.call(disks[0], "put", f"{folder}/c.0", sound_chunk.encode(np.ones(1)))
+        catalog.fleet.call(disks[0], "put", f"{folder}/c.0", crc(sound_chunk), sound_chunk)
     count = len(chunk_files(servers.root))
     victim.unlink()
     eventually(lambda: len(chunk_files(servers.root)) == count)

@@ -225,7 +225,10 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
 
 
 def _restore_all(
-    program: Program, sources: Mapping[Label, reading.Source], choose: Choose, pin: Pin | None = None
+    program: Program,
+    sources: Mapping[Label, reading.Source],
+    choose: Choose,
+    pin: Pin | None = None,
 ) -> dict[Label, Value]:
     def layout(label: Label, saved: Saved) -> Layout:
         return cuts.restored(saved, choose(label, saved.shape, np.dtype(saved.dtype)))

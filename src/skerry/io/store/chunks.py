@@ -142,7 +142,9 @@ def read_box(worker: Worker, source: Source, box: Box, out: np.ndarray) -> int:
     It involves no other rank and not the driver. It raises `StoreError` if a chunk has no sound
     copy, and `out` is then only partly filled.
     """
-    return _scatter(worker, Reader(source, worker.rank, out.nbytes, worker.cores), box, [(box, out)])
+    return _scatter(
+        worker, Reader(source, worker.rank, out.nbytes, worker.cores), box, [(box, out)]
+    )
 
 
 class Unloaded(Chunked):
@@ -217,7 +219,9 @@ def carried(source: Source, check: Callable[[], object]) -> Source:
 
 def _reader(worker: Worker, source: Source, layout: Layout) -> Reader:
     size = layout.largest * source.saved.itemsize
-    return Reader(source, worker.rank, size, worker.cores, is_shared=layout.ways(layout.replicas) > 1)
+    return Reader(
+        source, worker.rank, size, worker.cores, is_shared=layout.ways(layout.replicas) > 1
+    )
 
 
 def _scatter(
@@ -270,7 +274,9 @@ def _backlog(worker: Worker) -> str:
     return f"backlog {worker.rests}"
 
 
-def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any], threads: int) -> None:
+def _for_each(
+    worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any], threads: int
+) -> None:
     """The first failure ends it. Waiting counts as progress, as a disk has a limit of its own."""
     failures: list[OSError] = []
 

@@ -81,7 +81,14 @@ class Reader:
         is_shared: Other workers will read the same chunks, so the page cache is of use.
     """
 
-    def __init__(self, source: Source, rank: int | None = None, size: int = 0, cores: int = 1, is_shared: bool = False) -> None:
+    def __init__(
+        self,
+        source: Source,
+        rank: int | None = None,
+        size: int = 0,
+        cores: int = 1,
+        is_shared: bool = False,
+    ) -> None:
         self._source, self.saved, self._rank = source, source.saved, rank
         self.pace, self._is_shared = pace_for(size), is_shared
         self.operation, self._turns = source.disks.operation, itertools.count(rank or 0)
@@ -119,7 +126,9 @@ class Reader:
     def whole_file(self, index: Index) -> bytes:
         """Only for a small one."""
         everything = tuple(slice(0, size) for size in self.saved.shape)
-        return bytes(self._fetch(Piece(index, dict(self.saved.chunks_of(index, everything)), _Known()))[0])
+        return bytes(
+            self._fetch(Piece(index, dict(self.saved.chunks_of(index, everything)), _Known()))[0]
+        )
 
     def _read_index(self, index: Index, known: _Known) -> None:
         def request(link: Any) -> None:
@@ -147,7 +156,9 @@ class Reader:
             return data, checked(data, known.entries, 0)
 
         def get_whole(link: Any) -> tuple[Bytes, list[Bytes]]:
-            return in_whole(link.call("get", key, ticket, into=rooms.take(_largest_file(saved) + 1)))
+            return in_whole(
+                link.call("get", key, ticket, into=rooms.take(_largest_file(saved) + 1))
+            )
 
         def get_run(link: Any) -> tuple[Bytes, list[Bytes]]:
             first, last = (_entry(known.entries, k) for k in (min(places), max(places)))
@@ -200,11 +211,15 @@ class Reader:
             best.reverse()
         homes = self.saved.homes[self.saved.block_of(index)]
         best = list(dict.fromkeys([*best, *[known.found] * (known.found in courier.links)]))
-        best.sort(key=lambda x: (x in known.lacking, x not in (*homes, known.found), x != courier.own))
+        best.sort(
+            key=lambda x: (x in known.lacking, x not in (*homes, known.found), x != courier.own)
+        )
         yield from best
         yield from (disk for disk in rest if disk not in best)
 
-    def _mend(self, courier: Courier, index: Index, known: _Known, sound: str, damaged: str) -> None:
+    def _mend(
+        self, courier: Courier, index: Index, known: _Known, sound: str, damaged: str
+    ) -> None:
         """A damaged copy that is met on the way is written again."""
         if damaged not in known.mended:
             known.mended.add(damaged)

@@ -55,7 +55,9 @@ class FileWriter:
             if len(self.holders) == len(self.homes):
                 break
             # A missing folder means that the draft has been cleared away.
-            if not self._pass(turn < _PASSES) or FileNotFoundError in map(type, self.errors.values()):
+            if not self._pass(turn < _PASSES) or FileNotFoundError in map(
+                type, self.errors.values()
+            ):
                 return False
         self.strays = [x for x in self.strays if x[0] not in self.holders or x[1] != self._name]
         return True
@@ -73,7 +75,11 @@ class FileWriter:
 
     def _pass(self, may_drop: bool) -> bool:
         """Send the file to as many disks as still need it. False if too few would take it."""
-        job, encoder, needed = self._job, Encoder(self._job.saved), len(self.homes) - len(self.holders)
+        job, encoder, needed = (
+            self._job,
+            Encoder(self._job.saved),
+            len(self.homes) - len(self.holders),
+        )
         uploads: dict[str, Upload] = {}
         began, grace, disks = time.monotonic(), 0.0, self._candidates()
         for number, piece in enumerate(self._pieces(encoder)):

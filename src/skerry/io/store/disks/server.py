@@ -83,7 +83,9 @@ class DiskServer:
         with self._stalls.watching(writes=method in _WRITES):
             return self._disk.call(method, *arguments)
 
-    def _fetch(self, key: str, size: int, mark: str, count: int, sources: Mapping[str, Any]) -> None:
+    def _fetch(
+        self, key: str, size: int, mark: str, count: int, sources: Mapping[str, Any]
+    ) -> None:
         """Copy a file here from the disks with these names and servers, so that no data passes
         through whoever asked."""
         with contextlib.ExitStack() as stack:

@@ -40,6 +40,18 @@ class Grid(NamedTuple):
         return saved._replace(inner=self.inner, codec=BLOSC if is_large else None)
 
 
+class Slab(NamedTuple):
+    """A stretch of every shard along one dimension, counted from the shard's own start."""
+
+    dim: int
+    start: int
+    stop: int
+
+    def of(self, box: Box) -> Box:
+        rows = range(box[self.dim].start, box[self.dim].stop)[self.start : self.stop]
+        return (*box[: self.dim], slice(rows.start, rows.stop), *box[self.dim + 1 :])
+
+
 class Pace(NamedTuple):
     """How much of a shard is on its way to or from the disks at a time."""
 

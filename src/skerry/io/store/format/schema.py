@@ -77,7 +77,11 @@ def check_array(saved: Saved) -> None:
             raise ValueError("only sharded files are compressed")
         return
     divides = not any(whole % side for whole, side in zip(saved.chunk, saved.inner, strict=True))
-    if not divides or saved.chunks_in_file > MOST_CHUNKS or len(saved.sizes) != math.prod(saved.grid):
+    if (
+        not divides
+        or saved.chunks_in_file > MOST_CHUNKS
+        or len(saved.sizes) != math.prod(saved.grid)
+    ):
         raise ValueError("an array's inner chunks and sizes do not fit its files")
 
 
