@@ -105,14 +105,14 @@ def write(
         raise StoreError
 
     def look() -> None:
-        if worker.is_cancelled() or written.failures:
+        if worker.is_cancelled() or written.failures or ended.is_set():
             raise Cancelled
 
     own = disks.own.get(worker.rank)
     courier = courier_for(disks.addresses, own, "put", disks.crowd, disks.patience)
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(list), [])
     tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
-    cores = threading.Semaphore(worker.cores)
+    cores, ended = threading.Semaphore(worker.cores), threading.Event()
     streams, piece = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
     for shard, target in zip(shards, targets, strict=True):
         if target.layout.is_first_copy(worker.rank):
@@ -131,6 +131,7 @@ def write(
         if not written.failures:
             raise
     finally:
+        ended.set()  # An error in the data does not wait for the other files.
         rooms.release()
     files, moved, strays, failures = written
     worker.reply = Written(dict(files), dict(moved), dict(strays), failures)

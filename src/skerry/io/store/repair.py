@@ -15,7 +15,8 @@ from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, nonce
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.disk import may_pass
-from skerry.io.store.disks.keys import namespace_of, split_version, version_folder
+from skerry.io.store.disks.keys import DRAFT, namespace_of, split_version, version_folder
+from skerry.io.store.format import shards
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.format.schema import is_header_of
 from skerry.io.store.protocol import records
@@ -50,7 +51,7 @@ def inspect(catalog: Catalog, version: Version, *, deep: bool, fix: bool = False
     """Count the copies, by their sizes or, if `deep`, their checksums. `fix` makes more first."""
     counts, chunks, copied, unheard = list[int](), 0, 0, set[str]()
     for saved in version.arrays.values():
-        holders, silent = _holders(catalog, saved, deep)
+        holders, silent = _holders(catalog, saved, deep, fix)
         if fix:
             copied += copy(catalog, version, saved, holders, catalog.answering())
         counts += map(catalog.fleet.count_machines, holders.values())
@@ -217,7 +218,9 @@ def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
     catalog.spread_pins(readable)
 
 
-def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, list[str]], set[str]]:
+def _holders(
+    catalog: Catalog, saved: Saved, deep: bool, fix: bool
+) -> tuple[dict[Index, list[str]], set[str]]:
     """Of the chunks that have any. So it takes memory for files, not for a number in a record.
 
     With them come the disks that did not say what they have.
@@ -233,17 +236,38 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, li
         for name in sizes
         if (index := saved.index_of(name)) is not None and sizes[name] == saved.file(index).size
     ]
+    if fix and (untidy := [x for x in listings if any(y.endswith(DRAFT) for y in listings[x])]):
+        fleet.ask(untidy, "finish", saved.folder)
+    damaged: dict[Index, list[str]] = defaultdict(list)
     if deep:
         calls = [(disk, "is_sound", *saved.file(i)) for disk, i in copies]
         sound = _paced(catalog, lambda call: fleet.call(*call), calls)
         unheard |= {disk for (disk, _), verdict in zip(copies, sound) if may_pass(verdict)}
+        for disk, index in (copy for copy, verdict in zip(copies, sound) if verdict is False):
+            damaged[index].append(disk)
         copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
     for disk, index in copies:
         holders[index].append(disk)
+    for index, disks in damaged.items():
+        if index not in holders and len(disks) > 1 and _make_one(catalog, saved, index, disks, fix):
+            holders[index] = disks[:1]
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
         unlisted = {disk for homes in saved.homes for disk in homes} - listings.keys()
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
     return holders, unheard
+
+
+def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fix: bool) -> bool:
+    """Whether damaged copies have all of a file between them. `fix` puts that on the first."""
+    file, calls = saved.file(index), [partial(catalog.fleet.call, disk) for disk in disks]
+    with contextlib.suppress(OSError, ValueError):
+        if fix:
+            copy_file(file, calls, calls[0])
+        else:
+            for _ in shards.sound_pieces(file, [partial(x, "get", file.key, "") for x in calls]):
+                catalog.fleet.check()
+        return True
+    return False
 
 
 def copy(

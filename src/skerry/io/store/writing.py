@@ -113,9 +113,7 @@ class FileWriter:
     ) -> Callable[[str], None]:
         def request(disk: str) -> None:
             if disk not in uploads:
-                # A disk may be sent the file a second time, and must then not write it in place.
-                is_again = disk in self._laggards
-                uploads[disk] = Upload(links[disk].call, job.saved.key(self._index), is_again)
+                uploads[disk] = Upload(links[disk].call, job.saved.key(self._index))
                 if disk not in self.homes:
                     job.prepare(disk)
             uploads[disk].send(piece, checksum, is_last)

@@ -11,7 +11,7 @@ from skerry.units import MiB
 
 PROTOCOL = 3  # Each request begins with it, as in "3/seat". Those of protocol 1 had no number.
 TRUSTED, _PERSON = "client", "person "  # in callers' certificates
-# A piece of a file has at most 4 MiB. The longest message is a record of format 1, which lists its arrays.
+# A piece has about 4 MiB. The longest message is a record of format 1, which lists its arrays.
 EACH_PERSON = Limits(
     links=1024, calls=32, memory=256 * MiB, message=16 * MiB, attachment=8 * MiB, silence=20
 )

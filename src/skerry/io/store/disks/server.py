@@ -5,7 +5,7 @@ import errno
 import math
 import os
 import socket
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 from skerry.cluster import helpers

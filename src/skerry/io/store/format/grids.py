@@ -101,7 +101,7 @@ def grid_for(spec: Spec, appends: bool = True) -> Grid:
         take(_SLABS, lambda cut: cut[0] == _slab_dim(counts))
         wanted = max(wanted, min(round(size / _SMALLEST_FILE), _SLABS * PEERS))
     take(wanted)
-    take(0 if appends else -(-size // pace_for(size).piece))
+    take(0 if appends else -(-size // (2 * pace_for(size).piece)))
     block = _counts(taken, len(span))
     chunk = [side * count // files for side, count, files in zip(inner, counts, block)]
     dims = (

@@ -41,7 +41,7 @@ class File(NamedTuple):
     key: str
     size: int
     mark: str
-    count: int = 0  # its chunks, or 0 if it is one bare chunk, as earlier releases wrote
+    chunks: int = 0  # how many, or 0 if it is one bare chunk, as earlier releases wrote
 
 
 def crc(data: Bytes) -> int:
@@ -138,23 +138,23 @@ def sound_pieces(file: File, copies: Sequence[Get], most: int = PIECE) -> Iterat
         raise ValueError("it has no copy")
 
     def entries(tail: Bytes) -> list[Entry]:
-        return list(filter(None, entries_in(tail, file.count, file.mark)))
+        return list(filter(None, entries_in(tail, file.chunks, file.mark)))
 
     def check_whole(data: Bytes) -> None:
-        if not file.count:
+        if not file.chunks:
             bare_payload(data, file.size, file.mark)
         elif len(data) != file.size:
             raise ValueError(f"it has {len(data)} bytes instead of {file.size}")
         else:
             _check_run(data[:body], entries(data[body:]), 0, body)
 
-    body = file.size - tail_size(file.count)
-    if not 0 <= file.count <= MOST_CHUNKS or (file.count and body < 0):
+    body = file.size - tail_size(file.chunks)
+    if not 0 <= file.chunks <= MOST_CHUNKS or (file.chunks and body < 0):
         raise ValueError("no file has that size")
-    if not file.count or file.size <= most:
+    if not file.chunks or file.size <= most:
         yield sound(check_whole)
         return
-    tail = bytes(sound(entries, body, tail_size(file.count) + 1))
+    tail = bytes(sound(entries, body, tail_size(file.chunks) + 1))
     present, start = entries(tail), 0
     if not (present and 0 <= body - present[-1].stop < 2 * PAGE):
         raise ValueError("its index makes no sense")

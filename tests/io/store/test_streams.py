@@ -1,0 +1,215 @@
+"""Large files, which are written and read a piece at a time, and what may befall them."""
+
+import collections
+import contextlib
+import errno
+import math
+import os
+import threading
+
+import numpy as np
+import pytest
+import xarray
+import zarr
+
+import skerry as sk
+from skerry.io.store import chunks, repair
+from skerry.io.store.disks import direct, warm
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.format import shards
+from skerry.io.store.format.grids import PEERS
+from skerry.io.store.saving import Homes
+from skerry.layout import Layout, Spec
+from tests.io.store.support import chunk_files, same_bits
+from tests.io.store.test_crashes import PowerCuts, plant, store_at, worker
+
+# One half compresses and the other does not. It makes two files, of several pieces each.
+DATA = np.random.default_rng(0).integers(-(2**63), 2**63 - 1, (14, 400, 381))
+DATA[7:] //= 2**40
+VERSION = f"{'a' * 32}-{'0' * 16}-{'0' * 8}"
+
+
+def save(store, data=DATA):
+    def write(_, order):
+        chunks.write(rank := worker(), [data], *order)
+        return [rank.reply]
+
+    store.disk_of = lambda machine: machine
+    spec = Spec(Layout.replicated((1,), data.shape), data.dtype)
+    return store.save("x", {None: spec}, {0: "A"}, write).arrays[None]
+
+
+def loads(store):
+    source, out = store.source(store.find("x"), None, {0: "A"}), np.empty_like(DATA)
+    chunks.read_box(worker(), source, tuple(slice(0, n) for n in DATA.shape), out)
+    return np.array_equal(out, DATA)
+
+
+def health(store, fix=False):
+    with store.catalog() as catalog:
+        return repair.inspect(catalog, catalog.find("x"), deep=True, fix=fix)[1:3]
+
+
+def flip(path, share):
+    content = bytearray(path.read_bytes())
+    content[int(share * (len(content) - 1))] ^= 1
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("disk", ["own", "peer"])
+@pytest.mark.parametrize("when", ["first", "middle", "last"])
+@pytest.mark.parametrize("fate", ["dead", "full", "silent", "emptied"])
+def test_a_disk_that_drops_out_of_a_stream_costs_no_copy(tmp_path, monkeypatch, disk, when, fate):
+    def call(self, method, *arguments, real=Disk.call, **more):
+        name = self._volume._root.name
+        if method == "append" and (name == "A") == (disk == "own"):
+            key, _, _, start, is_last, *_ = arguments
+            now = "last" if is_last else "middle" if start else "first"
+            if now == when and victims.setdefault("only", name) == name:
+                if fate == "silent":
+                    assert over.wait(60)
+                elif fate == "emptied":
+                    for path in chunk_files(tmp_path / name):
+                        if path.name.startswith(os.path.basename(key)):
+                            path.unlink()
+                if fate != "emptied":
+                    raise OSError(errno.ENOSPC if fate == "full" else errno.ECONNRESET, fate)
+        return real(self, method, *arguments, **more)
+
+    victims, over, store = {}, threading.Event(), store_at(tmp_path, "ABCD")
+    monkeypatch.setattr("skerry.io.store.saving.ATTEMPTS", 1)
+    monkeypatch.setattr(Disk, "call", call)
+    try:
+        saved = save(store)
+        assert victims and health(store) == (0, 0) and loads(store)
+        assert len(chunk_files(tmp_path)) == 2 * math.prod(saved.grid)  # and so no drafts
+    finally:
+        over.set()
+
+
+def test_a_stream_is_synced_by_the_time_that_its_save_returns(tmp_path, monkeypatch):
+    with contextlib.closing(cuts := PowerCuts(root := plant({}, tmp_path / "live"), monkeypatch)):
+        cuts.trees, survivors = lambda: None, cuts.trees  # Only the last moment is wanted.
+        save(store_at(root, "AB"))
+        plant(survivors()[0], tmp_path / "cut")
+    monkeypatch.undo()
+    assert health(store_at(tmp_path / "cut", "AB")) == (0, 0)
+
+
+@pytest.mark.parametrize("share", [0, 0.45, 1])
+def test_a_load_mends_the_damage_that_it_meets(tmp_path, share):
+    save(store := store_at(tmp_path, "AB"))
+    sound = (path := chunk_files(tmp_path / "A")[0]).read_bytes()
+    flip(path, share)
+    assert health(store) == (1, 0) and loads(store) and path.read_bytes() == sound
+
+
+def test_two_copies_that_are_damaged_in_different_places_make_a_sound_one(tmp_path):
+    save(store := store_at(tmp_path, "AB"))
+    for disk, share in ("A", 0.1), ("B", 0.9):
+        flip(chunk_files(tmp_path / disk)[0], share)
+    assert health(store) == (1, 0) and health(store, fix=True) == (0, 0) == health(store)
+    for disk in "AB":
+        flip(chunk_files(tmp_path / disk)[0], 0.45)
+    assert health(store, fix=True) == (1, 1)
+    with pytest.raises(sk.StoreError, match="damaged"):
+        loads(store)
+
+
+def test_a_sound_chunk_in_anothers_place_is_noticed(tmp_path):
+    saved = save(store := store_at(tmp_path, "A"))
+    content = bytearray((path := chunk_files(tmp_path)[0]).read_bytes())
+    count = saved.chunks_in_file
+    a, b, *_ = shards.entries_in(content[-shards.tail_size(count) :], count, "")
+    assert a.stop - a.start == b.stop - b.start
+    content[a.start : a.stop] = content[b.start : b.stop]
+    path.write_bytes(content)
+    with pytest.raises(sk.StoreError, match="damaged"):
+        loads(store)
+
+
+def test_a_file_system_may_refuse_direct_io(tmp_path, monkeypatch):
+    def refusing(real):
+        def call(fd, *arguments):
+            if direct.fcntl.fcntl(fd, direct.fcntl.F_GETFL) & os.O_DIRECT:
+                raise OSError(errno.EINVAL, "Invalid argument")
+            return real(fd, *arguments)
+
+        return call
+
+    for name in "preadv", "pwritev":
+        monkeypatch.setattr(os, name, refusing(getattr(os, name)))
+    save(store := store_at(tmp_path, "AB"))
+    assert loads(store) and health(store) == (0, 0)
+
+
+@pytest.mark.parametrize("change", ["restarted", "replaced", "skipped", "repeated"])
+def test_a_draft_is_added_to_only_as_it_was_left(tmp_path, change):
+    disk, key, page = Disk(str(tmp_path)), f"{VERSION}/x/c.0", bytes(shards.PAGE)
+    disk.call("begin", {f"{VERSION}/x/zarr.json": "{}"})
+    token = disk.call("append", key, "0" * 8, "", 0, False, 0, page)
+    token = disk.call("append", key, "0" * 8, token, len(page), False, 0, page)
+    (theirs := tmp_path / "theirs").write_bytes(2 * page)
+    warm._files.clear()
+    if change == "replaced":
+        (draft,) = chunk_files(tmp_path)
+        draft.unlink()
+        draft.hardlink_to(theirs)
+    disk = Disk(str(tmp_path)) if change == "restarted" else disk
+    start = len(page) * {"skipped": 3, "repeated": 1}.get(change, 2)
+    with pytest.raises(OSError, match="lost or changed"):
+        disk.call("append", key, "0" * 8, token, start, True, 0, page)
+    assert not chunk_files(tmp_path) and theirs.read_bytes() == 2 * page
+
+
+def test_repair_clears_away_only_drafts_that_were_left_long_ago(tmp_path):
+    save(store := store_at(tmp_path, "AB"))
+    old, new = (chunk_files(tmp_path)[0].with_name(f"c.0.{k * 8}.draft") for k in "01")
+    old.touch(), new.touch(), os.utime(old, (0, 0))
+    assert health(store, fix=True) == (0, 0) and new.exists() and not old.exists()
+
+
+def test_a_disk_reads_only_so_much_at_once(tmp_path):
+    saved = save(store_at(tmp_path, "A"), DATA[:9])
+    disk, key = Disk(f"{tmp_path}/A"), saved.key((0, 0, 0))
+    assert len(disk.call("get", key)) == shards.LONGEST_READ < saved.sizes[0]
+    with pytest.raises(OSError, match="too much"):
+        disk.call("get", key, "", 0, shards.LONGEST_READ + 1)
+
+
+@pytest.mark.parametrize("disks", [9, 16, 17, 18, 512])
+def test_second_copies_go_evenly_to_a_few_fixed_peers(disks):
+    own = {rank: f"node-{rank}" for rank in range(disks)}
+    layout = Layout.of((disks,), (50, 50, 540 * disks, 540), [sk.Shard(2)])
+    peers = collections.defaultdict(set)
+    for turn in range(3):
+        homes = Homes(dict.fromkeys(own.values(), math.inf), own, 2, turn)
+        saved = homes.place("x", Spec(layout, np.dtype(float)))
+        for index in saved.indices(layout.box(1)):
+            assert saved.homes[saved.block_of(index)][0] == own[1]
+        for first, second in saved.homes:
+            peers[first].add(second)
+        assert set(collections.Counter(second for _, second in saved.homes).values()) == {PEERS}
+    assert {len(x) for x in peers.values()} == {PEERS}
+
+
+@pytest.mark.parametrize("kind", ["folder", "bucket", "disks"])
+def test_a_patch_reads_little_and_other_programs_read_it_all(tmp_path, request, monkeypatch, kind):
+    data = np.concatenate([DATA, DATA[:, :301]], axis=1)
+    where = tmp_path if kind == "disks" else tmp_path.as_uri()
+    if kind == "bucket":
+        for name, value in request.getfixturevalue("s3").items():
+            monkeypatch.setenv(name, value)
+        where = "s3://ocean/streams"
+    with sk.Mesh(2, machines=2, store=where) as mesh:
+        sk.save(sk.asarray(data, placements=[sk.Shard(1)]), "x")
+        assert same_bits(sk.load("x")[3, 200:209, 5:9], data[3, 200:209, 5:9])
+        assert mesh.stats().bytes_read <= 2 * 2**20
+        assert same_bits(sk.load("x", placements=[sk.Shard(2)]), data)
+        with mesh._store.catalog() as catalog:
+            assert repair.inspect(catalog, catalog.find("x"), deep=True)[1:3] == (0, 0)
+    if kind == "folder":
+        assert sum(x.stat().st_size for x in chunk_files(tmp_path / ".skerry")) < 0.9 * data.nbytes
+        assert np.array_equal(zarr.open_array(tmp_path / "x/data", mode="r")[:], data)
+        opened = xarray.open_zarr(tmp_path / "x", consolidated=False, chunks=None)
+        assert np.array_equal(opened["data"][5:9, 300:400], data[5:9, 300:400])
