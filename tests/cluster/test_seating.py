@@ -64,6 +64,9 @@ def test_a_load_moves_idle_ranks_to_their_chunks(tmp_path, monkeypatch):
             patched.setattr(seating, "seated", lambda seats, *_: list(seats)[::-1])
             with sk.Mesh(4, cluster=head):
                 sk.save(sk.asarray(data, placements=rows), "x")
+        with monkeypatch.context() as patched:  # The next mesh is seated as this one is.
+            patched.setattr(seating, "seated", lambda seats, *_: list(seats))
+            sk.Mesh(4, cluster=head).close()
         with sk.Mesh(4, cluster=head) as mesh:
             busy, before = sk.asarray(data), mesh.workers
             sk.load("x", placements=rows)
