@@ -1,0 +1,145 @@
+"""Dependent rounds of messages, and each rank's peers, in one cycle of the main job.
+
+    python benchmarks/rounds.py --size tidewell --mesh 16x32
+
+The job is planned by a dry run. Each small step is then run for every rank by the workers' own
+code, on zeros and with no network, and its messages are noted. A large exchange is read from its
+pieces. A step's rounds are its longest chain of messages of which each waits for the one before.
+"""
+
+import argparse
+import math
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import reanalysis
+from main_job import shape_of
+
+import skerry as sk
+from skerry.driver.passes.batch import Placeholder
+from skerry.driver.program.program import Program
+from skerry.layout import Spec
+from skerry.plan.exchange import Exchange
+from skerry.plan.steps import Step
+from skerry.worker import pieces
+from skerry.worker.context import Slot, Worker
+from skerry.worker.handlers import prepare
+
+Transfer = tuple[list[int], list[int]]  # the ranks that are sent to, and those that are heard from
+
+
+class Listener(Worker):
+    def __init__(self, rank: int, mesh: tuple[int, ...]) -> None:
+        super().__init__(rank, mesh, memoryview(np.zeros(len(Slot), np.int64)))
+        self.transfers: list[Transfer] = []
+
+    def transfer(self, sends: Any, receives: Any) -> None:
+        self.transfers.append(([peer for peer, _ in sends], [peer for peer, _ in receives]))
+
+
+def transfers(step: Step, operands: list[Spec], rank: int) -> list[Transfer]:
+    mesh = step.results[0].layout.mesh
+    if type(exchange := getattr(step, "exchange", step)) is not Exchange:
+        shards = [np.zeros(x.layout.local_shape(rank), x.dtype) for x in operands]
+        prepare(step, worker := Listener(rank, mesh))(shards, ())
+        return worker.transfers
+    ends, rounds = (exchange.sources, exchange.results[0].layout, rank), exchange.rounds
+    sent = [peer for piece in pieces.outgoing(*ends) for peer in piece.peers]
+    heard = [piece.peer for piece in pieces.incoming(*ends) if piece.peer != rank]
+    phase = rounds.phase_by_peer(mesh, rank)
+    return [
+        ([x for x in sent if phase[x] == k], [x for x in heard if phase[x] == k])
+        for k in range(rounds.phases)
+    ] * rounds.slices
+
+
+def longest_chain(by_rank: list[list[Transfer]]) -> int:
+    clocks, left = [0] * len(by_rank), [deque(own) for own in by_rank]
+    under_way = defaultdict[tuple[int, int], deque[int]](deque)
+    while any(left):
+        for rank, own in enumerate(left):
+            while own:
+                sent, heard = own.popleft()
+                for peer in sent:
+                    under_way[rank, peer].append(clocks[rank] + 1)
+                waiting = []
+                for peer in heard:
+                    if queue := under_way[peer, rank]:
+                        clocks[rank] = max(clocks[rank], queue.popleft())
+                    else:
+                        waiting.append(peer)
+                if waiting:
+                    own.appendleft(([], waiting))
+                    break
+    return max(clocks)
+
+
+def report(title: str, steps: list[tuple[Step, list[Spec]]], ranks: int) -> None:
+    rounds, messages, peers = 0, 0, [set[int]() for _ in range(ranks)]
+    print(f"{title}\n  rounds  messages  peers  kB a rank")
+    for step, operands in steps:
+        by_rank = [transfers(step, operands, rank) for rank in range(ranks)]
+        met = [{x for sent, heard in own for x in sent + heard} for own in by_rank]
+        chain, count = longest_chain(by_rank), sum(len(x) for own in by_rank for x, _ in own)
+        figures = f"{chain:8} {count:9} {max(map(len, met)):6} {step.moved / ranks / 1e3:10.1f}"
+        print(f"{figures}  {step.name}")
+        rounds, messages, peers = rounds + chain, messages + count, [*map(set.union, peers, met)]
+    most, links = max(map(len, peers)), sum(map(len, peers)) // 2
+    print(f"{rounds:8} {messages:9} {most:6}  in all, on {links} links\n")
+
+
+def watching(mesh: sk.Mesh) -> Callable[[], list[tuple[Step, list[Spec]]]]:
+    """A function that gives the steps that have moved something since it was last called."""
+    steps = []
+
+    def counted(_: Program, nodes: list[Any], planned: Any) -> None:
+        specs = {slot: nodes[k].spec for k, slot in planned.held}
+        for step, calls, operands, results, *_ in planned.instructions:
+            step = nodes[calls[0]].step if type(step) is Placeholder else step
+            specs.update(zip(results, step.results, strict=True))
+            steps.extend([(step, [specs[k] for k in operands])] * bool(step.moved))
+
+    def take() -> list[tuple[Step, list[Spec]]]:
+        mesh.wait()
+        taken, steps[:] = steps[:], []
+        return taken
+
+    Program.counted = counted
+    return take
+
+
+def cycles(state: dict[str, Any]) -> Iterator[Any]:
+    """`reanalysis.run`, with a pause after each cycle."""
+    for cycle in range(reanalysis.CYCLES):
+        t, u, v, ocean = (state.pop("ensemble"), *(state[k] for k in ("u", "v", "ocean")))
+        for _ in range(3):
+            t = reanalysis.forecast(sk, t, u, v, ocean)
+        t = reanalysis.analysis(sk, t, state["observed"][cycle, ...], state["precision"])
+        state["ensemble"] = t
+        yield reanalysis.diagnose(sk, t, state["area"], state["basis_y"], state["basis_x"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("--size", default="tidewell", help="a name, or MxDxYxX")
+    parser.add_argument("--mesh", default="16x32", help="RxC")
+    options = parser.parse_args()
+    with sk.Mesh(shape_of(options.mesh), dry_run=True) as mesh:
+        take, ranks = watching(mesh), math.prod(mesh.shape)
+        made = reanalysis.inputs(sk, shape_of(options.size), 0)
+        # They lie as they do when they are loaded.
+        state = {name: sk.empty(x.shape, dtype=x.dtype) for name, x in made.items()}
+        del made
+        history = []
+        for _, diagnostics in zip(range(3), cycles(state), strict=False):
+            history.append(diagnostics)
+            steps = take()
+        report("The third cycle", steps, ranks)
+        history.append(sk.sort(sk.mean(state["ensemble"], axis=0), axis=2))
+        report("The sort", take(), ranks)
+
+
+if __name__ == "__main__":
+    main()
