@@ -8,10 +8,12 @@ pieces. A step's rounds are its longest chain of messages of which each waits fo
 """
 
 import argparse
+import contextlib
 import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import reanalysis
@@ -19,7 +21,6 @@ from main_job import shape_of
 
 import skerry as sk
 from skerry.driver.passes.batch import Placeholder
-from skerry.driver.program.program import Program
 from skerry.layout import Spec
 from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Step
@@ -28,6 +29,8 @@ from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import prepare
 
 Transfer = tuple[list[int], list[int]]  # the ranks that are sent to, and those that are heard from
+Moving = tuple[Step, list[Spec]]  # with its operands
+Count = tuple[int, int, list[set[int]]]  # rounds, messages, and each rank's peers
 
 
 class Listener(Worker):
@@ -76,38 +79,49 @@ def longest_chain(by_rank: list[list[Transfer]]) -> int:
     return max(clocks)
 
 
-def report(title: str, steps: list[tuple[Step, list[Spec]]], ranks: int) -> None:
-    rounds, messages, peers = 0, 0, [set[int]() for _ in range(ranks)]
-    print(f"{title}\n  rounds  messages  peers  kB a rank")
-    for step, operands in steps:
-        by_rank = [transfers(step, operands, rank) for rank in range(ranks)]
-        met = [{x for sent, heard in own for x in sent + heard} for own in by_rank]
-        chain, count = longest_chain(by_rank), sum(len(x) for own in by_rank for x, _ in own)
-        figures = f"{chain:8} {count:9} {max(map(len, met)):6} {step.moved / ranks / 1e3:10.1f}"
-        print(f"{figures}  {step.name}")
-        rounds, messages, peers = rounds + chain, messages + count, [*map(set.union, peers, met)]
-    most, links = max(map(len, peers)), sum(map(len, peers)) // 2
-    print(f"{rounds:8} {messages:9} {most:6}  in all, on {links} links\n")
+def count(step: Step, operands: list[Spec]) -> Count:
+    with np.errstate(all="ignore"):  # Nothing arrives, so the terms are whatever was in memory.
+        ranks = range(math.prod(step.results[0].layout.mesh))
+        by_rank = [transfers(step, operands, rank) for rank in ranks]
+    messages = sum(len(sent) for own in by_rank for sent, _ in own)
+    met = [{x for sent, heard in own for x in sent + heard} for own in by_rank]
+    return longest_chain(by_rank), messages, met
 
 
-def watching(mesh: sk.Mesh) -> Callable[[], list[tuple[Step, list[Spec]]]]:
-    """A function that gives the steps that have moved something since it was last called."""
-    steps = []
+def totals(counts: list[Count]) -> tuple[int, int, int, int]:
+    """Rounds, messages, the most peers of any rank, and links."""
+    chains, messages, met = zip(*counts, strict=True)
+    peers = [len(set().union(*own)) for own in zip(*met, strict=True)]
+    return sum(chains), sum(messages), max(peers), sum(peers) // 2
 
-    def counted(_: Program, nodes: list[Any], planned: Any) -> None:
+
+def report(title: str, steps: list[Moving]) -> None:
+    counts, row = [count(*x) for x in steps], "{:8} {:9} {:6} {:7}".format
+    print(f"{title}\n  rounds  messages  peers   links  kB a rank")
+    for (step, _), own in zip(steps, counts, strict=True):
+        print(f"{row(*totals([own]))} {step.moved / len(own[2]) / 1e3:10.1f}  {step.name}")
+    print(f"{row(*totals(counts))}  in all\n")
+
+
+@contextlib.contextmanager
+def watching(mesh: sk.Mesh) -> Iterator[Callable[[], list[Moving]]]:
+    """Gives a function that waits, and returns the steps that have moved something since."""
+    steps: list[Moving] = []
+
+    def counted(nodes: list[Any], planned: Any) -> None:
         specs = {slot: nodes[k].spec for k, slot in planned.held}
         for step, calls, operands, results, *_ in planned.instructions:
             step = nodes[calls[0]].step if type(step) is Placeholder else step
             specs.update(zip(results, step.results, strict=True))
             steps.extend([(step, [specs[k] for k in operands])] * bool(step.moved))
 
-    def take() -> list[tuple[Step, list[Spec]]]:
+    def take() -> list[Moving]:
         mesh.wait()
         taken, steps[:] = steps[:], []
         return taken
 
-    Program.counted = counted
-    return take
+    with mock.patch.object(mesh._program, "counted", counted):
+        yield take
 
 
 def cycles(state: dict[str, Any]) -> Iterator[Any]:
@@ -126,8 +140,7 @@ def main() -> None:
     parser.add_argument("--size", default="tidewell", help="a name, or MxDxYxX")
     parser.add_argument("--mesh", default="16x32", help="RxC")
     options = parser.parse_args()
-    with sk.Mesh(shape_of(options.mesh), dry_run=True) as mesh:
-        take, ranks = watching(mesh), math.prod(mesh.shape)
+    with sk.Mesh(shape_of(options.mesh), dry_run=True) as mesh, watching(mesh) as take:
         made = reanalysis.inputs(sk, shape_of(options.size), 0)
         # They lie as they do when they are loaded.
         state = {name: sk.empty(x.shape, dtype=x.dtype) for name, x in made.items()}
@@ -136,9 +149,9 @@ def main() -> None:
         for _, diagnostics in zip(range(3), cycles(state), strict=False):
             history.append(diagnostics)
             steps = take()
-        report("The third cycle", steps, ranks)
+        report("The third cycle", steps)
         history.append(sk.sort(sk.mean(state["ensemble"], axis=0), axis=2))
-        report("The sort", take(), ranks)
+        report("The sort", take())
 
 
 if __name__ == "__main__":

@@ -11,11 +11,13 @@ from skerry.layout import MONOIDS
 from skerry.layout.tiles import Box, inside, tiles
 from skerry.net.mailbox import Slot
 from skerry.plan import steps
+from skerry.plan.bundles import Bundle
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.stages import CombiningExchange, Halo, SlabExchange
 from skerry.worker import memory, pieces
+from skerry.worker.bundles import BundleRunner
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
@@ -159,3 +161,8 @@ def _all_reduce(step: AllReduce, worker: Worker) -> Handler:
 @prepare.register
 def _tree_gather(step: TreeGather, worker: Worker) -> Handler:
     return Gatherer(step, worker).run
+
+
+@prepare.register
+def _bundle(step: Bundle, worker: Worker) -> Handler:
+    return BundleRunner(step, worker).run

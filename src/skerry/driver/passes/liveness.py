@@ -15,6 +15,7 @@ from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.roots import Group
 from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.driver.passes.tiling import Tiling
+from skerry.plan.bundles import Bundle
 from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Member, Patches, Sink, SlabExchange, Stage
@@ -266,7 +267,8 @@ class Account:
         added = 0 if step.borrows else sum(x.shard_bytes for x in step.results)
         added -= step.reuses([None if x in lazy else x.spec for x in term.operands], freed)
         ends = tuple(operands), tuple(results), tuple(freed), tuple(drops)
-        return Scheduled(step, (term.call,), *ends, 0), added, scratch + self._scratch(unit, step)
+        calls = tuple(x.call for x in (unit.roots if type(step) is Bundle else [term]))
+        return Scheduled(step, calls, *ends, 0), added, scratch + self._scratch(unit, step)
 
     def _scratch(self, unit: Unit, step: Step) -> int:
         is_spilled = not self._on_disk.isdisjoint(unit.results)
@@ -281,6 +283,8 @@ class Account:
 
     def _results(self, unit: Unit) -> list[int]:
         (term,) = unit.members
+        if type(term.step) is Bundle:
+            return [self._slot(x) for x in unit.results]
         if len(term.results) < 2:
             return [self._slot(term) for _ in term.results]
         picks = {x.step.index: x for x in unit.results if type(x.step) is Pick}

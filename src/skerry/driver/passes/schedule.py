@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from skerry.driver.passes import (
     building,
+    bundling,
     composition,
     fusion,
     halos,
@@ -58,9 +59,14 @@ def schedule(batch: Batch) -> Schedule:
 def _planned(batch: Batch) -> Schedule:
     calls, units, cheap = _fused(batch._replace(spills=False, reordered=False, on_disk=frozenset()))
     on_disk = {calls[k] for k in batch.on_disk}
+    # Putting collectives off takes a little memory, so it is the first thing to be given up.
+    may_bundle = batch.fuse and not (batch.reordered or batch.spills)
+    fused, units = units, (bundling.bundled if may_bundle else bundling.rerouted)(units, batch)
+    _show("bundling", batch, units)
     account = Account(batch, calls, units, on_disk)
     if batch.reordered:
-        other = Account(batch, calls, deep := ordering.depth_first(units), on_disk)
+        deep = bundling.rerouted(ordering.depth_first(fused), batch)
+        other = Account(batch, calls, deep, on_disk)
         if max(other.heights, default=0) < max(account.heights, default=0):
             account, units = other, deep
     if batch.spills:

@@ -1,0 +1,55 @@
+"""Forwarded exchanges and wide trees give the bits of the direct ones."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.plan.bundles import Bundle
+from tests.driver.passes.support import steps, watching
+
+DATA = np.random.default_rng(1).normal(size=(11, 5, 7))
+S, R, P = sk.Shard, sk.Replicate(), sk.Partial("sum")
+PLACES = [(S(0), S(0)), (S(1), S(1)), (S(2), S(0)), (S(1), R), (R, R), (P, S(2)), (P, P)]
+
+
+def parts(seen):
+    return [part for found in seen for step in steps(found, Bundle) for part in step.parts]
+
+
+def moves(ndim):
+    places = dict.fromkeys(x[:ndim] for x in PLACES)
+    for old, new in itertools.product(places, places):
+        x = sk.asarray(DATA, placements=[S(0)] * ndim)
+        x = (sk.stack([x, x * 0.3]).transpose(1, 0, 2, 3).sum(1) + 0.1).redistribute(old)
+        yield x.redistribute(new)
+        if old == new:
+            yield sk.concat([x[::-2], x, x[3:4] * 2], axis=0).redistribute([S(2)] * ndim)
+            yield sk.cumulative_sum(x, axis=0)
+            yield (x > 0).reshape(55, 7)[: 0 if old[0] == R else 50].redistribute([S(1)] * ndim)
+    product = sk.einsum("ijk,ilk->jl", *[sk.asarray(DATA, placements=(S(0), S(2))[:ndim])] * 2)
+    yield product.redistribute([S(1)] * ndim)
+
+
+@pytest.mark.parametrize("shape", [(2, 3), (4,)], ids=str)
+def test_forwarding_changes_no_bit_and_moves_what_is_predicted(meshes, shape, monkeypatch):
+    with meshes(shape).as_default() as mesh:
+        direct = [x.to_numpy() for x in moves(len(shape))]
+        monkeypatch.setattr(mesh._program, "policy", mesh._program.policy._replace(long_axis=2))
+        before = mesh.stats().bytes_moved - mesh._program.ledger.moved
+        with watching(mesh) as seen:
+            forwarded = [x.to_numpy() for x in moves(len(shape))]
+        assert mesh.stats().bytes_moved - mesh._program.ledger.moved == before
+    assert sum(part.forwarding is not None for part in parts(seen)) > 10
+    assert [x.tobytes() for x in forwarded] == [x.tobytes() for x in direct]
+
+
+def test_a_wide_tree_keeps_the_brackets():
+    terms = np.random.default_rng(2).normal(size=(11, 500))
+    with sk.Mesh(11, shard_above=0) as mesh, watching(mesh) as seen:
+        total = sk.local_map(lambda comm: terms[comm.rank], placements=[P]).redistribute([R])
+        everywhere = sk.local_map(lambda _, x: x[None], total, placements=[S(0)]).to_numpy()
+    assert [part.fan_in for part in parts(seen)] == [64]
+    assert (everywhere == sum(terms[:8]) + sum(terms[8:])).all()
+    assert (everywhere != sum(terms)).any()
