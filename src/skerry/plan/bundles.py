@@ -26,6 +26,10 @@ class Part(NamedTuple):
         return len(self.step.sources) if type(self.step) is Exchange else 1
 
     @property
+    def name(self) -> str:
+        return self.step.name
+
+    @property
     def moved(self) -> int:
         return (self.forwarding or self.step).moved
 
@@ -55,7 +59,7 @@ class Bundle(Step):
 
     @property
     def name(self) -> str:
-        return " + ".join(dict.fromkeys(part.step.name for part in self.parts))
+        return " + ".join(dict.fromkeys(part.name for part in self.parts))
 
 
 def most_forwarded(policy: Policy) -> int:

@@ -12,7 +12,7 @@ from skerry.driver.passes.liveness import Schedule
 from skerry.driver.program.graph import Node, Value
 from skerry.driver.program.program import Program, Replies
 from skerry.layout import Spec
-from skerry.plan.bundles import Bundle
+from skerry.plan.bundles import Bundle, Part
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage
@@ -91,10 +91,10 @@ class Recorder(Program):
             for issuer in filter(None, entries):
                 issuer.peak_bytes = max(issuer.peak_bytes, self.graph.nbytes + level)
             step = own[0].step if type(step) is Placeholder else step
-            parts = [(x.step, x.moved) for x in step.parts] if type(step) is Bundle else []
-            for (part, moved), entry in zip(parts or [(step, step.moved)], entries, strict=False):
-                if moved and entry:
-                    entry.collectives[part.name] = entry.collectives.get(part.name, 0) + moved
+            parts: Sequence[Part | Step] = step.parts if type(step) is Bundle else [step]
+            for part, entry in zip(parts, entries, strict=False):
+                if part.moved and entry:
+                    entry.collectives[part.name] = entry.collectives.get(part.name, 0) + part.moved
             if type(step) is Stage:
                 stored = {sink.slot for sink in step.sinks[: len(step.results) * (not step.lazy)]}
                 for slot, node in enumerate(own, len(step.inputs)):
