@@ -11,6 +11,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+NAN = "0x7FF8000000000000"  # the usual one
 _FLOAT = {"add": "fadd", "subtract": "fsub", "multiply": "fmul", "divide": "fdiv"}
 _INTEGER = {"add": "add", "subtract": "sub", "multiply": "mul"}
 _BITS = {f"{kind}_{op}": op for kind in ("bitwise", "logical") for op in ("and", "or", "xor")}
@@ -211,7 +212,7 @@ class Writer:
             case "where":
                 return self._choose(given, a, b, c)
             case "tidy":
-                usual = f"splat ({element(given)} 0x7FF8000000000000)"
+                usual = f"splat ({element(given)} {NAN})"
                 return self._choose(given, self._test("isnan", given, a), usual, a)
             case "square":
                 return self.step("multiply", given, result, a, a)

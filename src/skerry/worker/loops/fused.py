@@ -22,18 +22,14 @@ class FusedLoop(NamedTuple):
     def assembly(self) -> str:
         nest, widest = self.nest, max(np.dtype(line.dtype).itemsize for line in self.lines)
         w = Writer(min(32, register_bytes() // widest))
-        leaves = {line.operands[0]: line.dtype for line in self.lines if line.name == "leaf"}
         # A strip is only a few vectors wide, so going round a loop would be much of a short body.
         is_unrolled = nest.swept == nest.depth - 1 and len(self.lines) <= _SHORT_BODY
 
-        def splats(streams: list[Stream], walk: str) -> dict[int, str]:
-            alike = [k for k in leaves if nest.walks[k] == walk]
-            return {k: w.splat_at(streams[k].start, leaves[k]) for k in alike}
-
         with nest.regions(w) as region:
-            constants = splats(region.streams, "c")
+            constants = splats(w, nest, self.lines, region.streams, "c")
             with nest.outer_loops(w, region, 1) as streams:
-                known, length = constants | splats(streams, "z"), region.lengths[-1]
+                known = constants | splats(w, nest, self.lines, streams, "z")
+                length = region.lengths[-1]
                 start: str | int = 0
                 for vectors in (_STRIP_VECTORS, 1) if is_unrolled else (1,):
                     stop = w.integer("and", length, -vectors * w.lanes)
@@ -55,16 +51,38 @@ class FusedLoop(NamedTuple):
         self, w: Writer, streams: list[Stream], index: str, mask: str | None, known: dict[int, str]
     ) -> None:
         """All loads come before all stores, so a result may be written over a leaf."""
-        values: list[str] = []
-        for name, dtype, operands in self.lines:
-            if name != "leaf":
-                given = self.lines[operands[-1]].dtype
-                values.append(w.step(name, given, dtype, *(values[k] for k in operands)))
-            elif operands[0] in known:
-                values.append(known[operands[0]])
-            else:
-                place, stride = self.nest.place(w, streams, operands[0], index, dtype)
-                values.append(w.load(place, dtype, mask, stride))
+        values = evaluate(w, self.nest, self.lines, streams, index, mask, known)
         for k, line in enumerate(self.results, len(streams) - len(self.results)):
             place, stride = self.nest.place(w, streams, k, index, self.lines[line].dtype)
             w.store(values[line], place, self.lines[line].dtype, mask, stride)
+
+
+def splats(
+    w: Writer, nest: Loops, lines: tuple[Line, ...], streams: list[Stream], walk: str
+) -> dict[int, str]:
+    """The values of the leaves that have this walk, which must be one that stands still."""
+    leaves = ((x.operands[0], x.dtype) for x in lines if x.name == "leaf")
+    return {k: w.splat_at(streams[k].start, dtype) for k, dtype in leaves if nest.walks[k] == walk}
+
+
+def evaluate(
+    w: Writer,
+    nest: Loops,
+    lines: tuple[Line, ...],
+    streams: list[Stream],
+    index: str,
+    mask: str | None,
+    known: dict[int, str],
+) -> list[str]:
+    """A vector of each line. The leaves that are not `known` are loaded."""
+    values: list[str] = []
+    for name, dtype, operands in lines:
+        if name != "leaf":
+            given = lines[operands[-1]].dtype
+            values.append(w.step(name, given, dtype, *(values[k] for k in operands)))
+        elif operands[0] in known:
+            values.append(known[operands[0]])
+        else:
+            place, stride = nest.place(w, streams, operands[0], index, dtype)
+            values.append(w.load(place, dtype, mask, stride))
+    return values

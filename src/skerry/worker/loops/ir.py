@@ -1,5 +1,6 @@
 """A fused expression as a flat list of typed steps, with NumPy's hidden casts written out."""
 
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -103,6 +104,35 @@ class Expression:
             self._numbers[line] = len(self.lines)
             self.lines.append(line)
         return self._numbers[line]
+
+
+def alone(dtype: str) -> tuple[Line, ...]:
+    """The expression that is only a leaf."""
+    return (Line("leaf", dtype, (0,)),)
+
+
+def sources(lines: tuple[Line, ...], results: Iterable[int]) -> set[int]:
+    """The lines that some results are computed from, and the results themselves."""
+    needed = set(results)
+    for number in reversed(range(len(lines))):
+        if number in needed and lines[number].name != "leaf":
+            needed.update(lines[number].operands)
+    return needed
+
+
+def pruned(
+    lines: tuple[Line, ...], results: Sequence[int]
+) -> tuple[tuple[Line, ...], tuple[int, ...], list[int]]:
+    """The expression for only these results, their lines in it, and its leaves' old places."""
+    numbers = {old: new for new, old in enumerate(sorted(sources(lines, results)))}
+    kept, places = [], list[int]()
+    for line in map(lines.__getitem__, numbers):
+        if line.name == "leaf":
+            kept.append(line._replace(operands=(len(places),)))
+            places += line.operands
+        else:
+            kept.append(line._replace(operands=tuple(numbers[k] for k in line.operands)))
+    return tuple(kept), tuple(numbers[k] for k in results), places
 
 
 @lru_cache(maxsize=1024)

@@ -66,6 +66,7 @@ class Loops(NamedTuple):
     swept: int | None = None  # the loop
     folded: tuple[int, ...] = ()  # operands
     fetched: tuple[int, ...] = ()
+    level: tuple[int, ...] = ()  # those that stand still along the last loop but one
 
     @contextlib.contextmanager
     def regions(self, w: Writer) -> Iterator[Region]:

@@ -1,21 +1,26 @@
-"""The pass that reduces one axis, in the order of `trees`.
+"""The pass that reduces one axis of an expression, in the order of `trees`.
 
-A few terms at a time are combined in registers. Their totals go on a stack with one place for each
-level of the tree, which is merged as a binary counter is incremented. A missing partner is the
+A group of terms is computed and combined in registers. Its total goes on a stack with one place for
+each level of the tree, which is merged as a binary counter is incremented. A missing partner is the
 identity, which changes no bit.
 """
 
 import struct
+from collections.abc import Collection
+from functools import partial, reduce
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.worker.functions import COMPILED
-from skerry.worker.loops.codegen import Writer, element, register_bytes
+from skerry.worker.loops.codegen import NAN, Writer, element, register_bytes
+from skerry.worker.loops.fused import evaluate, splats
+from skerry.worker.loops.ir import Line
 from skerry.worker.loops.nest import Loops, Stream
 
 _RADIX = 8  # vectors that are combined in registers
+_BODY = 96  # steps, beyond which it takes fewer at a time: long code is slow to compile
 _LEVELS = 48
 _BLOCK = 2048  # bytes of a row of totals, so that the stack stays in the first cache
 
@@ -26,43 +31,61 @@ def compiles(monoid: str, given: np.dtype, result: np.dtype) -> bool:
     return is_known and given.char in COMPILED and result.char in COMPILED and not is_undefined
 
 
-def few_terms(count: int, along: bool) -> int:
-    """A short axis has code of its own, which does not pay for terms that are not there."""
-    return min(32 * _RADIX if along else _RADIX, 1 << max(1, count - 1).bit_length())
+class Groups(NamedTuple):
+    """How the terms are taken. An axis does not pay for terms that are not there."""
+
+    size: int  # a power of two
+    is_single: bool = False  # the last group is the only one
+    least: int = 0  # terms in the last group
+    most: int = 0
+
+
+def groups(counts: Collection[int], lines: tuple[Line, ...], along: bool) -> Groups:
+    """For tiles that have these numbers of terms."""
+    if along:
+        return Groups(min(32 * _RADIX, 1 << max(1, max(counts) - 1).bit_length()))
+    size = _at_once(lines, _RADIX)
+    lasts = [(count - 1) % size + 1 for count in counts]
+    return Groups(size, max(counts) <= size, min(lasts), max(lasts))
+
+
+def _at_once(lines: tuple[Line, ...], most: int, times: int = 1) -> int:
+    """How many terms, as a power of two, fit in the body of a loop that has each so many times."""
+    steps = times * (2 + sum(line.name != "leaf" for line in lines))
+    return min(most, 1 << max(1, _BODY // steps).bit_length() - 1)
 
 
 class Reduction(NamedTuple):
-    """Its operands are the terms and the totals. If it goes `along` the terms, they are its last
-    loop. Otherwise they are the one before, and each lane of a vector has a total of its own."""
+    """Its operands are the leaves of the terms, and the totals. If it goes `along` the terms, they
+    are its last loop. Otherwise they are the one before, and each lane has a total of its own."""
 
     nest: Loops
     monoid: str
-    given: str
+    lines: tuple[Line, ...]  # the last is the term
     result: str
     zero: str  # added to a sum of floats. Either sign changes nothing else, but 0.0 hides a -0.0
     along: bool
-    terms: int  # the most that it need take at a time
+    groups: Groups
     adds: bool = False  # to the totals that are there, which is only for monoids with no order
 
     def assembly(self) -> str:
-        widest = max(np.dtype(self.given).itemsize, np.dtype(self.result).itemsize)
+        widest = max(np.dtype(x).itemsize for x in (self.result, *(x.dtype for x in self.lines)))
         lanes = min(32, register_bytes() // widest)
-        w = Writer(min(lanes, self.terms) if self.along else lanes)
-        tree = _Tree(w, self, w.let(f"alloca i8, i64 {_LEVELS * _BLOCK}, align 64"))
-        with (
-            self.nest.regions(w) as region,
-            self.nest.outer_loops(w, region, 1 if self.along else 2) as streams,
-        ):
-            if self.along:
-                tree.along(streams, region.lengths[-1])
-            else:
-                tree.across(streams, *region.lengths[-2:])
+        w = Writer(min(lanes, self.groups.size) if self.along else lanes)
+        stack = w.let(f"alloca i8, i64 {_LEVELS * _BLOCK}, align 64")
+        with self.nest.regions(w) as region:
+            tree = _Tree(w, self, stack, splats(w, self.nest, self.lines, region.streams, "c"))
+            with self.nest.outer_loops(w, region, 1 if self.along else 2) as streams:
+                if self.along:
+                    tree.along(streams, region.lengths[-1])
+                else:
+                    tree.across(streams, *region.lengths[-2:])
         return w.text()
 
 
 class _Tree:
-    def __init__(self, w: Writer, request: Reduction, stack: str) -> None:
-        self._w, self._request, self._stack = w, request, stack
+    def __init__(self, w: Writer, request: Reduction, stack: str, constants: dict[int, str]) -> None:
+        self._w, self._request, self._stack, self._constants = w, request, stack, constants
         self._dtype = "B" if request.result == "?" else request.result  # vectors of bits are slow
         self._kind = w.vector(self._dtype)
         self._is_ordered = self._dtype in "fd" and request.monoid in ("sum", "prod")
@@ -74,49 +97,80 @@ class _Tree:
         self._identity = f"splat ({element(self._dtype)} {text})"
 
     def across(self, streams: list[Stream], count: str, width: str) -> None:
-        w, radix, terms = self._w, self._request.terms, streams[0]
-        size, last = np.dtype(self._dtype).itemsize, w.integer("sub", count, 1)
-        with w.loop(0, width, _BLOCK // size) as left, w.loop(0, count, radix) as first:
-            group = w.integer("udiv", first, radix)
-            is_last = w.let(f"icmp sgt i64 {w.integer('add', first, radix)}, {last}")
-            # The last group merges with all that waits, and any other with its own level's.
-            levels = w.let(f"select i1 {is_last}, i64 {group}, i64 {self._carries(group)}")
-            numbers = [w.integer("add", first, k) for k in range(radix)]
+        w, request, (size, is_single, least, most) = self._w, self._request, self._request.groups
+        block, last = _BLOCK // np.dtype(self._dtype).itemsize, w.integer("sub", count, 1)
+        whole = w.integer("udiv", last, size)
+        with w.loop(0, width, block) as left:
+            columns = w.integer("smin", w.integer("sub", width, left), block)
+            if not is_single:
+                with w.loop(0, whole) as group:
+                    terms, levels = self._terms(streams, group, size), self._carries(group)
+                    for places in w.row(columns, self._vectors(size)):
+                        totals = [self._group(terms, [], left, *place) for place in places]
+                        stacks = [self._stack_at(j) for j, _ in places]
+                        self._push(self._merged(totals, stacks, levels), stacks, group)
             # A term past the last reads the last again, and then counts for nothing.
-            starts = [
-                w.offset(terms.start, w.integer("smin", k, last), terms.strides[-2])
-                for k in numbers
-            ]
-            there = [w.splat(w.let(f"icmp slt i64 {k}, {count}"), "i1") for k in numbers[1:]]
-            columns = w.integer("smin", w.integer("sub", width, left), _BLOCK // size)
+            terms, there = self._terms(streams, whole, least), []
+            for k in range(least, most):
+                number = w.integer("add", w.integer("mul", whole, size), k)
+                terms.append(self._down(streams, w.integer("smin", number, last)))
+                there.append(w.splat(w.let(f"icmp slt i64 {number}, {count}"), "i1"))
             for ((j, mask),) in w.row(columns):
-                index, stack = w.integer("add", left, j), w.offset(self._stack, j, size)
-                level = [self._load([terms._replace(start=at)], index, mask) for at in starts]
-                level[1:] = map(self._or_identity, there, level[1:])
-                total = self._merged(self._total(level), stack, levels)
-                self._push(total, stack, group)
-                with w.only_if(is_last):
-                    place, stride = self._request.nest.place(w, streams, 1, index, self._dtype)
-                    if self._request.adds:
-                        total = self._combined(total, w.load(place, self._dtype, mask, stride))
-                    w.store(self._finished(total), place, self._dtype, mask, stride)
+                total, index = self._group(terms, there, left, j, mask), w.integer("add", left, j)
+                if not is_single:
+                    (total,) = self._merged([total], [self._stack_at(j)], whole)
+                place, stride = request.nest.place(w, streams, len(streams) - 1, index, self._dtype)
+                if request.adds:
+                    total = self._combined(total, w.load(place, self._dtype, mask, stride))
+                w.store(self._finished(total), place, self._dtype, mask, stride)
+
+    def _vectors(self, terms: int) -> int:
+        """A strip is only a few vectors wide, so going round a loop would be much of its work."""
+        nest = self._request.nest
+        return _at_once(self._request.lines, 4, terms) if nest.swept == nest.depth - 1 else 1
+
+    def _terms(self, streams: list[Stream], group: str, count: int) -> list[list[Stream]]:
+        """The leaves of each of a group's first terms."""
+        terms = [self._down(streams, self._w.integer("mul", group, self._request.groups.size))]
+        while len(terms) < count:
+            terms.append(self._down(terms[-1], 1))
+        return terms
+
+    def _down(self, streams: list[Stream], terms: str | int) -> list[Stream]:
+        return [
+            x if k in self._request.nest.level else x._replace(start=self._w.offset(x.start, terms, x.strides[-2]))
+            for k, x in enumerate(streams)
+        ]
+
+    def _group(
+        self, terms: list[list[Stream]], there: list[str], left: str, j: str, mask: str | None
+    ) -> str:
+        """The total of some terms, of which the last few count only if they are `there`."""
+        index, sure = self._w.integer("add", left, j), len(terms) - len(there)
+        level = [self._term(streams, index, mask) for streams in terms]
+        level[sure:] = map(self._or_identity, there, level[sure:])
+        return self._total(level)
+
+    def _stack_at(self, column: str) -> str:
+        return self._w.offset(self._stack, column, np.dtype(self._dtype).itemsize)
 
     def along(self, streams: list[Stream], count: str) -> None:
         """A vector holds the totals of neighbouring runs, which double in length at each level."""
         w = self._w
-        offsets = range(0, min(self._request.terms, _RADIX * w.lanes), w.lanes)
+        most = _at_once(self._request.lines, _RADIX) * w.lanes
+        offsets = range(0, min(self._request.groups.size, most), w.lanes)
         span = len(offsets) * w.lanes
         whole = w.integer("udiv", w.integer("sub", count, 1), span)
         with w.loop(0, whole) as group:
             first = w.integer("mul", group, span)
-            level = [self._load(streams, w.integer("add", first, k), None) for k in offsets]
-            total = self._merged(self._total(level), self._stack, self._carries(group))
-            self._push(total, self._stack, group)
+            level = [self._term(streams, w.integer("add", first, k), None) for k in offsets]
+            totals = self._merged([self._total(level)], [self._stack], self._carries(group))
+            self._push(totals, [self._stack], group)
         level = []
         for k in offsets:
             index = w.integer("add", w.integer("mul", whole, span), k)
             mask = w.first_lanes(w.integer("sub", count, index))
-            level.append(self._or_identity(mask, self._load(streams, index, mask)))
+            level.append(self._or_identity(mask, self._term(streams, index, mask)))
         state = [[self._kind, self._total(level)]]
         with w.loop(0, w.integer("sub", 64, w.bits("ctlz", whole)), carried=state) as height:
             waits = w.let(f"trunc i64 {w.integer('lshr', whole, height)} to i1")
@@ -128,41 +182,63 @@ class _Tree:
         for _ in range(w.lanes.bit_length() - 1):
             total = self._combined(*self._evens_and_odds(total, total))
         if self._request.adds:
-            total = self._combined(total, w.splat_at(streams[1].start, self._dtype))
+            total = self._combined(total, w.splat_at(streams[-1].start, self._dtype))
         first = w.let(f"extractelement {self._kind} {self._finished(total)}, i64 0")
-        w.do(f"store {element(self._dtype)} {first}, ptr {streams[1].start}, align 1")
+        w.do(f"store {element(self._dtype)} {first}, ptr {streams[-1].start}, align 1")
 
-    def _load(self, streams: list[Stream], index: str, mask: str | None) -> str:
-        w, request = self._w, self._request
-        place, stride = request.nest.place(w, streams, 0, index, request.given)
-        value = w.load(place, request.given, mask, stride)
-        for old, new in ((request.given, request.result), (request.result, self._dtype)):
+    def _term(self, streams: list[Stream], index: str, mask: str | None) -> str:
+        w, (nest, _, lines, result, *_) = self._w, self._request
+        known = self._constants | splats(w, nest, lines, streams, "z")
+        value = evaluate(w, nest, lines, streams, index, mask, known)[-1]
+        for old, new in ((lines[-1].dtype, result), (result, self._dtype)):
             value = value if old == new else w.cast(old, new, value)
         return value
 
     def _total(self, level: list[str]) -> str:
+        if len(level) > 2 and self._dtype in "fd" and not self._is_ordered:
+            return self._extreme(level)
         while len(level) > 1:
-            level = list(map(self._joined, level[::2], level[1::2]))
+            level = [*map(self._joined, level[::2], level[1::2]), *level[len(level) & -2 :]]
         return level[0]
+
+    def _extreme(self, terms: list[str]) -> str:
+        """As `_combined` would give, but signs and NaNs are seen to once, and not for each pair."""
+        w, dtype, is_max = self._w, self._dtype, self._request.monoid == "max"
+        word, test = "l" if dtype == "d" else "i", "greater" if is_max else "less"
+        best = terms[0]
+        for x in terms[1:]:
+            best = w.step("where", dtype, dtype, w.step(test, dtype, "?", best, x), best, x)
+        # A maximum is negative if all of its terms are, and a minimum if any is.
+        bits = (w.let(f"bitcast {self._kind} {x} to {w.vector(word)}") for x in terms)
+        sign = reduce(partial(w.step, "bitwise_and" if is_max else "bitwise_or", word, word), bits)
+        sign = w.let(f"bitcast {w.vector(word)} {sign} to {self._kind}")
+        name = f"llvm.copysign.{w.suffix(dtype)}"
+        best = w.call(name, self._kind, (self._kind, best), (self._kind, sign))
+        nans = (w.step("isnan", dtype, "?", *terms[k : k + 2]) for k in range(0, len(terms), 2))
+        is_nan = reduce(partial(w.step, "logical_or", "?", "?"), nans)
+        return w.step("where", dtype, dtype, is_nan, f"splat ({element(dtype)} {NAN})", best)
 
     def _carries(self, group: str) -> str:
         """The bits that adding one clears, which are the levels that this group completes."""
         w = self._w
         return w.integer("and", group, w.integer("xor", w.integer("add", group, 1), -1))
 
-    def _merged(self, total: str, stack: str, levels: str) -> str:
-        w, state = self._w, [[self._kind, total], ["i64", levels]]
-        with w.loop(0, w.bits("ctpop", levels), carried=state):
-            (_, total), (_, left) = state
-            earlier = w.load(w.offset(stack, w.bits("cttz", left), _BLOCK), self._dtype, None)
-            state[0][1] = self._joined(earlier, total)
-            state[1][1] = w.integer("and", left, w.integer("sub", left, 1))
-        return state[0][1]
+    def _merged(self, totals: list[str], stacks: list[str], levels: str) -> list[str]:
+        """Each total, joined to those at these levels of its stack."""
+        w, left, state = self._w, ["i64", levels], [[self._kind, x] for x in totals]
+        with w.loop(0, w.bits("ctpop", levels), carried=[left, *state]):
+            level = w.bits("cttz", left[1])
+            for total, stack in zip(state, stacks):
+                earlier = w.load(w.offset(stack, level, _BLOCK), self._dtype, None)
+                total[1] = self._joined(earlier, total[1])
+            left[1] = w.integer("and", left[1], w.integer("sub", left[1], 1))
+        return [total for _, total in state]
 
-    def _push(self, total: str, stack: str, group: str) -> None:
+    def _push(self, totals: list[str], stacks: list[str], group: str) -> None:
         w = self._w
         level = w.bits("cttz", w.integer("add", group, 1))
-        w.store(total, w.offset(stack, level, _BLOCK), self._dtype, None)
+        for total, stack in zip(totals, stacks):
+            w.store(total, w.offset(stack, level, _BLOCK), self._dtype, None)
 
     def _joined(self, earlier: str, later: str) -> str:
         if self._request.along and self._is_ordered:

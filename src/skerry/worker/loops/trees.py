@@ -13,8 +13,9 @@ from functools import lru_cache
 import numpy as np
 
 from skerry.worker.loops import cache
+from skerry.worker.loops.ir import alone
 from skerry.worker.loops.nest import Loops, plain_table
-from skerry.worker.loops.reductions import Reduction, few_terms
+from skerry.worker.loops.reductions import Reduction, groups
 
 
 def reduce_axis(combine: np.ufunc, x: np.ndarray, axis: int, out: np.ndarray, zero: float) -> None:
@@ -142,6 +143,7 @@ def _call_for(
         return None
     loops = [(shape[d], strides[d], out_strides[d]) for d in (*outer, axis)]
     loops += [] if along else [(width, size, size)]
-    terms = few_terms(shape[axis], along)
-    request = Reduction(Loops("uu", len(loops)), "sum", dtype, dtype, zero, along, terms)
+    lines = alone(dtype)
+    terms = groups([shape[axis]], lines, along)
+    request = Reduction(Loops("uu", len(loops)), "sum", lines, dtype, zero, along, terms)
     return request, *plain_table(*zip(*loops))

@@ -17,7 +17,7 @@ from skerry.plan.views import Reshape, Transpose
 from skerry.units import MiB
 from skerry.worker.loops import reductions
 from skerry.worker.loops.ir import Expression
-from skerry.worker.stages import calls, passes, patches, slices, writeback
+from skerry.worker.stages import calls, inlining, passes, patches, slices, writeback
 from skerry.worker.stages.boxes import Boxes, Spans
 from skerry.worker.stages.calls import Frames, KernelCall
 from skerry.worker.stages.passes import Pass
@@ -118,6 +118,10 @@ class Lowered:
             self.view = self._views[slot]
             if self.calls or self.storage.buffers:
                 self.tile = self._operand(slot, self._cells(slot))
+        taken = filter(None, (self.tile, *self.buffered_cells.values()))
+        self.taken = {x.patch.block.number for x in taken}  # by a reader or a guard, after the calls
+        private = self.storage.buffers.keys() - self.taken
+        self.calls = inlining.inlined(self.calls, private, self.aliases)
 
     def written_once(self) -> dict[int, Spans]:
         """By their places, the results of which each tile writes a box that no other writes."""

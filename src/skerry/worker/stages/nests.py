@@ -55,11 +55,10 @@ class Nest:
         for k, call in enumerate(lowered.calls):
             for patch in (*(read.patch for read in call.reads), *call.writes):
                 self._users.get(patch.block.number, set()).add(k)
-        # A reader or a guard takes these once the calls have ended.
-        for taken in filter(None, (lowered.tile, *lowered.buffered_cells.values())):
-            self._users.get(taken.patch.block.number, set()).add(len(lowered.calls))
+        for block in lowered.taken:
+            self._users.get(block, set()).add(len(lowered.calls))
         self._sizes = dict(lowered.storage.buffers)
-        self._lives = {k: (min(x, default=0), max(x, default=0)) for k, x in self._users.items()}
+        self._lives = {k: (min(x), max(x)) for k, x in self._users.items() if x}
         self.calls = self._arranged()
         self.offsets, self.scratch = self._placed()
         count = math.prod(self.frames.grid)
@@ -93,7 +92,7 @@ class Nest:
             places[block] = start, start + size
             live.append(block)
         end = max((stop for _, stop in places.values()), default=0)
-        return {block: start for block, (start, _) in places.items()}, end
+        return dict.fromkeys(self._users, 0) | {k: start for k, (start, _) in places.items()}, end
 
 
 class CompiledNest(Nest):

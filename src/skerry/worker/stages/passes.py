@@ -20,7 +20,7 @@ from skerry.worker.functions import COMPILED
 from skerry.worker.loops import products, reductions
 from skerry.worker.loops.cache import Request
 from skerry.worker.loops.fused import FusedLoop
-from skerry.worker.loops.ir import Line, interpret
+from skerry.worker.loops.ir import Line, alone, interpret
 from skerry.worker.loops.nest import Loops
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.calls import Operand
@@ -29,6 +29,7 @@ from skerry.worker.stages.writeback import Read
 
 MOST_REGIONS = 256
 _SHORT_ROW = 4  # elements. With fewer, it is quicker to gather along another dimension
+_LONG_ROW = 128  # one of which the ends cost little
 
 Sides = tuple[tuple[int, int], ...]
 Region = tuple[Sides, Sequence[int]]  # its box, and which of each operand's patches holds it
@@ -100,23 +101,12 @@ class Pass(ABC):
         inputs = zip(self.used[: -self.outputs], self.dtypes)
         return {Read(patch, self.spans, dtype.itemsize) for used, dtype in inputs for patch in used}
 
-    def loops(self, alone: int | None = None) -> list[Loop]:
-        """Outermost first. The dimension `alone` is not merged with any other."""
-        if alone not in self._loops:
-            loops: list[Loop] = []
-            for d in reversed(range(len(self.shape))):
-                longest = self.spans[d].longest
-                if self.shape[d] == 1 and d not in self.terms:
-                    continue
-                if loops and alone not in (d, loops[0].dims[0]):
-                    dims, inner = loops[0].dims, loops[0].inner * self.shape[loops[0].dims[0]]
-                    is_alike = (d in self.terms) == (dims[0] in self.terms)
-                    if is_alike and self._follows(d, loops[0], inner):
-                        loops[0] = Loop((d, *dims), inner, longest * inner)
-                        continue
-                loops.insert(0, Loop((d,), 1, longest))
-            self._loops[alone] = self._ordered(loops) if loops else [Loop((), 1, 1)]
-        return self._loops[alone]
+    def loops(self, apart: int | None = None) -> list[Loop]:
+        """Outermost first. The dimension `apart` is not merged with any other."""
+        if apart not in self._loops:
+            loops = self._merged(apart)
+            self._loops[apart] = self._ordered(loops) if loops else [Loop((), 1, 1)]
+        return self._loops[apart]
 
     def walks(self, row: Loop) -> str:
         """See `Loops`. A patch that is one element wide may have any stride."""
@@ -157,6 +147,21 @@ class Pass(ABC):
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
         """The arrays have length 1 where they are broadcast."""
 
+    def _merged(self, apart: int | None) -> list[Loop]:
+        loops: list[Loop] = []
+        for d in reversed(range(len(self.shape))):
+            longest = self.spans[d].longest
+            if self.shape[d] == 1 and d not in self.terms:
+                continue
+            if loops and apart not in (d, loops[0].dims[0]):
+                dims, inner = loops[0].dims, loops[0].inner * self.shape[loops[0].dims[0]]
+                is_alike = (d in self.terms) == (dims[0] in self.terms)
+                if is_alike and self._follows(d, loops[0], inner):
+                    loops[0] = Loop((d, *dims), inner, longest * inner)
+                    continue
+            loops.insert(0, Loop((d,), 1, longest))
+        return loops
+
     def _follows(self, d: int, loop: Loop, inner: int) -> bool:
         """Whether one index of `d` starts where the loop ends, in every tile and operand."""
         whole, outer = (0, self.shape[loop.dims[0]]), loop.dims[0]
@@ -180,13 +185,13 @@ class Map(Pass):
         spans: Spans,
         operands: list[list[Patch]],
     ) -> None:
-        self._lines, self._results = lines, results
+        self.lines, self.results = lines, results
         self.outputs, self.weight = len(results), len(lines)
         leaves = [line.dtype for line in lines if line.name == "leaf"]
         super().__init__(shape, spans, operands, [*leaves, *(lines[k].dtype for k in results)])
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        return FusedLoop(nest, self._lines, self._results)
+        return FusedLoop(nest, self.lines, self.results)
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         def length(loop: Loop) -> int:
@@ -196,7 +201,7 @@ class Map(Pass):
         return _with_last(loops, max(reversed(loops), key=length))
 
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
-        values = interpret(self._lines, arrays, self._results)
+        values = interpret(self.lines, arrays, self.results)
         if len(values) > 1:  # one may be a leaf, which another is about to be written over
             values = [x if x.base is None else x.copy() for x in values]
         for out, value in zip(arrays[-len(values) :], values):
@@ -213,18 +218,17 @@ class Copy(Map):
     ) -> None:
         # Only bits are moved, so a few loops serve most dtypes.
         dtype = np.dtype(f"u{dtype.itemsize}") if dtype.itemsize <= 8 else dtype
-        super().__init__((Line("leaf", dtype.char, (0,)),), (0,), shape, spans, [source, into])
+        super().__init__(alone(dtype.char), (0,), shape, spans, [source, into])
         self.dtypes = [dtype, dtype]
         self.regions = [(patch.box, (k, 0)) for k, patch in enumerate(source)]
 
 
 class Reduction(Pass):
-    """Reduces as much of its axes as the tile has. Its domain is its operand's.
+    """Reduces as much of its axes as the tile has. Its terms are the last of the `lines`, and its
+    operands are their leaves and then the totals.
 
     If it `adds`, its output has a total already, which must not depend on the order of its terms.
     """
-
-    weight = 4
 
     def __init__(
         self,
@@ -232,23 +236,40 @@ class Reduction(Pass):
         shape: Shape,
         spans: Spans,
         operands: list[Patch],
-        dtypes: Any,
+        lines: tuple[Line, ...],
+        dtype: np.dtype,
         adds: bool,
     ) -> None:
-        self._kernel, self.terms, self._adds = kernel, kernel.axes, adds
-        super().__init__(shape, spans, [[patch] for patch in operands], dtypes)
-        is_dense = operands[0].strides[self.terms[-1]] == self.dtypes[0].itemsize
+        self._kernel, self.terms, self.lines, self._adds = kernel, kernel.axes, lines, adds
+        leaves = [line.dtype for line in lines if line.name == "leaf"]
+        super().__init__(shape, spans, [[patch] for patch in operands], [*leaves, dtype])
+        self.weight, steps = 3 + len(lines), zip(operands[:-1], self.dtypes)
+        is_dense = any(x.strides[self.terms[-1]] == own.itemsize for x, own in steps)
         rest = [span.longest for d, span in enumerate(spans) if d not in self.terms]
-        self._count = math.prod(spans[d].longest for d in self.terms)
-        self._along = (is_dense and self._count > 1) or max(rest, default=1) <= 1
+        count = math.prod(spans[d].longest for d in self.terms)
+        self._along = (is_dense and count > 1) or max(rest, default=1) <= 1
         self.inner_loops = 1 if self._along else 2
 
+    def of(self, lines: tuple[Line, ...], leaves: list[Patch]) -> "Reduction | None":
+        """The same, but computing its terms. None if its loops would then be worse."""
+        operands, dtype = [*leaves, *self.writes], self.dtypes[-1]
+        other = Reduction(self._kernel, self.shape, self.spans, operands, lines, dtype, self._adds)
+        if other._along != self._along or all(x.dims != self.terms for x in other._merged(None)):
+            return None
+        row = other.loops()[-1]
+        is_long = row.longest >= min(_LONG_ROW, self.loops()[-1].longest)
+        return other if is_long and "g" not in other.walks(row)[:-1] else None
+
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        given, result = (dtype.char for dtype in self.dtypes)
         zero, monoid = "-0.0" if self._kernel.neutral else "0.0", self._kernel.monoid
-        terms = reductions.few_terms(self._count, self._along)
+        counts = np.ravel(math.prod(self.spans[d].length for d in self.terms)).tolist()
+        lines = self.lines[: -1 if self.lines[-1].name == "tidy" else None]  # totals are tidied
+        groups = reductions.groups(set(counts) - {0} or {1}, lines, self._along)
+        if not self._along:
+            level = (k for k, (x,) in enumerate(self.operands) if not loops[-2].stride(x))
+            nest = nest._replace(level=tuple(level))
         return reductions.Reduction(
-            nest, monoid, given, result, zero, self._along, terms, self._adds
+            nest, monoid, lines, self.dtypes[-1].char, zero, self._along, groups, self._adds
         )
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
@@ -257,13 +278,14 @@ class Reduction(Pass):
             return _with_last(loops, terms)
 
         def merit(loop: Loop) -> tuple[int, bool]:
-            is_dense = loop.stride(self.operands[0][0]) == self.dtypes[0].itemsize
+            leaves = zip(self.operands[:-1], self.dtypes)
+            is_dense = any(loop.stride(x) == dtype.itemsize for (x,), dtype in leaves)
             return min(loop.longest, 2) + (loop.longest >= _SHORT_ROW), is_dense
 
         return _with_last(loops, terms, max((x for x in loops[::-1] if x != terms), key=merit))
 
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
-        terms, out = arrays
+        (terms,), out = interpret(self.lines, arrays, (len(self.lines) - 1,)), arrays[-1]
         add = self._kernel.tiled([tuple(shape)], ShapeDtype(out.shape, out.dtype))
         first = int(self._adds)  # the kernel goes on from `out` unless it has the first term
         ends = [end for d in self.terms for end in (first, first + shape[d])]

@@ -21,6 +21,7 @@ from skerry.plan.kernel import Shape, ShapeDtype
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step
 from skerry.units import MiB
+from skerry.worker.loops.ir import alone
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.passes import Reduction
 from skerry.worker.stages.patches import Patch, covering
@@ -183,7 +184,8 @@ class Reducing:
             operands = [terms, totals._replace(box=box, strides=tuple(strides))]
             kernel = dataclasses.replace(self.kernel, axes=tuple(axes))
             adds = bool(self.cut) and not (left or self._is_ordered)
-            passes.append(Reduction(kernel, shape, spans, operands, (given, self.dtype), adds))
+            lines = alone(given.char)
+            passes.append(Reduction(kernel, shape, spans, operands, lines, self.dtype, adds))
             shape, spans, terms, given = lengths, after, totals, self.dtype
         return passes
 
