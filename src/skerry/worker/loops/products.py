@@ -4,6 +4,7 @@ Each element is its rounded products, added one by one from zero. BLAS makes no 
 last bits depend on where in a block an element falls, so a stage could not cut its result freely.
 """
 
+import itertools
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -11,11 +12,11 @@ import numpy as np
 
 from skerry.worker.loops import cache
 from skerry.worker.loops.codegen import Writer, register_bytes
-from skerry.worker.loops.nest import Loops, plain_table
+from skerry.worker.loops.nest import Loops, Stream, plain_table
 from skerry.worker.loops.trees import tidy
 
 # The block of the result that stays in registers. Processors with wider ones have twice as many.
-_ROWS, _VECTORS = 4, {32: 2, 64: 4}
+_ROWS, _VECTORS = (5, 4, 6, 3, 2, 1), {32: 2, 64: 4}
 
 
 def multiply(a: np.ndarray, b: np.ndarray, out: np.ndarray) -> None:
@@ -39,46 +40,73 @@ def add_products(a: np.ndarray, b: np.ndarray, out: np.ndarray, axis: int) -> No
     out[...] = total
 
 
+def rows_at_once(rows: int) -> int:
+    """The height of block that wastes least. Fewer than four rows would wait for their loads."""
+    return min(_ROWS, key=lambda height: -(-rows // height) * max(height, 3.5))
+
+
 class Product(NamedTuple):
     """Its last loops are the rows, the terms and the columns. Its first operand is the same in
-    every column, and its second in every row. The columns of that and of the result are dense."""
+    every column, and its second in every row. The columns of that and of the result are dense.
+
+    Any further operands are only prefetched, a little with each term, so that the memory works
+    while the arithmetic does. They are shaped like the second.
+    """
 
     nest: Loops
     dtype: str
+    height: int  # of a block
 
     def assembly(self) -> str:
-        dtype, nest = self.dtype, self.nest
-        w = Writer(register_bytes() // np.dtype(dtype).itemsize)
+        dtype, nest, size = self.dtype, self.nest, np.dtype(self.dtype).itemsize
+        w = Writer(register_bytes() // size)
         with nest.regions(w) as region, nest.outer_loops(w, region, 3) as streams:
-            (a, b, out), (rows, terms, columns) = streams, region.lengths[-3:]
-            last = w.integer("sub", rows, 1)
+            (a, b, out, *_), (rows, terms, columns) = streams, region.lengths[-3:]
+            last, fetched = w.integer("sub", rows, 1), [streams[k] for k in nest.fetched if k != 2]
+            blocks = w.integer("add", w.integer("udiv", last, self.height), 1)
             for across in w.row(columns, _VECTORS[register_bytes()]):
-                with w.loop(0, rows, _ROWS) as i:
+                # Each block fetches its share of the width that all of them go through.
+                first = across[0][0]
+                share = w.integer("udiv", len(across) * register_bytes(), blocks)
+                with w.loop(0, blocks) as block:
                     # Past the last row, that row is done again, which is simpler than skipping it.
-                    down = [w.integer("smin", w.integer("add", i, k), last) for k in range(_ROWS)]
+                    top = w.integer("mul", block, self.height)
+                    down = [w.integer("smin", w.integer("add", top, k), last) for k in range(self.height)]
+                    ahead = [
+                        x._replace(start=w.offset(w.offset(w.offset(x.start, x.entry.ahead), first, size), block, share))
+                        for x in fetched
+                    ]
                     lefts = [w.offset(a.start, row, a.strides[-3]) for row in down]
-                    totals = [[w.vector(dtype), "zeroinitializer"] for _ in down for _ in across]
-                    cursors = [["i64", "0"], ["ptr", b.start]]
-                    with w.loop(0, terms, carried=totals + cursors):
-                        (_, offset), (_, start) = cursors
-                        cursors[0][1] = w.integer("add", offset, a.strides[-2])
-                        cursors[1][1] = w.offset(start, b.strides[-2])
-                        term = [a, b._replace(start=start)]
-                        ys = [
-                            w.load(nest.place(w, term, 1, at, dtype)[0], dtype, mask)
-                            for at, mask in across
-                        ]
-                        for r, left in enumerate(lefts):
-                            x = w.splat_at(w.offset(left, offset), dtype)
-                            for total, y in zip(totals[r * len(across) :], ys):
-                                product = w.step("multiply", dtype, dtype, x, y)
-                                total[1] = w.step("add", dtype, dtype, total[1], product)
-                    for r, row in enumerate(down):
+                    right = b._replace(start=w.offset(b.start, first, size))
+                    totals = self._block(w, lefts, a.strides[-2], [right, *ahead], terms, [mask for _, mask in across])
+                    for row, values in zip(down, totals):
                         into = [a, b, out._replace(start=w.offset(out.start, row, out.strides[-3]))]
-                        for (_, value), (at, mask) in zip(totals[r * len(across) :], across):
+                        for value, (at, mask) in zip(values, across):
                             place, _ = nest.place(w, into, 2, at, dtype)
                             w.store(w.step("tidy", dtype, dtype, value), place, dtype, mask)
         return w.text()
+
+    def _block(
+        self, w: Writer, lefts: list[str], step: str, streams: list[Stream], terms: str, masks: list[str | None]
+    ) -> list[list[str]]:
+        """The totals of each row. The first of the `streams` is multiplied, and the rest fetched."""
+        dtype = self.dtype
+        totals = [[[w.vector(dtype), "zeroinitializer"] for _ in masks] for _ in lefts]
+        offset, cursors = ["i64", "0"], [["ptr", x.start] for x in streams]
+        with w.loop(0, terms, carried=[*itertools.chain(*totals), offset, *cursors]):
+            right, *ahead = (start for _, start in cursors)
+            for place in ahead:
+                w.prefetch(place)
+            ys = [w.load(w.offset(right, k, register_bytes()), dtype, mask) for k, mask in enumerate(masks)]
+            for left, row in zip(lefts, totals):
+                x = w.splat_at(w.offset(left, offset[1]), dtype)
+                for total, y in zip(row, ys):
+                    product = w.step("multiply", dtype, dtype, x, y)
+                    total[1] = w.step("add", dtype, dtype, total[1], product)
+            offset[1] = w.integer("add", offset[1], step)
+            for cursor, stream in zip(cursors, streams):
+                cursor[1] = w.offset(cursor[1], stream.strides[-2])
+        return [[value for _, value in row] for row in totals]
 
 
 @lru_cache(maxsize=64)
@@ -88,4 +116,4 @@ def _call_for(
     a, b, out = strides
     steps = (*a, 0), (*b[:-2], 0, *b[-2:]), (*out[:-1], 0, out[-1])
     table, frame = plain_table((*shape[:-1], terms, shape[-1]), *steps)
-    return Product(Loops("zuu", len(shape) + 1), dtype), table, frame
+    return Product(Loops("zuu", len(shape) + 1), dtype, rows_at_once(shape[-2])), table, frame

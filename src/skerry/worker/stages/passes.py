@@ -310,7 +310,8 @@ class Product(Pass):
         self.compiles &= columns.longest >= _SHORT_ROW
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        return products.Product(nest._replace(walks="zuu"), self.dtypes[0].char)
+        nest = nest._replace(walks="zuu" + nest.walks[3:])
+        return products.Product(nest, self.dtypes[0].char, products.rows_at_once(loops[-3].longest))
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         *free, terms = loops

@@ -41,6 +41,15 @@ class Track(NamedTuple):
         return self.loops[self.swept or 0]
 
     @property
+    def starts(self) -> list[Any]:
+        """Of each loop, in each tile."""
+        return [loop.span(self.call.spans)[0] for loop in self.loops]
+
+    def start(self, patch: Patch) -> Any:
+        """The bytes from an operand's index 0 to the first in each tile."""
+        return sum(start * loop.stride(patch) for start, loop in zip(self.starts, self.loops))
+
+    @property
     def row_bytes(self) -> int:
         """How much of an operand one index of the swept loop has."""
         others = [x for x in self.loops if x is not self.loop]
@@ -86,10 +95,7 @@ class _Rows:
         self.writer, self.shift, self.pitch = writer, patch.block.shift, track.loop.stride(patch)
         strides = [loop.stride(patch) for loop in track.loops if loop.longest > 1]
         self.period = math.gcd(*(stride for stride in strides if stride > self.pitch))
-        starts = [loop.span(track.call.spans)[0] for loop in track.loops]
-        self.first, self.origin = starts[track.swept or 0], patch.offset
-        for start, loop in zip(starts, track.loops):
-            self.origin = self.origin + start * loop.stride(patch)
+        self.first, self.origin = track.starts[track.swept or 0], patch.offset + track.start(patch)
 
     def locate(self, number: int, track: Track, patch: Patch, itemsize: int) -> Access | None:
         """None unless each index of the swept loop keeps to one row, and the next to the next."""
