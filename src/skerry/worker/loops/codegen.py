@@ -92,23 +92,30 @@ class Writer:
         self._block = f"{name}.done"
 
     @contextlib.contextmanager
-    def only_if(self, condition: str) -> Iterator[None]:
-        name = f"if{next(self._names)}"
+    def only_if(self, condition: str, carried: list[list[str]] | None = None) -> Iterator[None]:
+        """Each of `carried` is a type and a value, which the body may replace."""
+        name, before = f"if{next(self._names)}", self._block
+        firsts = [value for _, value in carried or ()]
         self._code += [f"br i1 {condition}, label %{name}, label %{name}.done", f"{name}:"]
         self._block = name
         yield
         self._code += [f"br label %{name}.done", f"{name}.done:"]
+        for first, variable in zip(firsts, carried or ()):
+            kind, last = variable
+            variable[1] = self.let(f"phi {kind} [{first}, %{before}], [{last}, %{self._block}]")
         self._block = f"{name}.done"
 
-    def row(self, length: str, vectors: int = 1) -> Iterator[list[tuple[str, str | None]]]:
+    def row(
+        self, length: str, vectors: int = 1, carried: list[list[str]] | None = None
+    ) -> Iterator[list[tuple[str, str | None]]]:
         """Loops along a row, some vectors at a time, giving each one's index and mask.
 
         What is left at the end has a loop of its own, since masks are slow on many processors.
         """
         whole = self.integer("and", length, -vectors * self.lanes)
-        with self.loop(0, whole, vectors * self.lanes) as index:
+        with self.loop(0, whole, vectors * self.lanes, carried) as index:
             yield [(self.integer("add", index, k * self.lanes), None) for k in range(vectors)]
-        with self.loop(whole, length, self.lanes) as index:
+        with self.loop(whole, length, self.lanes, carried) as index:
             yield [(index, self.first_lanes(self.integer("sub", length, index)))]
 
     def let(self, expression: str) -> str:
@@ -187,6 +194,11 @@ class Writer:
         return self.let(
             f"shufflevector {kind} {first}, {kind} poison, <{self.lanes} x i32> zeroinitializer"
         )
+
+    def window(self, dtype: str, a: str, b: str, first: int) -> str:
+        """A vector of the lanes of `a` and then of `b`, from the `first`."""
+        kind, picks = self.vector(dtype), ", ".join(f"i32 {first + k}" for k in range(self.lanes))
+        return self.let(f"shufflevector {kind} {a}, {kind} {b}, {self.vector('i')} <{picks}>")
 
     def splat_at(self, pointer: str, dtype: str) -> str:
         kind = element(dtype, in_memory=True)

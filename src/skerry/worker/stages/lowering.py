@@ -55,6 +55,14 @@ class _Loop:
             self.streams[key], self.edges = self.leaf(view, dtype), self.edges_with(view)
         return self.streams[key]
 
+    def centre(self) -> Patch | None:
+        """If it is a stencil along its rows, the leaf that it reads around."""
+        dtypes = [np.dtype(x.dtype) for x in self.expression.lines if x.name == "leaf"]
+        largest = [max(view, key=lambda x: math.prod(b - a for a, b in x.box)) for view in self.leaves]
+        row = passes.Loop((len(self.shape) - 1,), 1, self.spans[-1].longest if self.shape else 0)
+        found = passes.neighbours(row, largest, dtypes)
+        return largest[found[0].centre] if found else None
+
     def edges_with(self, view: list[Patch]) -> list[set[int]]:
         return [ends.union(*[patch.box[d] for patch in view]) for d, ends in enumerate(self.edges)]
 
@@ -376,7 +384,7 @@ class Lowered:
             del self._waiting[slot]
             if slot in self._boxes.cells or not self._readers[slot] <= inside:
                 results.append(loop.expression.tidy(loop.lines[slot, ()]))
-                self._views[slot] = self._room_for(slot)
+                self._views[slot] = self._room_for(slot, loop.centre())
                 outs.append(self._views[slot])
         if results:
             lines, operands = tuple(loop.expression.lines), [*loop.leaves, *outs]
@@ -405,11 +413,19 @@ class Lowered:
         self._copy(view, room, slot, spans)
         return room
 
-    def _room_for(self, slot: int) -> list[Patch]:
+    def _room_for(self, slot: int, centre: Patch | None = None) -> list[Patch]:
+        """A stencil gives the `centre` that it reads around."""
         shape, needed, _ = self._domain(slot)
         if slot in self._outs and self._cells(slot) == needed:
             return self._target(slot)
+        if centre and self._is_stencil_read(slot):
+            return self.storage.aligned_buffer(shape, self._kind(slot)[1], needed, centre)
         return self.storage.buffer(shape, self._boxes.specs[slot].dtype, needed)
+
+    def _is_stencil_read(self, slot: int) -> bool:
+        """Other readers, such as a reshape, may need its rows to lie end to end."""
+        steps = (self._stage.members[k - len(self._stage.inputs)].step for k in self._readers[slot])
+        return any(type(step) is Patches for step in steps)
 
     def _turned_room(self, slot: int) -> list[Patch]:
         """A product can be made in any order, so it takes that of a transpose that reads it."""

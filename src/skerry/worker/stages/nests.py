@@ -85,16 +85,17 @@ class Nest:
     def _placed(self) -> tuple[dict[int, int], int]:
         """Buffers take the places of those that no later call reads, which are still in cache."""
         places: dict[int, tuple[int, int]] = {}
-        live: list[int] = []
+        live, phases = list[int](), self._lowered.storage.phases
         for block in sorted(self._lives, key=self._lives.__getitem__):
             live = [other for other in live if self._lives[other][1] >= self._lives[block][0]]
-            start, size = 0, -(-self._sizes[block] // _LINE) * _LINE
+            start, size = 0, -(-(self._sizes[block] + phases.get(block, 0)) // _LINE) * _LINE
             for begin, end in sorted(places[other] for other in live):
                 start = end if begin < start + size else start
             places[block] = start, start + size
             live.append(block)
         end = max((stop for _, stop in places.values()), default=0)
-        return dict.fromkeys(self._users, 0) | {k: start for k, (start, _) in places.items()}, end
+        starts = {k: start + phases.get(k, 0) for k, (start, _) in places.items()}
+        return dict.fromkeys(self._users, 0) | starts, end
 
 
 class CompiledNest(Nest):
@@ -227,7 +228,7 @@ class CompiledNest(Nest):
 
     def _fetches(self, call: Pass, k: int, fetched: list[Patch]) -> bool:
         """Whether an operand is the first in its sweep to bring some of a large array."""
-        patch, aliases = call.operands[k][call.regions[0][1][k]], self._lowered.aliases
+        patch, aliases = call.main(k), self._lowered.aliases
         block = aliases.get(patch.block.number, patch.block.number)
         if self._lowered.storage.arrays.get(block, 0) <= _CACHED or call.dtypes[k].itemsize < 4:
             return False

@@ -19,7 +19,7 @@ from skerry.plan.kernel import Shape, ShapeDtype
 from skerry.worker.functions import COMPILED
 from skerry.worker.loops import products, reductions
 from skerry.worker.loops.cache import Request
-from skerry.worker.loops.fused import FusedLoop
+from skerry.worker.loops.fused import REACH, FusedLoop, Neighbour
 from skerry.worker.loops.ir import Line, alone, interpret
 from skerry.worker.loops.nest import Loops
 from skerry.worker.stages.boxes import Span, Spans
@@ -29,6 +29,7 @@ from skerry.worker.stages.writeback import Read
 
 MOST_REGIONS = 256
 _SHORT_ROW = 4  # elements. With fewer, it is quicker to gather along another dimension
+_LONG_STENCIL = 64  # one that has a few vectors between its ends
 _LONG_ROW = 128  # one of which the ends cost little
 
 Sides = tuple[tuple[int, int], ...]
@@ -100,6 +101,10 @@ class Pass(ABC):
     def reads(self) -> set[Read]:
         inputs = zip(self.used[: -self.outputs], self.dtypes)
         return {Read(patch, self.spans, dtype.itemsize) for used, dtype in inputs for patch in used}
+
+    def main(self, operand: int) -> Patch:
+        """The patch of an operand in the first region."""
+        return self.operands[operand][self.regions[0][1][operand]]
 
     def loops(self, apart: int | None = None) -> list[Loop]:
         """Outermost first. The dimension `apart` is not merged with any other."""
@@ -191,7 +196,15 @@ class Map(Pass):
         super().__init__(shape, spans, operands, [*leaves, *(lines[k].dtype for k in results)])
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        return FusedLoop(nest, self.lines, self.results)
+        leaves = list(map(self.main, range(len(self.operands) - self.outputs)))
+        found = neighbours(loops[-1], leaves, self.dtypes)
+        found = tuple(x for x in found if nest.walks[x.leaf] == nest.walks[x.centre] == "u")
+        if not found or nest.swept == nest.depth - 1:
+            return FusedLoop(nest, self.lines, self.results)
+        # A buffer's rows are all aligned alike, so the other rows that are read of it gain too.
+        centre = found[0].centre
+        aligned = centre if leaves[centre].block.shift else len(self.operands) - 1
+        return FusedLoop(nest, self.lines, self.results, found, aligned)
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         def length(loop: Loop) -> int:
@@ -345,6 +358,22 @@ def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) 
         views += strided([operand.patch], sources, shape)
     call = Product(shape, (*operands[2].spans, span), views, *dtypes)
     return call if length and call.compiles else None
+
+
+def neighbours(row: Loop, leaves: list[Patch], dtypes: list[np.dtype]) -> tuple[Neighbour, ...]:
+    """The leaves that are a few elements along a long row from others."""
+    alike: dict[Hashable, list[tuple[int, int]]] = {}
+    for k, (patch, dtype) in enumerate(zip(leaves, dtypes)):
+        if row.longest >= _LONG_STENCIL and row.stride(patch) == dtype.itemsize >= 4:
+            index, within = divmod(patch.offset, dtype.itemsize)
+            alike.setdefault((patch.block, patch.strides, dtype, within), []).append((index, k))
+    found = []
+    for left in map(sorted, alike.values()):
+        while left:
+            near = [x for x in left if x[0] <= left[0][0] + REACH]
+            (middle, centre), left = near[(len(near) - 1) // 2], left[len(near) :]
+            found += [Neighbour(k, centre, x - middle) for x, k in near if x != middle]
+    return tuple(found)
 
 
 def _with_last(loops: list[Loop], *last: Loop) -> list[Loop]:

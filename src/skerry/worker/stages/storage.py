@@ -18,6 +18,7 @@ from skerry.worker.stages.patches import Block, Patch
 CONSTANTS, FIRST_INPUT = 0, 1
 CONSTANT_BYTES = 32  # the widest dtype's
 
+_LINE = 64  # bytes
 _CLASH, _PADDING = 1024, 256  # rows that are a multiple of the first apart share a cache's sets
 
 Groups = Sequence[tuple[list[int], list[int]]]
@@ -31,6 +32,7 @@ class Storage:
         self.arrays: dict[int, int] = {}
         self.buffers: dict[int, int] = {}
         self.shared: dict[int, int] = {}
+        self.phases: dict[int, int] = {}  # how far into a line of the cache a buffer should start
 
     def array(self, shape: Shape, dtype: np.dtype) -> list[Patch]:
         """The next input or result."""
@@ -54,6 +56,23 @@ class Storage:
         for group, _ in groups:
             for d in [d for d in group if any(lengths[e] > 1 for e in group if e < d)]:
                 lengths[d] = shape[d]
+        return self._buffer(shape, dtype, spans, lengths)
+
+    def aligned_buffer(
+        self, shape: Shape, dtype: np.dtype, spans: Spans, like: Patch
+    ) -> list[Patch]:
+        """Room for a stencil's result. All of its rows start as far into a line of the cache as
+        those of the operand that it is `like`, if that is such a buffer too."""
+        lengths = [span.longest for span in spans]
+        lengths[-1] += -lengths[-1] % (_LINE // dtype.itemsize)
+        (room,) = self._buffer(shape, dtype, spans, lengths)
+        if (phase := self.phases.get(like.block.number)) is not None:
+            apart = self._frames.columns[like.block.shift] - self._frames.columns[room.block.shift]
+            phase += like.offset + int(np.ravel(apart)[0])
+        self.phases[room.block.number] = (phase or 0) % _LINE // dtype.itemsize * dtype.itemsize
+        return [room]
+
+    def _buffer(self, shape: Shape, dtype: np.dtype, spans: Spans, lengths: list[int]) -> list[Patch]:
         strides, nbytes = _tile_strides(shape, lengths, dtype.itemsize)
         shift = -sum(span.first * step for span, step in zip(spans, strides))
         block = Block(self._number(self.buffers, nbytes), self._frames.add(shift))
