@@ -22,7 +22,7 @@ class Neighbour(NamedTuple):
 
 
 class FusedLoop(NamedTuple):
-    """Its operands are its leaves and then its results."""
+    """Its operands are its leaves, its results, and then any that it only prefetches."""
 
     nest: Loops
     lines: tuple[Line, ...]
@@ -128,7 +128,10 @@ class FusedLoop(NamedTuple):
     ) -> None:
         """All loads come before all stores, so a result may be written over a leaf."""
         values = evaluate(w, self.nest, self.lines, streams, index, mask, known)
-        for k, line in enumerate(self.results, len(streams) - len(self.results)):
+        leaves = sum(line.name == "leaf" for line in self.lines)
+        for x in streams[leaves + len(self.results) :] if w.lanes > 1 and not mask else ():
+            w.prefetch(w.offset(x.start, index, x.strides[-1]))
+        for k, line in enumerate(self.results, leaves):
             place, stride = self.nest.place(w, streams, k, index, self.lines[line].dtype)
             w.store(values[line], place, self.lines[line].dtype, mask, stride)
 

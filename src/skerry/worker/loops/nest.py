@@ -66,6 +66,7 @@ class Loops(NamedTuple):
     swept: int | None = None  # the loop
     folded: tuple[int, ...] = ()  # operands
     fetched: tuple[int, ...] = ()
+    once: int = 0  # so many of the first loops never go round again
     level: tuple[int, ...] = ()  # those that stand still along the last loop but one
 
     @contextlib.contextmanager
@@ -97,7 +98,8 @@ class Loops(NamedTuple):
                     entry, strides = Entry(*words[:fields]), words[fields:]
                     block = w.let(f"inttoptr i64 {w.word('%b', entry.block)} to ptr")
                     start = w.offset(w.offset(block, w.word("%a", entry.shift)), entry.offset)
-                    for index, stride in zip(starts, strides):
+                    is_constant = self.walks[len(streams)] == "c"
+                    for index, stride in () if is_constant else zip(starts, strides):
                         start = w.offset(start, index, stride)
                     first = w.integer("sub", entry.row, w.word("%a", entry.first))
                     streams.append(Stream(start, strides, entry._replace(row=first)))
@@ -111,7 +113,7 @@ class Loops(NamedTuple):
             region.starts[self.swept or 0],
         )
         with contextlib.ExitStack() as loops:
-            for k in range(self.depth - inner):
+            for k in range(self.once, self.depth - inner):
                 index = loops.enter_context(w.loop(0, region.lengths[k]))
                 starts = [
                     w.offset(at, index, x.strides[k]) for at, x in zip(starts, region.streams)

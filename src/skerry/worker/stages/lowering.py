@@ -215,8 +215,20 @@ class Lowered:
             patches.check_covered(self._views[slot], *where, step.name)
             if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.cells:
                 self._views[slot] = self._flattened(slot, self._boxes.needed[slot])
+            elif self._is_worth_joining(slot):
+                view, (shape, dtype), spans = self._views[slot], self._kind(slot), where[1]
+                self._views[slot] = self.storage.aligned_buffer(shape, dtype, spans, view[0])
+                self._copy(view, self._views[slot], slot, spans)
         elif not self._add_reduction(slot):
             self._add_kernel(slot)
+
+    def _is_worth_joining(self, slot: int) -> bool:
+        import os
+        if "NOJOIN" in os.environ: return False
+        boxes, first = self._boxes, len(self._stage.inputs)
+        shifts = [k for k in self._readers[slot] if type(self._stage.members[k - first].step) is Patches]
+        if len(shifts) < 3 or slot in boxes.cells or self._kind(slot)[1].itemsize < 4: return False
+        return len({x.box[-1] for x in self._views[slot]}) > 1 and len({x.block for x in self._views[slot]}) > 1
 
     def _add_kernel(self, slot: int) -> None:
         boxes, number = self._boxes, slot - len(self._stage.inputs)

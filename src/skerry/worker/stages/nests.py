@@ -7,7 +7,6 @@ They give the same bits, and a tile leaves nothing in scratch, so either can tak
 import ctypes
 import itertools
 import math
-import operator
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple, cast
@@ -18,10 +17,10 @@ from skerry.units import KiB
 from skerry.worker import memory
 from skerry.worker.loops import cache
 from skerry.worker.loops.nest import Entry, Header, Loops, Tiles
-from skerry.worker.stages import sweeps
+from skerry.worker.stages import prefetching, sweeps
 from skerry.worker.stages.calls import Frames, KernelCall, has_elements
 from skerry.worker.stages.lowering import Lowered
-from skerry.worker.stages.passes import Pass, Product
+from skerry.worker.stages.passes import Pass
 from skerry.worker.stages.patches import Patch
 from skerry.worker.stages.sweeps import Sweep, Track
 
@@ -31,7 +30,7 @@ _LINE = 64  # bytes
 _AHEAD = 2 * KiB  # how far along its rows a pass prefetches, unless it is swept
 _CACHED = 512 * KiB  # an array no larger than this is not worth prefetching
 _NEAR = 64 * KiB  # nor is an operand this close to one that is prefetched
-_MOST_ERRANDS = 3  # operands of other passes that a product prefetches
+_MOST_ERRANDS = 3  # operands of other passes that one prefetches
 
 
 class Interpreted(NamedTuple):
@@ -156,7 +155,7 @@ class CompiledNest(Nest):
         boxes = list(map(self._box, sweep.tracks))
         fetches, errands = self._prefetching(sweep, boxes)
         for number, track in enumerate(sweep.tracks):
-            call, loops, more = track.call, track.loops, errands.get(number, [])
+            call, loops, more = track.call, track.loops, errands[number]
             folded = tuple(
                 k
                 for k, used in enumerate(call.used)
@@ -164,7 +163,8 @@ class CompiledNest(Nest):
             )
             walks = call.walks(loops[-1]) + "u" * len(more)
             fetched = (*fetches[number], *range(len(call.operands), len(walks)))
-            nest = Loops(walks, len(loops), track.swept, folded, fetched)
+            once = next((k for k, x in enumerate(loops) if x.longest > 1), len(loops))
+            nest = Loops(walks, len(loops), track.swept, folded, fetched, once)
             self.requests.append(call.request(nest, loops))
             entries = [
                 [self._entry(sweep, number, boxes, patch) for patch in patches]
@@ -202,29 +202,25 @@ class CompiledNest(Nest):
 
     def _prefetching(
         self, sweep: Sweep, boxes: Sequence[int]
-    ) -> tuple[list[list[int]], dict[int, list[list[int]]]]:
-        """The operands that each pass prefetches for itself, and the entries of those that a product
-        fetches for others. It has work to do meanwhile, where a light pass would only wait."""
+    ) -> tuple[list[list[int]], list[list[list[int]]]]:
+        """For each pass, the operands that it prefetches, and the entries of those that it fetches
+        for others. A pass that fetched a whole window itself would have to wait for the memory."""
         tracks, fetched = sweep.tracks, list[Patch]()
         own = [
             [k for k in range(len(x.call.operands)) if self._fetches(x.call, k, fetched)]
             for x in tracks
         ]
-        products = [k for k, x in enumerate(tracks) if type(x.call) is Product and _has_strips(x)]
-        if not products:
-            return own, {}
-        product, entries = tracks[products[0]], list[list[int]]()
+        entries: list[list[list[int]]] = [[] for _ in tracks]
         for number, track in enumerate(tracks):
-            for k in list(own[number]) if type(track.call) is not Product else ():
-                patch, *others = track.call.operands[k]
-                strides = None if others else _strides_as_factor(track, patch, product)
-                if strides and len(entries) < _MOST_ERRANDS:
-                    entry = Entry(*self._entry(sweep, number, boxes, patch)[: len(Entry._fields)])
-                    shift = self.frames.columns[entry.shift] + track.start(patch)
-                    shift = shift - sum(map(operator.mul, product.starts, strides))
-                    entries.append([*entry._replace(shift=self.frames.add(shift)), *strides])
+            for k in list(own[number]) if sweep.step else ():
+                patch = track.call.main(k)
+                errands = list(prefetching.errands(sweep, track, patch))
+                if errands and all(len(entries[x.track]) < _MOST_ERRANDS for x in errands):
                     own[number].remove(k)
-        return own, {products[0]: entries}
+                    for helper, shift, offset, strides in errands:
+                        column = self.frames.add(self.frames.columns[patch.block.shift] + shift)
+                        entries[helper].append([*Entry(patch.block.number, column, offset), *strides])
+        return own, entries
 
     def _fetches(self, call: Pass, k: int, fetched: list[Patch]) -> bool:
         """Whether an operand is the first in its sweep to bring some of a large array."""
@@ -238,17 +234,3 @@ class CompiledNest(Nest):
                 return False
         fetched.append(patch)
         return True
-
-
-def _has_strips(track: Track) -> bool:
-    return track.swept == len(track.loops) - 1
-
-
-def _strides_as_factor(track: Track, patch: Patch, product: Track) -> list[int] | None:
-    """Along each of a product's loops, if an operand's strips are shaped like its long factor's."""
-    *outer, terms, columns = product.loops
-    down = [x for x in track.loops[:-1] if x.longest > 1 and x.stride(patch)]
-    is_dense = track.loops[-1].stride(patch) == columns.stride(product.call.writes[0])
-    if not (_has_strips(track) and is_dense and [x.longest for x in down] == [terms.longest]):
-        return None
-    return [*(0 for _ in outer), down[0].stride(patch), track.loop.stride(patch)]
