@@ -8,10 +8,11 @@ from typing import Any
 import skerry as sk
 from skerry.plan.steps import Task
 from skerry.worker.loops import cache
-from skerry.worker.stages import forms, sweeps, untiled
+from skerry.worker.stages import forms, passes, sweeps, untiled
 
 _find, _WORTH_A_THREAD, _MOST_TILES = cache.find, forms.WORTH_A_THREAD, untiled.MOST_TILES
 _SIZES = forms.WORTH_COMPILING, forms.WORTH_SWEEPING, sweeps.WINDOW_BYTES, sweeps.LEAST_STRIP
+_STENCILS = forms.WIDE_TILES, passes.LONG_STENCIL
 
 
 @contextlib.contextmanager
@@ -31,8 +32,10 @@ def _choose(worker: Any, _: object, always: bool | None, small: bool) -> None:
     # Arrays are small in tests, so they would not be worth compiling for, or fill a window.
     sizes = _SIZES if not always else (0, 0, 64, 2) if small else (0, 0, *_SIZES[2:])
     forms.WORTH_COMPILING, forms.WORTH_SWEEPING, sweeps.WINDOW_BYTES, sweeps.LEAST_STRIP = sizes
+    forms.WIDE_TILES, passes.LONG_STENCIL = (1, 2) if always and small else _STENCILS
     untiled.MOST_TILES = _MOST_TILES if always is None else 0
     forms.form.cache_clear()  # a form remembers the loops that it has found
+    forms.wide.cache_clear()
 
 
 @contextlib.contextmanager

@@ -38,6 +38,7 @@ def both_ways(monkeypatch):
         for finder in (lambda _: None, partial(find, False), partial(find, True)):
             monkeypatch.setattr(cache, "find", finder)
             forms.form.cache_clear()
+            forms.wide.cache_clear()
             results.append(make())
         assert results[0].tobytes() == results[1].tobytes() == results[2].tobytes()
         return results[0]

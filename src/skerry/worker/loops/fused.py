@@ -22,7 +22,7 @@ class Neighbour(NamedTuple):
 
 
 class FusedLoop(NamedTuple):
-    """Its operands are its leaves, its results, and then any that it only prefetches."""
+    """Its operands are its leaves and then its results."""
 
     nest: Loops
     lines: tuple[Line, ...]
@@ -70,7 +70,9 @@ class FusedLoop(NamedTuple):
         address = w.let(f"ptrtoint ptr {streams[self.aligned].start} to i64")
         start = w.integer("and", w.integer("sub", 0, w.integer("udiv", address, size)), w.lanes - 1)
         # The centre is read a vector ahead, which must be within the row too.
-        middle = w.integer("and", w.integer("sub", length, w.integer("add", start, w.lanes)), -w.lanes)
+        middle = w.integer(
+            "and", w.integer("sub", length, w.integer("add", start, w.lanes)), -w.lanes
+        )
         skipped = [["i64", "0"]]
         with w.only_if(w.let(f"icmp sgt i64 {middle}, 0"), skipped):
             with w.only_if(self._are_neighbours(w, streams), skipped):
@@ -79,7 +81,9 @@ class FusedLoop(NamedTuple):
         ((_, middle),) = skipped
         # The vectors of the ends are counted as if the middle were not there.
         head = w.let(f"select i1 {w.let(f'icmp ne i64 {middle}, 0')}, i64 {start}, i64 0")
-        first = w.integer("sub", head, w.integer("and", w.integer("add", head, w.lanes - 1), -w.lanes))
+        first = w.integer(
+            "sub", head, w.integer("and", w.integer("add", head, w.lanes - 1), -w.lanes)
+        )
         with w.loop(first, w.integer("sub", length, middle), w.lanes) as at:
             is_head = w.let(f"icmp slt i64 {at}, 0")
             index = w.let(f"select i1 {is_head}, i64 0, i64 {w.integer('add', at, middle)}")
@@ -97,7 +101,9 @@ class FusedLoop(NamedTuple):
         self, w: Writer, streams: list[Stream], start: str, stop: str, known: dict[int, str]
     ) -> None:
         def load(k: int, index: str) -> str:
-            return w.load(self.nest.place(w, streams, k, index, self._dtype(k))[0], self._dtype(k), None)
+            return w.load(
+                self.nest.place(w, streams, k, index, self._dtype(k))[0], self._dtype(k), None
+            )
 
         carried = {}  # for each centre, its vector before this one, and this one
         for leaf, centre, distance in sorted(self.neighbours, key=lambda x: -x.distance):
@@ -128,10 +134,7 @@ class FusedLoop(NamedTuple):
     ) -> None:
         """All loads come before all stores, so a result may be written over a leaf."""
         values = evaluate(w, self.nest, self.lines, streams, index, mask, known)
-        leaves = sum(line.name == "leaf" for line in self.lines)
-        for x in streams[leaves + len(self.results) :] if w.lanes > 1 and not mask else ():
-            w.prefetch(w.offset(x.start, index, x.strides[-1]))
-        for k, line in enumerate(self.results, leaves):
+        for k, line in enumerate(self.results, len(streams) - len(self.results)):
             place, stride = self.nest.place(w, streams, k, index, self.lines[line].dtype)
             w.store(values[line], place, self.lines[line].dtype, mask, stride)
 

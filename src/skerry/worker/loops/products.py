@@ -71,14 +71,30 @@ class Product(NamedTuple):
                 with w.loop(0, blocks) as block:
                     # Past the last row, that row is done again, which is simpler than skipping it.
                     top = w.integer("mul", block, self.height)
-                    down = [w.integer("smin", w.integer("add", top, k), last) for k in range(self.height)]
+                    down = [
+                        w.integer("smin", w.integer("add", top, k), last)
+                        for k in range(self.height)
+                    ]
                     ahead = [
-                        x._replace(start=w.offset(w.offset(w.offset(x.start, x.entry.ahead), first, size), block, share))
+                        x._replace(
+                            start=w.offset(
+                                w.offset(w.offset(x.start, x.entry.ahead), first, size),
+                                block,
+                                share,
+                            )
+                        )
                         for x in fetched
                     ]
                     lefts = [w.offset(a.start, row, a.strides[-3]) for row in down]
                     right = b._replace(start=w.offset(b.start, first, size))
-                    totals = self._block(w, lefts, a.strides[-2], [right, *ahead], terms, [mask for _, mask in across])
+                    totals = self._block(
+                        w,
+                        lefts,
+                        a.strides[-2],
+                        [right, *ahead],
+                        terms,
+                        [mask for _, mask in across],
+                    )
                     for row, values in zip(down, totals):
                         into = [a, b, out._replace(start=w.offset(out.start, row, out.strides[-3]))]
                         for value, (at, mask) in zip(values, across):
@@ -87,7 +103,13 @@ class Product(NamedTuple):
         return w.text()
 
     def _block(
-        self, w: Writer, lefts: list[str], step: str, streams: list[Stream], terms: str, masks: list[str | None]
+        self,
+        w: Writer,
+        lefts: list[str],
+        step: str,
+        streams: list[Stream],
+        terms: str,
+        masks: list[str | None],
     ) -> list[list[str]]:
         """The totals of each row. The first of the `streams` is multiplied, and the rest fetched."""
         dtype = self.dtype
@@ -97,7 +119,10 @@ class Product(NamedTuple):
             right, *ahead = (start for _, start in cursors)
             for place in ahead:
                 w.prefetch(place)
-            ys = [w.load(w.offset(right, k, register_bytes()), dtype, mask) for k, mask in enumerate(masks)]
+            ys = [
+                w.load(w.offset(right, k, register_bytes()), dtype, mask)
+                for k, mask in enumerate(masks)
+            ]
             for left, row in zip(lefts, totals):
                 x = w.splat_at(w.offset(left, offset[1]), dtype)
                 for total, y in zip(row, ys):

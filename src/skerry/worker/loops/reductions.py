@@ -21,6 +21,7 @@ from skerry.worker.loops.nest import Loops, Stream
 
 _RADIX = 8  # vectors that are combined in registers
 _BODY = 96  # steps, beyond which it takes fewer at a time: long code is slow to compile
+LANES_BYTES = 64
 _LEVELS = 48
 _BLOCK = 2048  # bytes of a row of totals, so that the stack stays in the first cache
 
@@ -67,6 +68,7 @@ class Reduction(NamedTuple):
     along: bool
     groups: Groups
     adds: bool = False  # to the totals that are there, which is only for monoids with no order
+    has_lanes: bool = False  # each of those is `LANES_BYTES` of totals, and it may add to any
 
     def assembly(self) -> str:
         widest = max(np.dtype(x).itemsize for x in (self.result, *(x.dtype for x in self.lines)))
@@ -76,7 +78,9 @@ class Reduction(NamedTuple):
         with self.nest.regions(w) as region:
             tree = _Tree(w, self, stack, splats(w, self.nest, self.lines, region.streams, "c"))
             with self.nest.outer_loops(w, region, 1 if self.along else 2) as streams:
-                if self.along:
+                if self.has_lanes:
+                    tree.by_lanes(streams, region.lengths[-1])
+                elif self.along:
                     tree.along(streams, region.lengths[-1])
                 else:
                     tree.across(streams, *region.lengths[-2:])
@@ -84,7 +88,9 @@ class Reduction(NamedTuple):
 
 
 class _Tree:
-    def __init__(self, w: Writer, request: Reduction, stack: str, constants: dict[int, str]) -> None:
+    def __init__(
+        self, w: Writer, request: Reduction, stack: str, constants: dict[int, str]
+    ) -> None:
         self._w, self._request, self._stack, self._constants = w, request, stack, constants
         self._dtype = "B" if request.result == "?" else request.result  # vectors of bits are slow
         self._kind = w.vector(self._dtype)
@@ -138,7 +144,9 @@ class _Tree:
 
     def _down(self, streams: list[Stream], terms: str | int) -> list[Stream]:
         return [
-            x if k in self._request.nest.level else x._replace(start=self._w.offset(x.start, terms, x.strides[-2]))
+            x
+            if k in self._request.nest.level
+            else x._replace(start=self._w.offset(x.start, terms, x.strides[-2]))
             for k, x in enumerate(streams)
         ]
 
@@ -185,6 +193,18 @@ class _Tree:
             total = self._combined(total, w.splat_at(streams[-1].start, self._dtype))
         first = w.let(f"extractelement {self._kind} {self._finished(total)}, i64 0")
         w.do(f"store {element(self._dtype)} {first}, ptr {streams[-1].start}, align 1")
+
+    def by_lanes(self, streams: list[Stream], count: str) -> None:
+        """With no order to keep, and the lanes left apart, a short stretch of terms costs little."""
+        w = self._w
+        total = [self._kind, w.load(streams[-1].start, self._dtype, None)]
+        for places in w.row(count, _at_once(self._request.lines, 4), [total]):
+            level = [total[1]]
+            for index, mask in places:
+                term = self._term(streams, index, mask)
+                level.append(self._or_identity(mask, term) if mask else term)
+            total[1] = self._total(level[::-1])
+        w.store(total[1], streams[-1].start, self._dtype, None)
 
     def _term(self, streams: list[Stream], index: str, mask: str | None) -> str:
         w, (nest, _, lines, result, *_) = self._w, self._request

@@ -10,8 +10,8 @@ from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.loops import cache
 from skerry.worker.spill import spill
-from skerry.worker.stages.boxes import Boxes
-from skerry.worker.stages.lowering import lower
+from skerry.worker.stages.boxes import Boxes, Shapes
+from skerry.worker.stages.lowering import lower, overlapping
 from skerry.worker.stages.nests import CompiledNest, Nest
 from skerry.worker.stages.passes import Pass
 
@@ -29,6 +29,7 @@ WORTH_A_THREAD = 2**19  # elements of the largest member
 _ELEMENTS_A_CALL = 2**22  # after so many, a worker looks for a cancellation
 # Beyond the scratch that the driver has allowed for, threads may use this or a share of a shard.
 _SPARE, _SPARE_SHARE, _LEAST_SCRATCH = 4 * MiB, 32, MiB // 2
+WIDE_TILES = 16  # for each core, at the least
 
 
 class Form:
@@ -44,6 +45,7 @@ class Form:
         self.extents, self.grid, self.shapes = extents, boxes.grid, boxes.shapes
         self.count = math.prod(self.grid)
         tile = max(math.prod([span.longest for span in spans]) for spans in boxes.needed.values())
+        self.tile = tile  # its elements
         self.tiles_a_call = max(1, _ELEMENTS_A_CALL // max(1, tile))
         spare = self._spare = max(_SPARE, max(x.shard_bytes for x in stage.specs) // _SPARE_SHARE)
         fitting = 1 + spare // _LEAST_SCRATCH
@@ -120,8 +122,47 @@ class Form:
         return nest if fits else self._unswept
 
 
+class WideForm(Form):
+    """Its tiles would be too large for NumPy, so it runs only once it has been compiled and swept.
+    All that it then needs is a few rows of each."""
+
+    def fits(self, stage: Stage) -> bool:
+        is_native = all(isinstance(x, Pass) and x.compiles for x in self.lowered.calls)
+        is_large = self._seconds >= WORTH_SWEEPING * len(self.lowered.calls)
+        if not (is_native and is_large) or self.lowered.last_copies:
+            return False
+        return self._swept.scratch + sum(self.lowered.storage.shared.values()) <= stage.scratch
+
+    def is_ready(self, worker: Worker) -> bool:
+        if not (self._link(self._seconds) is self._linked or self._has_waited):
+            self._wait(self._swept, worker)
+            self._link(self._seconds)
+            self._has_waited = True
+        return self._linked is self._swept
+
+
 # A loop's stages are used again and again, but a long program must not fill a worker with them.
 form = lru_cache(maxsize=256)(Form)
+
+
+@lru_cache(maxsize=256)
+def wide(stage: Stage, rank: int, extents: tuple[int, ...], cores: int) -> WideForm | None:
+    """Tiles that read their neighbours' cells must wait in a ring, and be copied over the input.
+    With the innermost loop uncut they may have no neighbours, and so be written in place."""
+    if not extents or stage.released or all(given is None for given in stage.over):
+        return None
+    if any(step.is_file or step.foreign for step, _ in stage.members):
+        return None
+    *outer, turns = Shapes(stage, rank).count_tiles(extents)
+    if turns == 1 or math.prod(outer) < WIDE_TILES * cores:
+        return None
+    whole = (*extents[:-1], extents[-1] * turns)
+    if not overlapping(stage, Boxes(stage, rank, extents)):
+        return None
+    if overlapping(stage, Boxes(stage, rank, whole)):
+        return None
+    candidate = WideForm(stage, rank, whole, cores, frozenset())
+    return candidate if candidate.tile <= _ELEMENTS_A_CALL and candidate.fits(stage) else None
 
 
 def is_large(stage: Stage) -> bool:

@@ -58,7 +58,9 @@ class _Loop:
     def centre(self) -> Patch | None:
         """If it is a stencil along its rows, the leaf that it reads around."""
         dtypes = [np.dtype(x.dtype) for x in self.expression.lines if x.name == "leaf"]
-        largest = [max(view, key=lambda x: math.prod(b - a for a, b in x.box)) for view in self.leaves]
+        largest = [
+            max(view, key=lambda x: math.prod(b - a for a, b in x.box)) for view in self.leaves
+        ]
         row = passes.Loop((len(self.shape) - 1,), 1, self.spans[-1].longest if self.shape else 0)
         found = passes.neighbours(row, largest, dtypes)
         return largest[found[0].centre] if found else None
@@ -127,7 +129,9 @@ class Lowered:
             if self.calls or self.storage.buffers:
                 self.tile = self._operand(slot, self._cells(slot))
         taken = filter(None, (self.tile, *self.buffered_cells.values()))
-        self.taken = {x.patch.block.number for x in taken}  # by a reader or a guard, after the calls
+        self.taken = {
+            x.patch.block.number for x in taken
+        }  # by a reader or a guard, after the calls
         private = self.storage.buffers.keys() - self.taken
         self.calls = inlining.inlined(self.calls, private, self.aliases)
 
@@ -215,20 +219,8 @@ class Lowered:
             patches.check_covered(self._views[slot], *where, step.name)
             if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.cells:
                 self._views[slot] = self._flattened(slot, self._boxes.needed[slot])
-            elif self._is_worth_joining(slot):
-                view, (shape, dtype), spans = self._views[slot], self._kind(slot), where[1]
-                self._views[slot] = self.storage.aligned_buffer(shape, dtype, spans, view[0])
-                self._copy(view, self._views[slot], slot, spans)
         elif not self._add_reduction(slot):
             self._add_kernel(slot)
-
-    def _is_worth_joining(self, slot: int) -> bool:
-        import os
-        if "NOJOIN" in os.environ: return False
-        boxes, first = self._boxes, len(self._stage.inputs)
-        shifts = [k for k in self._readers[slot] if type(self._stage.members[k - first].step) is Patches]
-        if len(shifts) < 3 or slot in boxes.cells or self._kind(slot)[1].itemsize < 4: return False
-        return len({x.box[-1] for x in self._views[slot]}) > 1 and len({x.block for x in self._views[slot]}) > 1
 
     def _add_kernel(self, slot: int) -> None:
         boxes, number = self._boxes, slot - len(self._stage.inputs)
@@ -460,12 +452,17 @@ class Lowered:
         return self._boxes.cells[slot][: len(self._boxes.shapes[slot])]
 
 
-def lower(stage: Stage, rank: int, boxes: Boxes, parts: int, buffered: frozenset[int]) -> Lowered:
-    delayed = {
+def overlapping(stage: Stage, boxes: Boxes) -> set[int]:
+    """The results that are written over an input of which tiles read each other's cells."""
+    return {
         slot
         for (slot, _), given in zip(stage.sinks, stage.over)
         if given is not None and not _keeps_to_its_cell(boxes, slot, given)
     }
+
+
+def lower(stage: Stage, rank: int, boxes: Boxes, parts: int, buffered: frozenset[int]) -> Lowered:
+    delayed = overlapping(stage, boxes)
     while True:
         lowered = Lowered(stage, rank, boxes, parts, delayed, buffered)
         if not (hazards := lowered.hazards() - delayed):

@@ -7,6 +7,7 @@ They give the same bits, and a tile leaves nothing in scratch, so either can tak
 import ctypes
 import itertools
 import math
+import operator
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple, cast
@@ -17,10 +18,10 @@ from skerry.units import KiB
 from skerry.worker import memory
 from skerry.worker.loops import cache
 from skerry.worker.loops.nest import Entry, Header, Loops, Tiles
-from skerry.worker.stages import prefetching, sweeps
+from skerry.worker.stages import sweeps
 from skerry.worker.stages.calls import Frames, KernelCall, has_elements
 from skerry.worker.stages.lowering import Lowered
-from skerry.worker.stages.passes import Pass
+from skerry.worker.stages.passes import Map, Pass, Product
 from skerry.worker.stages.patches import Patch
 from skerry.worker.stages.sweeps import Sweep, Track
 
@@ -30,7 +31,7 @@ _LINE = 64  # bytes
 _AHEAD = 2 * KiB  # how far along its rows a pass prefetches, unless it is swept
 _CACHED = 512 * KiB  # an array no larger than this is not worth prefetching
 _NEAR = 64 * KiB  # nor is an operand this close to one that is prefetched
-_MOST_ERRANDS = 3  # operands of other passes that one prefetches
+_MOST_ERRANDS = 3  # operands of other passes that a product prefetches
 
 
 class Interpreted(NamedTuple):
@@ -153,7 +154,7 @@ class CompiledNest(Nest):
             if born <= last and first <= dies and not (fold and fold.is_strip):
                 self._lives[block] = min(born, first), max(dies, last)
         boxes = list(map(self._box, sweep.tracks))
-        fetches, errands = self._prefetching(sweep, boxes)
+        fetches, errands = self._prefetching(sweep)
         for number, track in enumerate(sweep.tracks):
             call, loops, more = track.call, track.loops, errands[number]
             folded = tuple(
@@ -200,31 +201,38 @@ class CompiledNest(Nest):
             )
         return [*entry, *(loop.stride(patch) for loop in track.loops)]
 
-    def _prefetching(
-        self, sweep: Sweep, boxes: Sequence[int]
-    ) -> tuple[list[list[int]], list[list[list[int]]]]:
+    def _prefetching(self, sweep: Sweep) -> tuple[list[list[int]], list[list[list[int]]]]:
         """For each pass, the operands that it prefetches, and the entries of those that it fetches
-        for others. A pass that fetched a whole window itself would have to wait for the memory."""
+        for others. A product has work to do meanwhile, where a light pass would only wait."""
         tracks, fetched = sweep.tracks, list[Patch]()
         own = [
-            [k for k in range(len(x.call.operands)) if self._fetches(x.call, k, fetched)]
-            for x in tracks
+            [k for k in range(len(x.call.operands)) if self._fetches(x, k, fetched)] for x in tracks
         ]
-        entries: list[list[list[int]]] = [[] for _ in tracks]
-        for number, track in enumerate(tracks):
-            for k in list(own[number]) if sweep.step else ():
-                patch = track.call.main(k)
-                errands = list(prefetching.errands(sweep, track, patch))
-                if errands and all(len(entries[x.track]) < _MOST_ERRANDS for x in errands):
-                    own[number].remove(k)
-                    for helper, shift, offset, strides in errands:
-                        column = self.frames.add(self.frames.columns[patch.block.shift] + shift)
-                        entries[helper].append([*Entry(patch.block.number, column, offset), *strides])
-        return own, entries
+        errands: list[list[list[int]]] = [[] for _ in tracks]
+        for helper, entries in zip(tracks, errands):
+            for track, operands in zip(tracks, own) if type(helper.call) is Product else ():
+                for k in list(operands) if type(track.call) is not Product else ():
+                    patch = track.call.main(k)
+                    strides = _strides_as_factor(track, patch, helper)
+                    if strides and len(entries) < _MOST_ERRANDS:
+                        operands.remove(k)
+                        shift = self.frames.columns[patch.block.shift] + track.start(patch)
+                        column = self.frames.add(
+                            shift - sum(map(operator.mul, helper.starts, strides))
+                        )
+                        ahead = (sweep.step + helper.lag - track.lag) * strides[-1]
+                        entries.append(
+                            [*Entry(patch.block.number, column, patch.offset, ahead), *strides]
+                        )
+        return own, errands
 
-    def _fetches(self, call: Pass, k: int, fetched: list[Patch]) -> bool:
+    def _fetches(self, track: Track, k: int, fetched: list[Patch]) -> bool:
         """Whether an operand is the first in its sweep to bring some of a large array."""
-        patch, aliases = call.main(k), self._lowered.aliases
+        call, patch, aliases = track.call, track.call.main(k), self._lowered.aliases
+        # One that is broadcast will come from a cache, and the processor sees its rows coming.
+        if type(call) is Map and not track.has_strips:
+            if any(n > 1 and not step for n, step in zip(call.shape, patch.strides)):
+                return False
         block = aliases.get(patch.block.number, patch.block.number)
         if self._lowered.storage.arrays.get(block, 0) <= _CACHED or call.dtypes[k].itemsize < 4:
             return False
@@ -234,3 +242,14 @@ class CompiledNest(Nest):
                 return False
         fetched.append(patch)
         return True
+
+
+def _strides_as_factor(track: Track, patch: Patch, product: Track) -> list[int] | None:
+    """Along each of a product's loops, if an operand's strips are shaped like its long factor's."""
+    *outer, terms, columns = product.loops
+    down = [x for x in track.loops[:-1] if x.longest > 1 and x.stride(patch)]
+    size = columns.stride(product.call.writes[0])
+    is_alike = track.loop.stride(patch) == size and [x.longest for x in down] == [terms.longest]
+    if not (is_alike and track.has_strips and product.has_strips):
+        return None
+    return [*(0 for _ in outer), down[0].stride(patch), size]

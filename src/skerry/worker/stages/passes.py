@@ -29,7 +29,7 @@ from skerry.worker.stages.writeback import Read
 
 MOST_REGIONS = 256
 _SHORT_ROW = 4  # elements. With fewer, it is quicker to gather along another dimension
-_LONG_STENCIL = 64  # one that has a few vectors between its ends
+LONG_STENCIL = 64  # one that has a few vectors between its ends
 _LONG_ROW = 128  # one of which the ends cost little
 
 Sides = tuple[tuple[int, int], ...]
@@ -64,6 +64,7 @@ class Pass(ABC):
     inner_loops = 1  # that its compiled code goes through in an order of its own
     outputs = 1
     terms: tuple[int, ...] = ()  # the dimensions that it reduces, which must make one loop
+    has_lanes = False  # see `Reduction`
     is_pointwise = False  # it reads all that an element needs before it writes that element
     weight = 1  # calls of NumPy's for each region
 
@@ -241,6 +242,7 @@ class Reduction(Pass):
     operands are their leaves and then the totals.
 
     If it `adds`, its output has a total already, which must not depend on the order of its terms.
+    If it `has_lanes`, several such totals lie side by side, and its terms can be swept.
     """
 
     def __init__(
@@ -252,6 +254,7 @@ class Reduction(Pass):
         lines: tuple[Line, ...],
         dtype: np.dtype,
         adds: bool,
+        has_lanes: bool = False,
     ) -> None:
         self._kernel, self.terms, self.lines, self._adds = kernel, kernel.axes, lines, adds
         leaves = [line.dtype for line in lines if line.name == "leaf"]
@@ -262,11 +265,14 @@ class Reduction(Pass):
         count = math.prod(spans[d].longest for d in self.terms)
         self._along = (is_dense and count > 1) or max(rest, default=1) <= 1
         self.inner_loops = 1 if self._along else 2
+        self.has_lanes = has_lanes and self._along
 
     def of(self, lines: tuple[Line, ...], leaves: list[Patch]) -> "Reduction | None":
         """The same, but computing its terms. None if its loops would then be worse."""
         operands, dtype = [*leaves, *self.writes], self.dtypes[-1]
-        other = Reduction(self._kernel, self.shape, self.spans, operands, lines, dtype, self._adds)
+        other = Reduction(
+            self._kernel, self.shape, self.spans, operands, lines, dtype, self._adds, self.has_lanes
+        )
         if other._along != self._along or all(x.dims != self.terms for x in other._merged(None)):
             return None
         row = other.loops()[-1]
@@ -282,7 +288,15 @@ class Reduction(Pass):
             level = (k for k, (x,) in enumerate(self.operands) if not loops[-2].stride(x))
             nest = nest._replace(level=tuple(level))
         return reductions.Reduction(
-            nest, monoid, lines, self.dtypes[-1].char, zero, self._along, groups, self._adds
+            nest,
+            monoid,
+            lines,
+            self.dtypes[-1].char,
+            zero,
+            self._along,
+            groups,
+            self._adds,
+            self.has_lanes and nest.swept == nest.depth - 1,
         )
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
@@ -364,7 +378,7 @@ def neighbours(row: Loop, leaves: list[Patch], dtypes: list[np.dtype]) -> tuple[
     """The leaves that are a few elements along a long row from others."""
     alike: dict[Hashable, list[tuple[int, int]]] = {}
     for k, (patch, dtype) in enumerate(zip(leaves, dtypes)):
-        if row.longest >= _LONG_STENCIL and row.stride(patch) == dtype.itemsize >= 4:
+        if row.longest >= LONG_STENCIL and row.stride(patch) == dtype.itemsize >= 4:
             index, within = divmod(patch.offset, dtype.itemsize)
             alike.setdefault((patch.block, patch.strides, dtype, within), []).append((index, k))
     found = []

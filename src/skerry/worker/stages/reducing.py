@@ -22,12 +22,14 @@ from skerry.plan.stages import Stage
 from skerry.plan.steps import Step
 from skerry.units import MiB
 from skerry.worker.loops.ir import alone
+from skerry.worker.loops.reductions import LANES_BYTES
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.passes import Reduction
 from skerry.worker.stages.patches import Patch, covering
 from skerry.worker.stages.storage import Storage
 
 _MOST_PARTIALS = 2 * MiB
+_MOST_IN_LANES = MiB // 32
 FEW_PARTIALS = MiB // 2  # more are folded, if they can be
 _Side = TypeVar("_Side")
 
@@ -85,6 +87,7 @@ class Reducing:
         # The axes that the passes reduce, and the shape of the partial totals.
         self._axes = [d for d in sorted(kernel.axes, reverse=True) if spans[d].longest > 1]
         self._lengths = [1 if d in kernel.axes else n for d, n in enumerate(shape)]
+        self._lanes = 1  # totals side by side, where their order is free
         if self.cut and self._is_ordered:
             # Only a power of two terms is a branch of the tree. Earlier axes wait for the rest.
             last, extent = self.cut[-1], spans[self.cut[-1]].longest
@@ -95,6 +98,10 @@ class Reducing:
             self._axes = self._axes or [kernel.axes[0]]
             for d in self.cut[:1]:
                 self._lengths[d] = parts
+                totals = math.prod(self._lengths) * LANES_BYTES
+                if len(shape) - 1 in self._axes and totals <= _MOST_IN_LANES:
+                    self._lanes = LANES_BYTES // dtype.itemsize
+            self._lengths[-1] *= self._lanes
         self._kept = [d for d in range(len(shape)) if d not in kernel.axes]
         self._held = list(self._lengths)
         for d in self._kept if is_folded else ():
@@ -134,7 +141,8 @@ class Reducing:
             block = whole.block._replace(shift=add_column(origin))
             (whole,) = covering(tuple(self._lengths), block, 0, strides)
         if not self._is_ordered:
-            shift, strides = part * strides[d], _without(strides, self.kernel.axes)
+            shift = part * strides[d] * (self._lanes if d == len(strides) - 1 else 1)
+            strides = _without(strides, self.kernel.axes)
         else:
             branch = self._spans[d].first // self._spans[d].longest
             shift, strides = branch * strides[d] * (d in self._axes), _without(strides, self._axes)
@@ -185,7 +193,8 @@ class Reducing:
             kernel = dataclasses.replace(self.kernel, axes=tuple(axes))
             adds = bool(self.cut) and not (left or self._is_ordered)
             lines = alone(given.char)
-            passes.append(Reduction(kernel, shape, spans, operands, lines, self.dtype, adds))
+            how = adds, adds and self._lanes > 1
+            passes.append(Reduction(kernel, shape, spans, operands, lines, self.dtype, *how))
             shape, spans, terms, given = lengths, after, totals, self.dtype
         return passes
 

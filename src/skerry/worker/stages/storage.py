@@ -72,7 +72,9 @@ class Storage:
         self.phases[room.block.number] = (phase or 0) % _LINE // dtype.itemsize * dtype.itemsize
         return [room]
 
-    def _buffer(self, shape: Shape, dtype: np.dtype, spans: Spans, lengths: list[int]) -> list[Patch]:
+    def _buffer(
+        self, shape: Shape, dtype: np.dtype, spans: Spans, lengths: list[int]
+    ) -> list[Patch]:
         strides, nbytes = _tile_strides(shape, lengths, dtype.itemsize)
         shift = -sum(span.first * step for span, step in zip(spans, strides))
         block = Block(self._number(self.buffers, nbytes), self._frames.add(shift))

@@ -41,6 +41,11 @@ class Track(NamedTuple):
         return self.loops[self.swept or 0]
 
     @property
+    def has_strips(self) -> bool:
+        """Whether it is swept along its rows."""
+        return self.swept == len(self.loops) - 1
+
+    @property
     def starts(self) -> list[Any]:
         """Of each loop, in each tile."""
         return [loop.span(self.call.spans)[0] for loop in self.loops]
@@ -140,10 +145,12 @@ class _Builder:
 
     def join(self, track: Track) -> bool:
         number, rows, lag = len(self.tracks), dict(self.rows), 0
-        written = {patch.block.number for patch in track.call.writes}
+        # Totals in lanes have no rows. Nothing reads them until all of the tiles have run.
+        writes = [] if track.call.has_lanes else track.call.writes
+        written = {patch.block.number for patch in writes}
         if not written.isdisjoint(rows):
             return False
-        rows |= {x.block.number: _Rows(number, track, x) for x in track.call.writes}
+        rows |= {x.block.number: _Rows(number, track, x) for x in writes}
         accesses = []
         for k, other in enumerate((*self.tracks, track)):
             for used, dtype in zip(other.call.used, other.call.dtypes):
@@ -237,6 +244,6 @@ def _tracks(call: Pass) -> list[Track]:
         Track(call, loops, loops.index(loop))
         for loops, swept in nests
         for loop in swept
-        if loop.longest > 1 and loop.dims != call.terms
+        if loop.longest > 1 and (loop.dims != call.terms or call.has_lanes)
     ]
     return sorted(tracks, key=lambda track: track.row_bytes > _FAT * WINDOW_BYTES)
