@@ -70,14 +70,14 @@ class FusedLoop(NamedTuple):
         address = w.let(f"ptrtoint ptr {streams[self.aligned].start} to i64")
         start = w.integer("and", w.integer("sub", 0, w.integer("udiv", address, size)), w.lanes - 1)
         # The centre is read a vector ahead, which must be within the row too.
-        middle = w.integer(
-            "and", w.integer("sub", length, w.integer("add", start, w.lanes)), -w.lanes
-        )
-        skipped = [["i64", "0"]]
-        with w.only_if(w.let(f"icmp sgt i64 {middle}, 0"), skipped):
-            with w.only_if(self._are_neighbours(w, streams), skipped):
-                self._middle(w, streams, start, w.integer("add", start, middle), known)
-                skipped[0][1] = middle
+        room = w.integer("sub", length, w.integer("add", start, w.lanes))
+        whole, skipped = w.integer("and", room, -w.lanes), [["i64", "0"]]
+        with (
+            w.only_if(w.let(f"icmp sgt i64 {whole}, 0"), skipped),
+            w.only_if(self._are_neighbours(w, streams), skipped),
+        ):
+            self._middle(w, streams, start, w.integer("add", start, whole), known)
+            skipped[0][1] = whole
         ((_, middle),) = skipped
         # The vectors of the ends are counted as if the middle were not there.
         head = w.let(f"select i1 {w.let(f'icmp ne i64 {middle}, 0')}, i64 {start}, i64 0")

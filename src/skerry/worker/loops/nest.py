@@ -92,7 +92,7 @@ class Loops(NamedTuple):
             for length in lengths[1:]:
                 shortest = w.integer("smin", shortest, length)
             with w.only_if(w.let(f"icmp sgt i64 {shortest}, 0")):
-                streams = []
+                streams: list[Stream] = []
                 for place in range(ends, width, fields + self.depth):
                     words = w.words(w.offset(row, place, 8), fields + self.depth)
                     entry, strides = Entry(*words[:fields]), words[fields:]

@@ -111,7 +111,7 @@ class Product(NamedTuple):
         terms: str,
         masks: list[str | None],
     ) -> list[list[str]]:
-        """The totals of each row. The first of the `streams` is multiplied, and the rest fetched."""
+        """The totals of each row. The first stream is multiplied, and the rest are fetched."""
         dtype = self.dtype
         totals = [[[w.vector(dtype), "zeroinitializer"] for _ in masks] for _ in lefts]
         offset, cursors = ["i64", "0"], [["ptr", x.start] for x in streams]

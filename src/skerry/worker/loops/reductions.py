@@ -195,7 +195,7 @@ class _Tree:
         w.do(f"store {element(self._dtype)} {first}, ptr {streams[-1].start}, align 1")
 
     def by_lanes(self, streams: list[Stream], count: str) -> None:
-        """With no order to keep, and the lanes left apart, a short stretch of terms costs little."""
+        """With no order to keep and the lanes left apart, a short stretch costs little."""
         w = self._w
         total = [self._kind, w.load(streams[-1].start, self._dtype, None)]
         for places in w.row(count, _at_once(self._request.lines, 4), [total]):

@@ -31,7 +31,7 @@ def inlined(calls: list[Call], private: Collection[int], aliases: Mapping[int, i
 
 
 def _moved(calls: list[Call], aliases: Mapping[int, int]) -> list[Call]:
-    """These calls, of which the first makes the terms of the last. None, if it must go on doing so."""
+    """These calls, of which the first makes the terms of the last. Empty, if it must go on so."""
     formula, *between, reduction = calls
     assert type(reduction) is Reduction
     (terms,) = reduction.operands[0]

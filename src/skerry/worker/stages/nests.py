@@ -230,9 +230,9 @@ class CompiledNest(Nest):
         """Whether an operand is the first in its sweep to bring some of a large array."""
         call, patch, aliases = track.call, track.call.main(k), self._lowered.aliases
         # One that is broadcast will come from a cache, and the processor sees its rows coming.
-        if type(call) is Map and not track.has_strips:
-            if any(n > 1 and not step for n, step in zip(call.shape, patch.strides)):
-                return False
+        is_broadcast = any(n > 1 and not step for n, step in zip(call.shape, patch.strides))
+        if is_broadcast and type(call) is Map and not track.has_strips:
+            return False
         block = aliases.get(patch.block.number, patch.block.number)
         if self._lowered.storage.arrays.get(block, 0) <= _CACHED or call.dtypes[k].itemsize < 4:
             return False
