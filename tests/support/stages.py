@@ -46,6 +46,8 @@ def _recut(worker: Any, _: object, times: int, seed: int) -> None:
             return _store(runner, shards, arguments)
         saved = [np.array(x) for x in shards]
         want, errors = _store(runner, shards, arguments)
+        for slabs in runner.stage.fetches:  # The variants are given the halos that it has fetched.
+            saved[slabs.place] = shards[slabs.place]
         for _ in range(0 if errors else times):
             stage = _variant(runner.stage, worker.rank, rng)
             with (
@@ -94,7 +96,7 @@ def _variant(stage: Stage, rank: int, rng: random.Random) -> Stage:
         places = [k for k in places if k != over[-1]]
     # The driver never has a stage release an input that a result is written over.
     uses = {"over": tuple(over), "released": tuple(k for k in stage.released if k not in over)}
-    return dataclasses.replace(stage, sinks=sinks, extents=extents, **uses)
+    return dataclasses.replace(stage, sinks=sinks, extents=extents, fetches=(), **uses)
 
 
 _RECUT = Task(_recut, replies=True)

@@ -12,6 +12,7 @@ from skerry.layout.overlap import within
 from skerry.plan.exchange import Exchange
 from skerry.plan.maps import WHOLE, IndexingMap, Operand
 from skerry.plan.rounds import in_pairs
+from skerry.plan.slabs import Slabs
 from skerry.plan.steps import Compute, Reading, Step
 
 _SHORTEST_STACK = 8
@@ -44,10 +45,12 @@ class Stage(Step):
     lazy: bool = False  # its one result is not stored, but computed as the next step reads it
     any_tiles: bool = False  # then that step's own blocks would do as tiles
     released: tuple[int, ...] = ()  # inputs whose pages are given back as the tiles pass them
+    fetches: tuple[Slabs, ...] = ()  # halos among the inputs that it trades as its tiles run
 
-    may_fault = alone = True
+    may_fault = True
 
     def __post_init__(self) -> None:
+        self.alone = not self.fetches
         self.decoded = sum(member.step.decoded for member in self.members)
         self.results = tuple(self.specs[sink.slot] for sink in self.sinks[: len(self.over)])
         if self.lazy:  # a reader runs one tile for each box, so no loop may cut a reduction
@@ -103,6 +106,7 @@ class Halo(Step):
     """Fetches only those pieces of an exchange's result that lie elsewhere, end to end."""
 
     exchange: Exchange
+    hidden: bool = False  # then it does nothing, and the stage that reads it `fetches` it
 
     may_forget = trims = True
 
@@ -112,6 +116,8 @@ class Halo(Step):
         self.results = (Spec(layout.replicated(layout.mesh, (length,)), dtype),)
         self.reading = Reading.EDGES if exchange.reads_boxes else Reading.SHARDS
         self.moved, self.scratch = exchange.moved, min(exchange.scratch, 2 * exchange.most_received)
+        if self.hidden:
+            self.alone, self.scratch = True, 0
 
     @property
     def name(self) -> str:

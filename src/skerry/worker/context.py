@@ -81,6 +81,7 @@ class Worker:
         self.spans: list[Any] | None = None  # see `timeline`
         self.fault: Fault | None = None  # that the running step's operands carry on this rank
         self.has_abandoned = False  # some instruction, so nothing that it has made since is right
+        self.is_overlapping = False  # Another thread transfers, so a wait in that is not ours.
 
     def is_cancelled(self) -> bool:
         return 0 < self.board[_BATCH] <= self.board[_CANCELLED]
@@ -112,7 +113,9 @@ class Worker:
             self.transport.transfer(Tag(self.sequence, self.fingerprint), sends, receives)
             self.bytes_moved += sum([data.nbytes for _, data in receives])
             self.board[Slot.RECEIVED] = self.bytes_moved
-            self.note_work()
+            self.board[Slot.PROGRESS] += 1
+            if not self.is_overlapping:
+                enter(self.board, State.WORKING)
 
     def offer(self, peer: int, data: np.ndarray) -> bool:
         return self.transport.offer(Tag(self.sequence, self.fingerprint), peer, data)
@@ -138,6 +141,10 @@ class Worker:
         enter(self.board, State.WORKING)
         self.board[Slot.PROGRESS] += 1
 
+    def note_stall(self) -> None:
+        """It has nothing to do but wait for the thread that transfers, which shows life itself."""
+        enter(self.board, State.WAITING)
+
     def note_cut(self, peer: int | None, doubted: int | None) -> None:
         self.board[Slot.CUT] = 0 if peer is None else peer + 1
         self.board[Slot.DOUBTED] = 0 if doubted is None else doubted + 1
@@ -149,7 +156,8 @@ class Worker:
     def note_wait(self, peer: int, state: State = State.WAITING) -> None:
         board = self.board
         board[Slot.PEER] = peer
-        enter(board, state)
+        if not self.is_overlapping:
+            enter(board, state)
         board[Slot.BEATS] += 1
         if self.on_wait:
             self.on_wait(peer)

@@ -138,6 +138,8 @@ def _exchange(step: Exchange, worker: Worker) -> Handler:
 
 @prepare.register
 def _halo(step: Halo, worker: Worker) -> Handler:
+    if step.hidden:
+        return lambda *_: [np.empty(0, step.results[0].dtype)]
     return Exchanger(step.exchange, worker).fetch_halo
 
 

@@ -1,4 +1,4 @@
-"""Sending the next rounds of an all-to-all while this one is still being waited for.
+"""Sending the next rounds of an exchange while this one is still being waited for.
 
 Among hundreds of links some packet is lost in every round, and all would wait for it to be sent
 again. What is sent ahead lies in the kernel's buffers, so whoever was held up soon catches up.
@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from skerry.layout.layout import peers
+from skerry.net.transport import Message
 from skerry.plan.rounds import Rounds
 from skerry.worker.context import Worker
 
@@ -44,3 +45,25 @@ class SendAhead:
             sends, receives = ([(peer, np.zeros(1)) for peer in strangers] for _ in range(2))
             with self._worker.uncounted():
                 self._worker.transfer(sends, receives)
+
+
+class Outbox:
+    """For a peer that is sent something in every round. Its link never runs dry between two."""
+
+    def __init__(self, worker: Worker, peer: int, messages: Iterator[tuple[int, np.ndarray]]):
+        """Each message comes with its round, and is packed only when it is the next."""
+        self._worker, self._peer, self._messages = worker, peer, messages
+        self._next, self._is_full = next(messages, None), False
+
+    def due(self, index: int) -> list[Message]:
+        """What is left for this round's transfer, once all that can go without waiting has gone."""
+        while self._next and self._next[0] <= index + AHEAD and not self._is_full:
+            if self._worker.offer(self._peer, self._next[1]):
+                self._next = next(self._messages, None)
+            else:
+                self._is_full = True
+        sends = []
+        while self._next and self._next[0] == index:
+            sends.append((self._peer, self._next[1]))
+            self._next, self._is_full = next(self._messages, None), False
+        return sends

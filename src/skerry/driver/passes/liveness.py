@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+from skerry.driver.passes import hiding
 from skerry.driver.passes.batch import UNLIMITED, Batch, Pick
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.roots import Group
@@ -17,7 +18,8 @@ from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.driver.passes.tiling import Tiling
 from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
-from skerry.plan.stages import Member, Patches, Sink, SlabExchange, Stage
+from skerry.plan.slabs import Slabs
+from skerry.plan.stages import Halo, Member, Patches, Sink, SlabExchange, Stage
 from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
 
@@ -29,6 +31,7 @@ _SLAB = 4 * MiB  # of an exchange's source, at a time, unless one row has more
 # Workers know a step again by its identity.
 _stage = lru_cache(maxsize=1024)(Stage)
 _slab_exchange = lru_cache(maxsize=256)(SlabExchange)
+_halo = lru_cache(maxsize=256)(Halo)
 
 
 class Scheduled(NamedTuple):
@@ -99,6 +102,8 @@ class Account:
             (x, "panels"): unit for unit in units for x in unit.lazy if _is_panel(unit, x)
         }
         self._decoded = 0  # bytes of files on one worker, but for the few that halos take
+        is_short = batch.lean or batch.spills or on_disk  # A slab's buffers might be too much.
+        self._hidden = {} if is_short else hiding.choose(units, batch.policy, _bare)
 
         moved = [x for x in self._held if x in on_disk and x.call not in batch.on_disk]
         self._spilled = set(map(self._slot, moved))
@@ -234,7 +239,11 @@ class Account:
         over = tuple(unit.inputs.index(aliases[x]) if x in aliases else None for x in unit.results)
         rings = sum(unit.tiling.aliases[x][given] for x, given in aliases.items())
         released = () if is_spilled else _released(unit, free, aliases, self._batch.policy)
-        stage = _staged(unit.members, unit.inputs, unit.sinks, unit.tiling, over, rings, released)
+        fetches = tuple(self._hidden[x] for x in unit.inputs if x in self._hidden)
+        buffers = rings + sum(x.buffer for x in fetches)
+        stage = _staged(
+            unit.members, unit.inputs, unit.sinks, unit.tiling, over, buffers, released, fetches
+        )
         instruction = Scheduled(
             stage,
             tuple(x.call for x in unit.members),
@@ -250,6 +259,7 @@ class Account:
         """Likewise. Each lazy operand is an instruction of its own, which only sets it up."""
         (term,), lazy = unit.members, unit.lazy
         step, operands, freed, drops, scratch = term.step, [], _freed(unit, free), list[int](), 0
+        step = _halo(self._hidden[term].exchange, True) if term in self._hidden else step
         for place, x in enumerate(term.operands):
             # The panels of one operand read it in turn, so a chunk between two is decoded once.
             key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
@@ -409,14 +419,20 @@ def _rearranges(members: list[Term], given: Term) -> bool:
     return bool(rearranged)
 
 
+def _bare(unit: Unit) -> Stage:
+    """With its tiles, but nothing yet of what it does with memory."""
+    return _staged(unit.members, unit.inputs, unit.sinks, unit.tiling, (None,) * len(unit.results))
+
+
 def _staged(
     members: list[Term],
     inputs: list[Term],
     sinks: list[Term],
     tiles: Tiling,
     over: tuple[int | None, ...],
-    rings: int = 0,
+    buffers: int = 0,
     released: tuple[int, ...] = (),
+    fetches: tuple[Slabs, ...] = (),
     lazy: bool = False,
 ) -> Stage:
     slots = {term: k for k, term in enumerate((*inputs, *members))}
@@ -426,8 +442,9 @@ def _staged(
         tuple(Sink(slots[x], tiles.loops[x]) for x in sinks),
         tiles.extents,
         over,
-        tiles.scratch + rings,
+        tiles.scratch + buffers,
         lazy,
         lazy and tiles.is_free,
         released,
+        fetches,
     )
