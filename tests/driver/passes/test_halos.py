@@ -17,6 +17,15 @@ def test_chained_shifts_fetch_one_halo(dry):
     assert halo.moved == 4 * 2 * 4 * SHAPE[1] * 8  # four rows from each side, for four workers
 
 
+def test_steps_that_lie_shifted_add_no_row_to_the_halo(dry):
+    x = stored(dry)
+    for _ in range(3):
+        north, south = sk.concat([x[1:], x[-1:]]), sk.concat([x[:1], x[:-1]])
+        x = sk.where(x > 0, x + 0.1 * (north - south), x)
+    (halo,) = steps(planned(dry, x), Halo)
+    assert halo.moved == 3 * 2 * 3 * SHAPE[1] * 8  # three rows each way, across three cuts
+
+
 def test_a_value_that_a_later_collective_needs_is_not_widened(dry):
     """It would be stored wider than its operand, and so could not be written over that."""
     x = stored(dry)
