@@ -22,6 +22,7 @@ from skerry.worker.stages.boxes import Boxes
 from skerry.worker.stages.running import StageRunner
 
 _store = StageRunner.store
+_ALONE = {"fetches": (), "sends": None}
 
 
 @contextlib.contextmanager
@@ -44,7 +45,7 @@ def _recut(worker: Any, _: object, times: int, seed: int) -> None:
     def store(runner: StageRunner, shards: list[np.ndarray], arguments: Any) -> Any:
         if any(step.is_file or step.foreign for step, _ in runner.stage.members):
             return _store(runner, shards, arguments)
-        saved = [np.array(x) for x in shards]
+        saved = [np.array(x) for x in shards[: len(runner.stage.inputs)]]
         want, errors = _store(runner, shards, arguments)
         for slabs in runner.stage.fetches:  # The variants are given the halos that it has fetched.
             saved[slabs.place] = shards[slabs.place]
@@ -96,7 +97,7 @@ def _variant(stage: Stage, rank: int, rng: random.Random) -> Stage:
         places = [k for k in places if k != over[-1]]
     # The driver never has a stage release an input that a result is written over.
     uses = {"over": tuple(over), "released": tuple(k for k in stage.released if k not in over)}
-    return dataclasses.replace(stage, sinks=sinks, extents=extents, fetches=(), **uses)
+    return dataclasses.replace(stage, sinks=sinks, extents=extents, **uses, **_ALONE)
 
 
 _RECUT = Task(_recut, replies=True)

@@ -34,7 +34,7 @@ SLOW_DOWN = Task(_slow_down, replies=True)
 
 @contextlib.contextmanager
 def in_slabs(mesh, delay=0.002, ranks=range(6)):
-    """Small halos are cut too, and are slower than the tiles. Gives the stages that fetch any."""
+    """Small halos are cut too, and are slower than the tiles. Gives the stages that trade any."""
     program, found = mesh._program, []
     policy = program.policy._replace(tile=256, floor=64)
     with program.lock:
@@ -43,7 +43,7 @@ def in_slabs(mesh, delay=0.002, ranks=range(6)):
         with mock.patch.object(program, "policy", policy), watching(mesh) as seen:
             yield found
     finally:
-        found += [x for schedule in seen for x in steps(schedule, Stage) if x.fetches]
+        found += [x for schedule in seen for x in steps(schedule, Stage) if not x.alone]
         with program.lock, contextlib.suppress(sk.MeshError):
             program.begin(0)  # which ends a cancellation
             program.ask(SLOW_DOWN, (), (0, ()))
@@ -106,6 +106,34 @@ def test_a_slow_halo_gives_numpys_bits_and_the_predicted_bytes(mesh, name, cores
     assert mesh.stats().bytes_moved - mesh._program.ledger.moved == error
     got = [x.to_numpy() for x in got] if type(got) is tuple else got.to_numpy()
     np.testing.assert_array_equal(got, program(*data))
+
+
+def mixed(x):
+    """Its tiles go another way than those of a stencil, as the main job's analysis does."""
+    return x - 0.5 * x.mean(axis=0)
+
+
+def mixed_with_levels(x):
+    """Its cells are written late, and some only when the last tile has run."""
+    return 0.5 * np.roll(x, 1, 1) - 0.5 * x.mean(axis=0)
+
+
+@pytest.mark.parametrize("cores", [1, 3])
+@pytest.mark.parametrize("reads", [False, True], ids=["in a batch", "across reads"])
+@pytest.mark.parametrize("maker", [mixed, mixed_with_levels])
+def test_edges_leave_as_the_stage_before_makes_them(mesh, maker, reads, cores):
+    (want,), (x,) = uploaded(mesh, (12, 10, 41, 62), (2, 3))
+    error = mesh.stats().bytes_moved - mesh._program.ledger.moved
+    with compiled_loops(mesh, cores > 1), threads(mesh, cores), in_slabs(mesh, 0) as trading:
+        for _ in range(4):
+            x, want = diffused(x), diffused(want)
+            x, want = maker(x) + x.max(), maker(want) + want.max()
+            if reads:
+                assert float(x.min()) == pytest.approx(want.min())
+        mesh.wait()
+    assert sum(bool(stage.sends) for stage in trading) == 3
+    assert mesh.stats().bytes_moved - mesh._program.ledger.moved == error
+    np.testing.assert_allclose(x.to_numpy(), want, rtol=1e-12)
 
 
 def test_an_error_on_one_rank_leaves_no_neighbour_waiting(mesh):

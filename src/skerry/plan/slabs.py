@@ -1,4 +1,4 @@
-"""Cutting halos into slabs, so that a stage can begin on the first while the others travel."""
+"""Cutting halos into slabs, so that a stage can work on one while the others travel."""
 
 import itertools
 import math
@@ -10,13 +10,14 @@ from skerry.plan.exchange import Exchange
 
 @dataclass(frozen=True)
 class Slabs:
-    """One halo that a stage fetches for itself. Both ends cut a piece by its place in the sender's
+    """One halo that a stage trades as it runs. Both ends cut a piece by its place in the sender's
     shard, so they need only these figures to agree."""
 
     exchange: Exchange
-    sources: tuple[int, ...]  # places among the stage's inputs
-    place: int  # of the halo
+    sources: tuple[int, ...]  # places among the stage's inputs; or its results, if it sends ahead
+    place: int  # of the halo, among the instruction's operands
     rows: tuple[tuple[int, int], ...]  # each dimension that is cut, and a slab's length along it
+    only: tuple[int, range] | None = None  # a dimension of `spanned`, and the part of it to trade
 
     @cached_property
     def grid(self) -> tuple[int, ...]:
@@ -27,14 +28,21 @@ class Slabs:
     def indices(self) -> list[tuple[int, ...]]:
         return list(itertools.product(*map(range, self.grid)))
 
+    @cached_property
+    def spanned(self) -> list[int]:
+        """The dimensions along which every piece is as long as its shard."""
+        sources, new = self.exchange.sources, self.exchange.results[0].layout.dims
+        return [
+            d
+            for d, dim in enumerate(new)
+            if all(x.layout.dims[d] is dim and not x.maps[d] for x in sources)
+        ]
+
     @property
     def buffer(self) -> int:
         """The most bytes that one slab sends and receives. Pieces that are thin along a dimension
-        all lie in its first slab, so only a dimension that every piece spans is a saving."""
+        all lie in its first slab, so only to cut one that is `spanned` is a saving."""
         exchange, new = self.exchange, self.exchange.results[0].layout.dims
-        shares = (
-            min(1, n / min(filter(None, new[d].lengths)))
-            for d, n in self.rows
-            if all(x.layout.dims[d] is new[d] and not x.maps[d] for x in exchange.sources)
-        )
-        return math.ceil(exchange.scratch * exchange.rounds.total * math.prod(shares))
+        cut = ((n, min(filter(None, new[d].lengths))) for d, n in self.rows if d in self.spanned)
+        share = math.prod(min(1, n / shortest) for n, shortest in cut)
+        return math.ceil(exchange.scratch * exchange.rounds.total * share)

@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from fractions import Fraction
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -46,11 +47,12 @@ class Stage(Step):
     any_tiles: bool = False  # then that step's own blocks would do as tiles
     released: tuple[int, ...] = ()  # inputs whose pages are given back as the tiles pass them
     fetches: tuple[Slabs, ...] = ()  # halos among the inputs that it trades as its tiles run
+    sends: Slabs | None = None  # or the start of a result's own halo, into one more operand
 
     may_fault = True
 
     def __post_init__(self) -> None:
-        self.alone = not self.fetches
+        self.alone = not (self.fetches or self.sends)
         self.decoded = sum(member.step.decoded for member in self.members)
         self.results = tuple(self.specs[sink.slot] for sink in self.sinks[: len(self.over)])
         if self.lazy:  # a reader runs one tile for each box, so no loop may cut a reduction
@@ -106,7 +108,9 @@ class Halo(Step):
     """Fetches only those pieces of an exchange's result that lie elsewhere, end to end."""
 
     exchange: Exchange
-    hidden: bool = False  # then it does nothing, and the stage that reads it `fetches` it
+    # If it is hidden it only makes room, which stages fill. It counts a `share` of what they move.
+    hidden: bool = False
+    share: Fraction = Fraction(1)
 
     may_forget = trims = True
 
@@ -117,7 +121,7 @@ class Halo(Step):
         self.reading = Reading.EDGES if exchange.reads_boxes else Reading.SHARDS
         self.moved, self.scratch = exchange.moved, min(exchange.scratch, 2 * exchange.most_received)
         if self.hidden:
-            self.alone, self.scratch = True, 0
+            self.moved, self.scratch = int(self.moved * self.share), 0
 
     @property
     def name(self) -> str:

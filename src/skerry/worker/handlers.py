@@ -21,6 +21,7 @@ from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
 from skerry.worker.observing import checksumming
 from skerry.worker.spill import failure_of, pages_of, spill
+from skerry.worker.stages.fetching import Room
 from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
 
@@ -139,7 +140,7 @@ def _exchange(step: Exchange, worker: Worker) -> Handler:
 @prepare.register
 def _halo(step: Halo, worker: Worker) -> Handler:
     if step.hidden:
-        return lambda *_: [np.empty(0, step.results[0].dtype)]
+        return lambda *_: [Room(0)]
     return Exchanger(step.exchange, worker).fetch_halo
 
 

@@ -4,7 +4,7 @@ Among hundreds of links some packet is lost in every round, and all would wait f
 again. What is sent ahead lies in the kernel's buffers, so whoever was held up soon catches up.
 """
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -13,6 +13,7 @@ from skerry.layout.layout import peers
 from skerry.net.transport import Message
 from skerry.plan.rounds import Rounds
 from skerry.worker.context import Worker
+from skerry.worker.copying import contiguous
 
 AHEAD = 2  # rounds. There must be more phases, so that no peer has two rounds in flight
 
@@ -50,20 +51,23 @@ class SendAhead:
 class Outbox:
     """For a peer that is sent something in every round. Its link never runs dry between two."""
 
-    def __init__(self, worker: Worker, peer: int, messages: Iterator[tuple[int, np.ndarray]]):
-        """Each message comes with its round, and is packed only when it is the next."""
-        self._worker, self._peer, self._messages = worker, peer, messages
-        self._next, self._is_full = next(messages, None), False
+    def __init__(self, worker: Worker, peer: int, views: list[tuple[int, np.ndarray]]) -> None:
+        """Each comes with its round, and is packed only when it is the next to go."""
+        self._worker, self._peer, self._views = worker, peer, deque(views)
+        self._refused: np.ndarray | None = None  # the first of them, packed
 
-    def due(self, index: int) -> list[Message]:
-        """What is left for this round's transfer, once all that can go without waiting has gone."""
-        while self._next and self._next[0] <= index + AHEAD and not self._is_full:
-            if self._worker.offer(self._peer, self._next[1]):
-                self._next = next(self._messages, None)
+    def due(self, index: int, ready: int) -> list[Message]:
+        """What is left for a round's transfer, once all that can go without waiting has gone. Only
+        the views of so many rounds are `ready` to be read."""
+        views, sends = self._views, []
+        while views and views[0][0] < min(ready, index + AHEAD + 1) and self._refused is None:
+            if self._worker.offer(self._peer, data := contiguous(views[0][1])):
+                views.popleft()
             else:
-                self._is_full = True
-        sends = []
-        while self._next and self._next[0] == index:
-            sends.append((self._peer, self._next[1]))
-            self._next, self._is_full = next(self._messages, None), False
+                self._refused = data
+        while views and views[0][0] == index:
+            data = contiguous(views[0][1]) if self._refused is None else self._refused
+            sends.append((self._peer, data))
+            views.popleft()
+            self._refused = None
         return sends

@@ -1,8 +1,9 @@
-"""Choosing the halos that a stage fetches for itself, a slab at a time, while its tiles run."""
+"""Choosing the halos that stages trade, a slab at a time, while their tiles run."""
 
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
@@ -10,14 +11,16 @@ import numpy as np
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.terms import NARROW, Term
 from skerry.layout.layout import parts_by_rank
+from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
 from skerry.plan.slabs import Slabs
-from skerry.plan.stages import Halo, Stage
+from skerry.plan.stages import Halo, Stage, is_view
 from skerry.worker.stages.boxes import Boxes
 
 _MOST_SLABS = 64
 _FEW_SLABS = 8  # With fewer along the outermost loop, the next is cut too.
 _FEWEST_SLABS = 4  # The first cannot be hidden, so a halo must be worth this many.
+_PASS, _COSTLY = 4, 8  # simple steps that take as long as a pass over memory, and as a costly step
 
 
 def choose(
@@ -30,38 +33,66 @@ def choose(
         for place, halo in enumerate(unit.inputs):
             if type(halo.step) is not Halo or readers[halo] > 1 or halo.is_output:
                 continue
-            count = min(_MOST_SLABS, halo.nbytes // policy.floor)
-            if count >= _FEWEST_SLABS and all(x in unit.inputs for x in halo.operands):
+            is_large = halo.nbytes >= _FEWEST_SLABS * policy.floor
+            if is_large and all(x in unit.inputs for x in halo.operands):
                 sources = tuple(map(unit.inputs.index, halo.operands))
-                if slabs := _slabs(staged(unit), halo.step, sources, place, count):
+                if slabs := _fetched(staged(unit), halo.step.exchange, sources, place):
                     chosen[halo] = slabs
     return chosen
 
 
 @lru_cache(maxsize=256)
-def _slabs(
-    stage: Stage, halo: Halo, sources: tuple[int, ...], place: int, count: int
+def _fetched(
+    stage: Stage, exchange: Exchange, sources: tuple[int, ...], place: int
 ) -> Slabs | None:
-    """About `count` of them, in the order of the tiles. None if their buffers would be large."""
-    exchange, rows = halo.exchange, dict[int, int]()
-    for d, extent in _outermost_first(stage, halo, place):
-        length = max(source.layout.dims[d].longest for source in exchange.sources)
-        made = math.prod(Slabs(exchange, sources, place, tuple(rows.items())).grid)
-        if d not in rows and made < min(_FEW_SLABS, count // 2):
-            rows[d] = max(1, extent * -(-length * made // (count * extent)))
-    slabs = Slabs(exchange, sources, place, tuple(rows.items()))
+    members = enumerate(stage.members, len(stage.inputs))
+    view = next(slot for slot, member in members if place in member.operands)
+    return _cut(Slabs(exchange, sources, place, ()), stage, view)
+
+
+@lru_cache(maxsize=256)
+def ahead(maker: Stage, result: int, reader: Stage, slabs: Slabs) -> Slabs | None:
+    """The part of a halo that can leave while a stage makes its source. It is what the `reader`
+    needs first, and the two stages share the traffic as they do the work."""
+    d = slabs.rows[0][0]
+    dim, is_busy = slabs.exchange.results[0].layout.dims[d], maker.fetches or maker.released
+    if is_busy or any(x.step.foreign for x in maker.members) or d not in slabs.spanned or dim.axes:
+        return None
+    rows = round(dim.size * _work(maker) / (_work(maker) + _work(reader)))
+    first = Slabs(slabs.exchange, (result,), len(maker.inputs), (), (d, range(rows)))
+    return _cut(first, maker, maker.sinks[result].slot) if 0 < rows < dim.size else None
+
+
+def _work(stage: Stage) -> int:
+    """About how long it takes, in simple steps on one element."""
+    sizes = [x.layout.largest for x in stage.specs]
+    return _PASS * max(sizes[: len(stage.inputs) + 1]) + sum(
+        (_COSTLY if step.costly else 1) * max(sizes[k] for k in (slot, *operands))
+        for slot, (step, operands) in enumerate(stage.members, len(stage.inputs))
+        if not is_view(step)
+    )
+
+
+def _cut(slabs: Slabs, stage: Stage, slot: int) -> Slabs | None:
+    """In the order in which the tiles go through a member. None if the buffers would be large."""
+    exchange = slabs.exchange
+    count = min(_MOST_SLABS, exchange.most_received // exchange.floor)
+    for d, extent in _outermost_first(stage, slot):
+        length, made = max(x.layout.dims[d].longest for x in exchange.sources), len(slabs.indices)
+        if d not in dict(slabs.rows) and made < min(_FEW_SLABS, count // 2):
+            rows = extent * -(-length * made // (count * extent))
+            slabs = replace(slabs, rows=(*slabs.rows, (d, rows)))
     most = max(exchange.scratch, exchange.results[0].shard_bytes // NARROW)
-    return slabs if math.prod(slabs.grid) > 1 and slabs.buffer <= most else None
+    return slabs if len(slabs.indices) > 1 and slabs.buffer <= most else None
 
 
-def _outermost_first(stage: Stage, halo: Halo, place: int) -> Iterator[tuple[int, int]]:
-    """The halo's dimension along which each loop moves, and how far it moves in a turn."""
-    layout, members = halo.exchange.results[0].layout, enumerate(stage.members, len(stage.inputs))
+def _outermost_first(stage: Stage, slot: int) -> Iterator[tuple[int, int]]:
+    """The member's dimension along which each loop moves, and how far it moves in a turn."""
+    layout = stage.specs[slot].layout
     lengths = (np.array(x.lengths)[parts_by_rank(layout.mesh, x.axes)] for x in layout.dims)
     boxes = Boxes(stage, int(np.argmax(math.prod(lengths))), stage.extents)
-    view = next(slot for slot, member in members if place in member.operands)
     for loop in range(len(boxes.grid)):
-        for d, span in enumerate(boxes.needed.get(view, ())):
+        for d, span in enumerate(boxes.needed.get(slot, ())):
             if span.first.shape[loop] > 1:
                 yield d, max(1, int(abs(np.diff(span.first, axis=loop)).min()))
                 break

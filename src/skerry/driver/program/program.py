@@ -22,6 +22,7 @@ from skerry.cluster.session import Payload
 from skerry.driver import foreign, hooks
 from skerry.driver.ledger import Ledger
 from skerry.driver.memory import residency
+from skerry.driver.memory.halo_cache import HaloCache
 from skerry.driver.passes import batch as passes
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
@@ -106,7 +107,7 @@ class Program:
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
-        self.graph = Graph()
+        self.graph, self.halos = Graph(), HaloCache()
         self.session: Workers | None = None  # a dry run has none
         self.checkpoints: CheckpointPolicy | None = None
         self.retrying: Callable[[Callable[[], Any]], Any] = lambda work: work()
@@ -437,7 +438,7 @@ class Program:
 
     def forget_workers(self) -> None:
         """The workers are new, and know no steps."""
-        self._keys, self._undigested = {}, {}
+        self._keys, self._undigested, self.halos = {}, {}, HaloCache()
 
     def forget_unfinished(self, digests: list[dict[int, bytes]]) -> None:
         """After a cancellation, given each rank's digests. Some batches may never have left."""
@@ -619,12 +620,15 @@ class Program:
     ) -> None:
         graph, ledger = self.graph, self.ledger
         names: list[Any] = list(range(self.next_name, self.next_name + planned.slots))
-        self.first_name, self.next_name = self.next_name, self.next_name + planned.slots
         for k, slot in planned.held:
             names[slot] = nodes[k].name
+        before, graph.drops = [*graph.drops, *self.halos.forget(graph.drops)], []
+        room = residency.usable_limit(graph, ledger) - graph.nbytes if ledger.limit else math.inf
+        planned, given_up = self.halos.revise(planned, names, self.next_name, room)
+        self.first_name, self.next_name = self.next_name, self.next_name + planned.slots
         keys, steps, instructions = self._encoded(nodes, names, planned)
         digests = {names[slot]: nodes[k].digests for k, slot in planned.foreign}
-        before, graph.drops = graph.drops, []
+        before += given_up
 
         for node in idle:
             graph.place(node, True)
@@ -653,6 +657,7 @@ class Program:
         for k in planned.spent:
             graph.evict(nodes[k])
         after, graph.drops = [*graph.drops, *(names[slot] for slot in planned.leftovers)], []
+        after += self.halos.forget(after)
         if session := self.session:
             self._keys.update(keys)
             self._undigested.update(
