@@ -26,6 +26,24 @@ def stencils(x, _):
     return [smoothed(smoothed(smoothed(x)))]
 
 
+def far_stencils(x, _):
+    """Neighbours on one side, on both, out of reach, and of two widths in one loop."""
+    for _ in range(2):
+        narrow = x.astype("f4")
+        x = x + sk.roll(x, 2, 3) * sk.roll(x, -5, 3) - sk.roll(x, 9, 3) + sk.roll(x, 1, 2)
+        x = (x + narrow - sk.roll(narrow, -1, 3) * sk.roll(narrow, -7, 3)).astype(x.dtype)
+    return [x, x[..., 3:] - x[..., :-3]]
+
+
+def formulas(x, _):
+    """Reductions of formulas, over every number of terms that a last group can have."""
+    rows, each = x[:3, :2], x[0, 0, :, :1]
+    results = [sk.sum((rows[:, :, :n] - rows[:, :, :1]) ** 2, axis=2) for n in (*range(2, 11), 41)]
+    shared, cubic = x * 3 - 1, 1 + x * (2 + x * (3 + x * (4 + x * (5 + x))))
+    results += [sk.sum(shared + 1, axis=0), shared * 2, sk.sum(cubic, axis=2), sk.sum(x * each, 3)]
+    return [*results, sk.max(-x * x, axis=0), sk.min(x * x, axis=2), sk.sum(x > each, axis=(2, 3))]
+
+
 def ensemble(x, weights):
     mean = sk.sum(x, axis=0, keepdims=True)
     x = mean + (weights @ (x - mean).reshape(len(x), -1)).reshape(x.shape)
@@ -92,14 +110,15 @@ def tiled(meshes):
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2"])
 @pytest.mark.parametrize(
-    "program", [stencils, ensemble, products, sliced, regrouped, totals, weighted]
+    "program",
+    [stencils, far_stencils, formulas, ensemble, products, sliced, regrouped, totals, weighted],
 )
 def test_any_nest_has_the_bits_of_unfused_numpy(unfused, tiled, program, dtype):
     with unfused.as_default(), compiled_loops(unfused, False):
         want = [x.to_numpy().tobytes() for x in program(*operands(dtype))]
     with tiled.as_default():
         given = operands(dtype)
-        with compiled_loops(tiled, True), recut(tiled, 1 if program is totals else 6):
+        with compiled_loops(tiled, True), recut(tiled, 1 if program in (totals, formulas) else 6):
             results = program(*given)
         assert [k for k, x in enumerate(results) if x.to_numpy().tobytes() != want[k]] == []
 
@@ -125,7 +144,7 @@ def _watch(worker, _, is_on):
 
 
 @pytest.mark.parametrize(
-    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 3, 0, 7)]
+    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 3, 0, 6)]
 )
 def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings, passes):
     watch = Task(_watch, replies=True)
@@ -141,6 +160,25 @@ def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings, p
         x[0] == 1 and x[1] >= strips and x[2] >= rings and x[3] == 2 and x[4] <= passes
         for x in seen
     ), seen
+
+
+@pytest.mark.parametrize("is_compiled", [True, False])
+def test_planes_are_written_in_place_by_compiled_loops_alone(unfused, is_compiled):
+    """NumPy keeps the driver's tiles, which fit its scratch, and so must copy them back."""
+    watch, data = Task(_watch, replies=True), np.random.default_rng(0).random((8, 4, 600, 500))
+    with sk.Mesh((1,)) as mesh:
+        x = sk.asarray(data)
+        mesh.wait()
+        with compiled_loops(mesh, is_compiled, small=False):
+            mesh._program.ask(watch, (), (True,))
+            (x,) = stencils(x, None)
+            mesh.wait()
+            (seen,) = mesh._program.ask(watch, (), (False,)).values()
+        assert [passes for *_, passes in seen] == [3 if is_compiled else 4]
+        assert mesh.stats().peak_bytes < 1.1 * data.nbytes
+        got = x.to_numpy()
+    with unfused.as_default():
+        assert got.tobytes() == stencils(sk.asarray(data), None)[0].to_numpy().tobytes()
 
 
 def test_a_cancelled_stage_stops_all_of_its_threads():
