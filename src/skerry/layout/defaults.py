@@ -7,15 +7,25 @@ from functools import lru_cache
 from skerry.layout.dims import Dim
 from skerry.layout.layout import Layout
 
+_ALIKE = 1.3  # few shapes have sides in just this ratio, so few are near the change
+
+
+def are_alike(a: float, b: float) -> bool:
+    return _ALIKE * min(a, b) >= max(a, b)
+
 
 def spread(mesh: tuple[int, ...], axes: Iterable[int], sizes: Sequence[float]) -> dict[int, int]:
     """Give each of `axes` one of `sizes` to split, always the longest that is left.
 
-    Shards come out near to cubes, which keeps them even and their halos small.
+    Shards come out near to cubes, which keeps them even and their halos small. Sizes that are
+    about as long as that go to the axes in order, so that shapes which are alike lie alike.
     """
     left, chosen = list(sizes), {}
-    for axis in sorted(axes, key=lambda axis: -mesh[axis]) if left else ():
-        chosen[axis] = index = max(range(len(left)), key=lambda d: (left[d], -abs(d - axis)))
+    order = sorted(axes, key=lambda axis: -mesh[axis]) if left else []
+    for k, axis in enumerate(order):
+        longest = [d for d, size in enumerate(left) if are_alike(size, max(left))]
+        earlier = sum(other < axis and mesh[other] > 1 for other in order[k:])
+        chosen[axis] = index = longest[min(earlier, len(longest) - 1)]
         left[index] /= mesh[axis]
     return chosen
 

@@ -80,6 +80,10 @@ class Dim(Interned):
         return only.cuts
 
     @cached_property
+    def cut_array(self) -> np.ndarray:
+        return np.array(self.cuts, np.int64)
+
+    @cached_property
     def spans(self) -> tuple[tuple[tuple[int, int], ...], ...]:
         """For each part, the interval that it owns of each factor."""
         return tuple(itertools.product(*(itertools.pairwise(f.cuts) for f in self.factors)))

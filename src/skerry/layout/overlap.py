@@ -10,6 +10,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from typing import NamedTuple, Self
 
+import numpy as np
+
 from skerry.layout.dims import Dim
 from skerry.layout.interned import Interned
 
@@ -34,6 +36,12 @@ class DimMap(Interned):
     @cached_property
     def unit_steps(self) -> bool:
         return all(s.source.step == s.target.step == 1 for s in self.segments)
+
+    @cached_property
+    def table(self) -> np.ndarray:
+        """Five rows: the segments' lengths, their sources' starts and steps, and their targets'."""
+        rows = [(len(a), a.start, a.step, b.start, b.step) for a, b in self.segments]
+        return np.array(rows, np.int64).reshape(-1, 5).T
 
     @cached_property
     def _ascending(self) -> bool:
@@ -100,6 +108,29 @@ def overlap(source: Dim, i: int, target: Dim, j: int, mapping: DimMap | None) ->
         else:
             runs += _meet(_side(source, i, strides), _shifted(target, j, new, old, strides))
     return runs
+
+
+def tally(source: Dim, target: Dim, mapping: DimMap | None) -> np.ndarray:
+    """The sizes of all the overlaps of two plain dimensions at once, as three rows: a part of
+    `source`, a part of `target`, and a count. A pair of parts may come several times."""
+    table = (mapping or DimMap([(range(source.size),) * 2])).table
+    lengths, sides = table[0], [(source.cut_array, *table[1:3]), (target.cut_array, *table[3:])]
+    # The segments are laid end to end, and broken wherever either side passes one of its cuts.
+    ends = np.cumsum(lengths)
+    breaks = [begins := ends - lengths, ends[-1:]]
+    for cuts, start, step in sides:
+        last = start + step * (lengths - 1)
+        low, high = (cuts.searchsorted(f(start, last), "right") for f in (np.minimum, np.maximum))
+        k = np.repeat(np.arange(len(lengths)), high - low)
+        away = cuts[np.arange(len(k)) + (high - np.cumsum(high - low))[k]] - start[k]
+        breaks.append(begins[k] + np.where(step[k] > 0, -(-away // step[k]), away // step[k] + 1))
+    edges = np.unique(np.concatenate(breaks))
+    k = ends.searchsorted(edges[:-1], "right")
+    parts = (
+        cuts.searchsorted(start[k] + step[k] * (edges[:-1] - begins[k]), "right") - 1
+        for cuts, start, step in sides
+    )
+    return np.array([*parts, np.diff(edges)])
 
 
 def _normal(source: range, target: range) -> Segment:

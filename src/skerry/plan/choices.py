@@ -7,7 +7,7 @@ from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Dim, Layout, Shard, Spec
-from skerry.layout.defaults import default_layout, spread
+from skerry.layout.defaults import are_alike, default_layout, spread
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Label, Labels, Operation
 from skerry.plan.partials import may_stay_partial
@@ -109,10 +109,22 @@ def choices(operation: Operation, operands: Sequence[Spec], policy: Policy) -> I
 
 
 def _precedence(x: Spec, policy: Policy) -> tuple[int, bool]:
-    """Larger operands lead. Of large equals, one that lies unlike a new array does. It was moved
-    there for some work, as in `x - smoothed(x)`, and the next operation probably wants it there."""
-    usual = default_layout(x.layout.mesh, x.shape, x.dtype.itemsize, 0)
-    return -x.layout.size, x.nbytes > policy.large and x.layout is usual
+    """Larger operands lead. Of large equals, one that was moved for some work does, as in
+    `x - smoothed(x)`, since the next operation probably wants it there."""
+    return -x.layout.size, x.nbytes > policy.large and not _was_moved(x)
+
+
+def _was_moved(x: Spec) -> bool:
+    """Whether it lies as a new array would, once that was transposed or had dimensions made whole.
+    One that was only put elsewhere is the odd one out, and should not draw the others to it."""
+    layout = x.layout
+    usual = default_layout(layout.mesh, x.shape, x.dtype.itemsize, 0)
+    sizes = {axis: dim.size for dim in layout.dims for axis in dim.axes}
+    return layout is not usual and all(
+        not ours.axes or are_alike(sizes.get(axis, dim.size), dim.size)
+        for ours, dim in zip(layout.dims, usual.dims, strict=True)
+        for axis in dim.axes
+    )
 
 
 def _assignments(

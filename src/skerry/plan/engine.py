@@ -11,6 +11,7 @@ from skerry.errors import PlanError
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.plan.choices import Choice, choices
+from skerry.plan.costs import price
 from skerry.plan.kernel import Kernel
 from skerry.plan.movement import Route, resolved, route
 from skerry.plan.operation import Operands, Operation, Rule
@@ -18,7 +19,7 @@ from skerry.plan.plans import Decision, Offer, Offers, Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute
 from skerry.plan.streaming import Stream, find_stream, streamed
-from skerry.units import KiB, format_bytes
+from skerry.units import format_bytes
 
 # The memory bound. A shard here is the largest of the operands' and the results'.
 _ROOM_SHARDS = 0.5  # moved operands may take this much of a shard...
@@ -27,8 +28,7 @@ _OVERSIZED = 2  # a large result may be this many times its even share, if it ou
 _TEMPORARY_SHARDS = 0.5  # a partial that is reduced at once outgrows them at this much of a shard
 _SWOLLEN_SHARDS = 1.25  # and is a last resort at this much
 
-# The cost model, in bytes moved.
-_LATENCY = 2 * KiB  # what starting a collective costs each worker
+# Charges on a result that lies badly, to be added to the price of moving.
 _UNEVEN = 1.5  # a new result may be this many times its even share at no charge
 _UNEVEN_PRICE = 1 / 8  # of its bytes, for each share beyond that
 _FLAT = 1.25  # its shards may have this many times the best surface at no charge
@@ -40,8 +40,8 @@ class Cost(NamedTuple):
     """Compared in order."""
 
     swollen: bool
-    moves_largest: bool
     bytes: float
+    moves_largest: bool = False
 
 
 class Candidate:
@@ -62,21 +62,16 @@ class Candidate:
     @property
     def least_cost(self) -> Cost:
         """A bound that needs no routes, which are most of the time that planning takes."""
-        return Cost(False, False, self.choice.least_moved)
+        return Cost(False, self.choice.least_moved)
 
     @cached_property
     def cost(self) -> Cost:
-        prices = [_price(steps) for steps in self.routes + self.put_off]
+        mesh = self.operands[0].layout.mesh
+        prices = [price(steps, mesh, self.policy) for steps in self.routes + self.put_off]
         sizes = [x.nbytes for x in (*self.operands, *self.choice.gives)]
-        largest = max(sizes)
-        stays = (
-            not self.operation.kernel.accumulates
-            or self.operation.kernel.moves_any
-            or largest <= self.policy.floor
-            or sizes[0] == sizes[1] == largest > sizes[-1]  # as in `x @ x.T`, they tie
-            or any(size == largest and not price for size, price in zip(sizes, prices))
-        )
-        return Cost(self._swollen, not stays, sum(prices) + self.misshapen)
+        stays = any(size == max(sizes) and not own for size, own in zip(sizes, prices))
+        moves_largest = self.operation.kernel.accumulates and not stays
+        return Cost(self._swollen, sum(prices) + self.misshapen, moves_largest)
 
     @property
     def put_off(self) -> list[Route]:
@@ -88,14 +83,10 @@ class Candidate:
         """Why this is not allowed, if it is not."""
         policy, out = self.policy, self.choice.gives[0]
         large = [x.nbytes > policy.large for x in (*self.operands, *self.choice.gives)]
-        asked = any(big and _is_whole(x) for big, x in zip(large, self.operands))
-        limit = policy.large_beside(max(x.shard_bytes for x in self.operands))
         after = (*self.choice.needs, *(self.stream.results if self.stream else self.choice.gives))
-        for index, x in enumerate(after):
-            was = _is_whole(self.operands[index]) if index < len(self.operands) else asked
-            gathered = _is_whole(x) and not (self.stream and index in self.stream.sliced)
-            if x.nbytes > limit and gathered and not was and math.prod(x.layout.mesh) > 1:
-                return _whole_array(x)
+        for index in self._too_large(after):
+            if not (self.stream and index in self.stream.sliced):
+                return _whole_array(after[index])
         if self._oversized and not (self.stream and out.layout.partial):
             return f"each worker would hold {format_bytes(out.shard_bytes)} of the result"
         extra = sum(held for held, big in zip(self._copies, large) if big)
@@ -112,10 +103,28 @@ class Candidate:
     @cached_property
     def stream(self) -> Stream | None:
         """How to work in panels, if the moved operands or the result would take too much room."""
-        fold = self._oversized and bool(self.choice.gives[0].layout.partial)
-        if (not fold and sum(self._copies) <= self._room) or self.operation.kernel.view:
+        fold = (self._oversized or self._has_whole_result) and self.choice.gives[0].layout.partial
+        too_large = self._too_large(self.choice.needs)
+        if not (fold or too_large or sum(self._copies) > self._room) or self.operation.kernel.view:
             return None
-        return find_stream(self.operation, self.operands, self.choice, fold, self.policy)
+        operation, operands = self.operation, self.operands
+        return find_stream(operation, operands, self.choice, bool(fold), too_large, self.policy)
+
+    def _too_large(self, arrays: Sequence[Spec]) -> list[int]:
+        """Which of these operands, and then results, would be whole though nobody asked."""
+        policy, operands = self.policy, self.operands
+        limit = policy.large_beside(max(x.shard_bytes for x in operands))
+        asked = any(x.nbytes > policy.large and _is_whole(x) for x in operands)
+        return [
+            index
+            for index, x in enumerate(arrays)
+            if x.nbytes > limit and _is_whole(x) and math.prod(x.layout.mesh) > 1
+            if not (_is_whole(operands[index]) if index < len(operands) else asked)
+        ]
+
+    @property
+    def _has_whole_result(self) -> bool:
+        return len(self.operands) in self._too_large((*self.choice.needs, self.choice.gives[0]))
 
     @property
     def way(self) -> str:
@@ -197,7 +206,7 @@ class Candidate:
         out = self.choice.gives[0]
         if not (self.operation.reduced_at_once and out.layout.partial):
             return False
-        if self._oversized:  # each of its panels would be one more pass over a file
+        if self._oversized or self._has_whole_result:  # each panel is one more pass over a file
             return self.operation.kernel.moves_any
         shard = max(self._even.largest, *(x.layout.largest for x in self.operands))
         return out.nbytes > self.policy.large and out.layout.largest > _SWOLLEN_SHARDS * shard
@@ -223,7 +232,13 @@ class Prepared:
 
     def __init__(self, plan: Plan, policy: Policy) -> None:
         self._plan, self._policy, self.way = plan, policy, plan.name
-        self.least_cost = self.cost = Cost(False, False, plan.moved + plan.charge)
+        self.least_cost = Cost(False, plan.moved + plan.charge)
+
+    @cached_property
+    def cost(self) -> Cost:
+        plan = self._plan
+        steps, mesh = [call.step for call in plan.calls], plan.specs[0].layout.mesh
+        return Cost(False, price(steps, mesh, self._policy) + plan.charge)
 
     @cached_property
     def objection(self) -> str | None:
@@ -297,22 +312,13 @@ def _cheapest(
             refused.append(candidate)
             continue
         best = candidate
-        if best.cost == (False, False, 0):
+        if isinstance(best, Candidate) and not any(best.cost):
             break
     return best
 
 
 def _whole_array(x: Spec) -> str:
     return f"it would put a whole array of {format_bytes(x.nbytes)} on one worker"
-
-
-def _price(steps: Route) -> float:
-    """Midway between the bytes moved and what they would be if all got as much as the busiest."""
-    return sum(
-        (step.moved + math.prod(step.results[0].layout.mesh) * (step.most_received + _LATENCY)) / 2
-        for step in steps
-        if step.moved
-    )
 
 
 def _is_whole(x: Spec) -> bool:

@@ -3,15 +3,16 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
 from skerry.layout import Dim, DimMap, Layout, Spec
-from skerry.layout.folding import FAN_IN
+from skerry.layout.folding import FAN_IN, relatives
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.overlap import overlap
+from skerry.layout.overlap import overlap, tally
+from skerry.plan.costs import Load
 from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.rounds import FEW_PEERS, Rounds, in_phases
 from skerry.plan.steps import Reading, Step
@@ -22,7 +23,6 @@ Maps = tuple[DimMap | None, ...]  # one for each dimension; None leaves it as it
 _BUFFERS_PER_SHARD = 16
 _LARGEST_BUFFER = 64 * MiB
 _MOST_PATCHES = 8
-_MOST_PAIRS = 2**15  # of a rank and a segment, that are compared at once
 
 
 def maps_along(layout: Layout, axis: int, runs: Iterable[tuple[range, range]]) -> Maps:
@@ -109,6 +109,14 @@ class Exchange(Step):
         self.view = not (self.moved or self.onto) and patches == 1
         self.lazy = self.is_mostly_local and not (self.view or self.onto)
 
+    @cached_property
+    def load(self) -> Load:
+        ((target, dtype),) = self.results
+        elements, peers = np.max(sum(_traffic(x, target) for x in self.sources), axis=(1, 2))
+        # Messages to more peers than that are either long, or forwarded along the mesh's axes.
+        messages = min(int(peers), sum(target.mesh)) * self.rounds.slices
+        return Load(int(elements) * dtype.itemsize, messages, self.rounds.total)
+
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
         new = self.results[0].layout.dims
         read = [rearranging(new, layout.dims, maps) for layout, maps in self.sources]
@@ -182,7 +190,7 @@ class AllReduce(Step):
         (total,) = self.results
         ways = total.layout.ways(self.axes)
         self.moved = (1 + self.to_all) * (ways - 1) * total.all_bytes // ways
-        self.most_received = total.shard_bytes * min(ways - 1, 2)
+        self.load = _tree_load(total, self.axes, 1 + self.to_all)
         self.scratch = total.shard_bytes * min(ways - 1, FAN_IN)
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
@@ -206,7 +214,7 @@ class TreeGather(Step):
         (whole,) = self.results
         ways = whole.layout.ways(self.axes)
         self.moved = 2 * (ways - 1) * whole.all_bytes // ways
-        self.most_received, self.scratch = 2 * whole.shard_bytes, (1 + FAN_IN) * whole.shard_bytes
+        self.load, self.scratch = _tree_load(whole, self.axes, 2), (1 + FAN_IN) * whole.shard_bytes
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
         new = self.results[0].layout.dims
@@ -214,6 +222,54 @@ class TreeGather(Step):
 
     def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
         return replace(self, source=operands[0].layout, results=(result,))
+
+
+def _tree_load(x: Spec, axes: tuple[int, ...], passes: int) -> Load:
+    levels = relatives([x.layout.mesh[axis] for axis in axes], 0)[1]
+    children = sum(map(len, levels))
+    return Load(children * x.shard_bytes, children, passes * len(levels))
+
+
+def _traffic(source: Source, target: Layout) -> np.ndarray:
+    """Elements and then peers, received and then sent, for each rank. Every copy counts."""
+    mesh, tied = target.mesh, source.tied(target)
+    counts = np.ones((3, 2, math.prod(mesh)), np.int64)
+    for old, new, mapping in zip(source.layout.dims, target.dims, source.maps, strict=True):
+        counts *= _dim_traffic(mesh, old, new, mapping, tuple(a for a in new.axes if a in tied))
+    wanted, kept, given = counts
+    counts[:2] *= parts_by_rank(mesh, source.embedded(target)) == 0
+    wanted *= target.ways(source.folded(target))
+    given *= target.ways(a for a in target.replicas if a not in tied)
+    return np.stack([wanted - kept, given - kept], 1)
+
+
+@lru_cache(maxsize=512)
+def _dim_traffic(
+    mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | None, tied: tuple[int, ...]
+) -> np.ndarray:
+    """Like `_dim_counts`, in indices and in parts. A rank gives only to the parts that have its own
+    coordinates on the `tied` axes. Of a factored dimension, each is taken to get an equal share."""
+    wanted, kept, given = _dim_counts(mesh, old, new, mapping)
+    groups, ways = parts_by_rank(mesh, tied), math.prod(mesh[axis] for axis in tied)
+    if old is new and not mapping:
+        givers = takers = kept > 0
+    elif old.plain and new.plain:
+        (i, j, n), ours = tally(old, new, mapping), parts_by_rank(mesh, old.axes) * ways + groups
+        theirs, group_of = parts_by_rank(mesh, new.axes), np.zeros(new.parts, np.int64)
+        group_of[theirs] = groups
+        given = _totals(i * ways + group_of[j], n, old.parts * ways)[ours]
+        i, j = np.divmod(np.unique(i * new.parts + j), new.parts)
+        givers = np.bincount(j, minlength=new.parts)[theirs]
+        takers = np.bincount(i * ways + group_of[j], minlength=old.parts * ways)[ours]
+    else:
+        given = np.maximum(kept, -(-given // ways))
+        givers, takers = np.minimum(wanted, old.parts), np.minimum(given, new.parts // ways)
+    return np.array([(wanted, givers), (kept, kept > 0), (given, takers)])
+
+
+def _totals(keys: np.ndarray, counts: np.ndarray, length: int) -> np.ndarray:
+    np.add.at(totals := np.zeros(length, np.int64), keys, counts)
+    return totals
 
 
 def _counts(source: Source, target: Layout) -> np.ndarray:
@@ -232,19 +288,26 @@ def _counts(source: Source, target: Layout) -> np.ndarray:
     return counts
 
 
-@lru_cache(maxsize=8192)
+@lru_cache(maxsize=2048)
 def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | None) -> np.ndarray:
     """Along one dimension, for each rank: indices wanted, already held, and held for anyone."""
-    is_shift = old.plain and new.plain and (mapping is None or mapping.unit_steps)
-    if is_shift and (mapping is None or len(mapping.segments) * math.prod(mesh) <= _MOST_PAIRS):
-        return _shift_counts(mesh, old, new, mapping)
+    ours, theirs = (parts_by_rank(mesh, dim.axes) for dim in (old, new))
+    if old is new and not mapping:
+        return np.broadcast_to(np.array(old.lengths)[ours], (3, len(ours)))
+    if old.plain and new.plain:
+        i, j, n = tally(old, new, mapping)
+        order = np.argsort(keys := i * new.parts + j)
+        before, own = np.cumsum(np.append(0, n[order])), ours * new.parts + theirs
+        start, stop = before[keys[order].searchsorted([own, own + 1])]
+        wanted, held = _totals(j, n, new.parts), _totals(i, n, old.parts)
+        return np.array([wanted[theirs], stop - start, held[ours]])
 
     def shared(source: Dim, i: int, target: Dim, j: int) -> int:
         return sum(math.prod(run.shape) for run in overlap(source, i, target, j, mapping))
 
-    pairs = list(zip(*(parts_by_rank(mesh, dim.axes).tolist() for dim in (old, new))))
+    pairs = list(zip(ours.tolist(), theirs.tolist()))
     kept = {(i, j): shared(old, i, new, j) for i, j in set(pairs)}
-    wanted, offered = list(new.lengths), list(old.lengths)
+    asked, offered = list(new.lengths), list(old.lengths)
     if mapping is not None:
         all_old, all_new = Dim.whole(old.size), Dim.whole(new.size)
         if old.plain:
@@ -253,8 +316,8 @@ def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | Non
             ends = np.array([(x.start, x.stop) for x, _ in mapping.segments], np.int64).ravel()
             before = _held_before(old, ends)
             offered = (before[:, 1::2] - before[:, ::2]).sum(1).tolist()
-        wanted = [shared(all_old, 0, new, j) for j in range(new.parts)]
-    return np.array([(wanted[j], kept[i, j], offered[i]) for i, j in pairs]).T
+        asked = [shared(all_old, 0, new, j) for j in range(new.parts)]
+    return np.array([(asked[j], kept[i, j], offered[i]) for i, j in pairs]).T
 
 
 def _held_before(dim: Dim, indices: np.ndarray) -> np.ndarray:
@@ -267,20 +330,3 @@ def _held_before(dim: Dim, indices: np.ndarray) -> np.ndarray:
         counts += (np.clip(digit, start, stop) - start) * length
         length = length * (stop - start)
     return counts
-
-
-def _shift_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | None) -> np.ndarray:
-    """The same for all ranks and segments at once. A new stencil has hundreds of these."""
-    segments = mapping.segments if mapping else [(range(old.size), range(new.size))]
-    ends = [(source.start, source.stop, source.start - target.start) for source, target in segments]
-    start, stop, shift = np.array(ends, np.int64).reshape(-1, 3).T
-    held, wanted = _bounds_by_rank(mesh, old), _bounds_by_rank(mesh, new) + shift
-    # Each of these is a start and a stop in the source, for each rank and segment.
-    held, wanted = (np.minimum(np.maximum(x, start), stop) for x in (held, wanted))
-    kept = np.minimum(np.maximum(wanted, held[0]), held[1])
-    return np.array([b - a for a, b in (wanted, kept, held)]).sum(2)
-
-
-@lru_cache(maxsize=1024)
-def _bounds_by_rank(mesh: tuple[int, ...], dim: Dim) -> np.ndarray:
-    return np.array(dim.cuts)[parts_by_rank(mesh, dim.axes) + [[0], [1]], None]

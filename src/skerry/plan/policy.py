@@ -16,6 +16,7 @@ class Policy(NamedTuple):
     tiny: int = 64 * KiB  # shards up to this size are latency-bound: use few, long hops
     floor: int = 1 * MiB  # buffers shrink with the shard, down to this
     long_axis: int = 64  # along a longer one, linking every pair of ranks costs more than the bytes
+    row: int = 4  # so many ranks that are neighbours on the mesh are likely to share a machine
     lopsided: int = 3  # a result whose largest shard is this many times its share is rebalanced
     tile: int = TILE  # elements that a stage takes at a time. It changes no plan, and no bit
     forced: int | None = None  # the rule checker takes this legal candidate, and not the cheapest
@@ -24,6 +25,16 @@ class Policy(NamedTuple):
     def small(self) -> int:
         """A step on no more elements than this costs less alone than it would in a stage."""
         return self.tile // _SMALL_SHARE
+
+    @property
+    def round(self) -> int:
+        """What waiting for a round of messages costs, in bytes."""
+        return self.tiny // 4
+
+    @property
+    def message(self) -> int:
+        """And what each of them costs."""
+        return self.tiny // 32
 
     def is_worth_releasing(self, shard: int) -> bool:
         """Whether a shard of so many bytes should be freed piece by piece, as it is used."""

@@ -7,17 +7,17 @@ of the label, so that all workers send and compute in every panel.
 
 import itertools
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Dim, DimMap, Spec
-from skerry.layout.defaults import scattered
+from skerry.layout.defaults import scattered, spread_over
 from skerry.layout.folding import must_fold
 from skerry.layout.overlap import can_overlap
 from skerry.plan.choices import Choice
 from skerry.plan.exchange import Exchange, Maps, Source
-from skerry.plan.movement import route
+from skerry.plan.movement import copied_axes, route
 from skerry.plan.operation import Label, Labels, Operation
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -36,9 +36,15 @@ class Stream(NamedTuple):
 
 
 def find_stream(
-    operation: Operation, operands: Sequence[Spec], choice: Choice, fold: bool, policy: Policy
+    operation: Operation,
+    operands: Sequence[Spec],
+    choice: Choice,
+    fold: bool,
+    too_large: Collection[int],
+    policy: Policy,
 ) -> Stream | None:
-    """The label that fits in the fewest panels. With `fold`, partial results are reduced too."""
+    """The label that fits in the fewest panels. With `fold`, partial results are reduced too.
+    The operands that are `too_large` to be whole must be cut, whether or not there is room."""
     results = choice.gives
     if fold:
         results = tuple(x._replace(layout=scattered(x.layout, x.layout.partial)) for x in results)
@@ -54,7 +60,8 @@ def find_stream(
         sliced, whole, per_panel = _copies(operation, operands, choice, label, policy)
         if label in operation.mapped:
             per_panel += sum(x.shard_bytes for x in choice.gives)
-        if dim.plain and whole < room and sliced and all(x.layout.plain for x in results if fold):
+        is_plain = dim.plain and all(x.layout.plain for x in results if fold)
+        if is_plain and whole < room and sliced and {*too_large} <= {*sliced}:
             panels = int(per_panel // (room - whole)) + 1
             # A product's bits depend on its panels, and its blocks are best long.
             is_free = label in operation.mapped or operation.kernel.moves_any
@@ -62,6 +69,7 @@ def find_stream(
                 # Each adds to all of a total, which may be on disk, so none is far smaller.
                 totals = 1 if label in operation.mapped else choice.gives[0].shard_bytes
                 panels = max(panels, min(_FINE, dim.longest, 2 * per_panel // max(1, totals)))
+            panels = max(panels, 2 if fold or too_large else 1)
             if 1 < panels <= dim.longest:
                 found.append(Stream(label, dim, panels, tuple(sliced), results))
     return min(found, key=lambda stream: stream.panels, default=None)
@@ -104,7 +112,9 @@ def streamed(
                 wanted = _narrowed(need, labels, label, dim)
                 turn = not mapped and labels[1:] == (label,)
                 maps = _maps(labels, label, gather)
-                panel[index] = _add_panel(plan, slots[index], maps, wanted, turn, policy)
+                stop = _panel_stop(plan.specs[slots[index]], need, wanted, policy)
+                slot = _add_panel(plan, slots[index], maps, stop, turn and stop == wanted, policy)
+                panel[index] = plan.chain(route(stop, wanted.layout, policy), slot)
         if not mapped:
             first = plan.add(
                 Compute(operation.kernel, choice.gives, adds=bool(results)), *panel, *results
@@ -115,10 +125,22 @@ def streamed(
         first = plan.add(Compute(operation.kernel, tuple(gives)), *panel)
         scatter = DimMap((segment.target, segment.source) for segment in gather.segments)
         for index, (x, labels) in enumerate(zip(gives, operation.outputs, strict=True)):
-            source = Source(x.layout, _maps(labels, label, scatter))
-            step = Exchange((source,), (stream.results[index],), policy.floor, onto=True)
-            results[index] = plan.add(step, first + index, results[index])
+            result, slot = stream.results[index], first + index
+            if len(steps := route(choice.gives[index], result.layout, policy)) > 1:
+                folded = {*x.layout.partial} - {*steps[-2].results[0].layout.partial}
+                slot = plan.chain(route(x, scattered(x.layout, folded), policy), slot)
+            source = Source(plan.specs[slot].layout, _maps(labels, label, scatter))
+            step = Exchange((source,), (result,), policy.floor, onto=True)
+            results[index] = plan.add(step, slot, results[index])
     return plan.returning(*results)
+
+
+def _panel_stop(x: Spec, need: Spec, wanted: Spec, policy: Policy) -> Spec:
+    """If the whole operand would be copied in several steps, so is a panel, once it is spread."""
+    if x.layout.partial or len(route(x, need.layout, policy)) < 2:
+        return wanted
+    axes = copied_axes(x.layout, need.layout)
+    return wanted._replace(layout=spread_over(wanted.layout, range(len(x.shape)), axes))
 
 
 def _add_panel(plan: Plan, slot: int, maps: Maps, wanted: Spec, turn: bool, policy: Policy) -> int:

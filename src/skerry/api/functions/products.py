@@ -28,6 +28,7 @@ from skerry.plan.operation import Labels
 _Labels = tuple[str, ...]
 _LETTERS = string.ascii_uppercase + string.ascii_lowercase
 _MANY_MAPS = 64
+_DETOUR = 4  # to avoid a move, einsum takes a step whose result is up to so many times larger
 
 
 @operation_with(order=memory_order.c_unless_batched)
@@ -98,7 +99,7 @@ class _Factor(NamedTuple):
 def einsum(
     *operands: Any, dtype: DType = None, optimize: Any = False, casting: Any = "safe"
 ) -> Array:
-    """Contracts two operands at a time, smallest result first, whatever `optimize` says.
+    """Contracts two operands at a time, least made and moved first, whatever `optimize` says.
 
     Without `optimize`, a sum of floats that is taken before the last product makes it wait, to see
     if the result has an infinity where NumPy's would have NaN.
@@ -135,7 +136,12 @@ def _sum_of_products(
     def cost(pair: tuple[int, int]) -> tuple[int, int]:
         labels = {*factors[pair[0]].labels, *factors[pair[1]].labels}
         kept = labels & needed(*pair)
-        return math.prod(sizes[x] for x in kept), math.prod(sizes[x] for x in labels)
+        made = math.prod(sizes[x] for x in kept)
+        larger, own = max((factors[k] for k in pair), key=lambda factor: factor.array.size)
+        # A sum over a split dimension moves its terms, or else the larger operand.
+        split = (dim.parts for dim, x in zip(larger._spec.layout.dims, own) if x not in kept)
+        moved = min(made * (math.prod(split) - 1), larger.size)
+        return made + min(moved, _DETOUR * made), math.prod(sizes[x] for x in labels)
 
     labels_at_first, sums_early = needed(), False
     factors = [_summed(factor, needed(i), dtype) for i, factor in enumerate(factors)]

@@ -76,8 +76,8 @@ def _why_not(loser: Candidate, best: Candidate) -> str:
         return "costs the same, and comes later in the fixed order"
     if loser.cost.swollen > best.cost.swollen:
         return "holds a partial that is larger than a shard"
-    if loser.cost.moves_largest > best.cost.moves_largest:
-        return "moves the largest array"
+    if loser.cost.bytes == best.cost.bytes:
+        return "costs the same, and moves the largest array"
     if (extra := loser.plan().moved - best.plan().moved) > 0:
         return f"moves {format_bytes(extra)} more"
     owed, least = (sum(s.moved for steps in c.put_off for s in steps) for c in (loser, best))
@@ -85,4 +85,4 @@ def _why_not(loser: Candidate, best: Candidate) -> str:
         return f"leaves a partial, which takes {format_bytes(owed)} to reduce"
     if loser.misshapen > best.misshapen:
         return "its result lies badly for later operations"
-    return "takes more steps, or sends more to the busiest worker"
+    return "takes more rounds or messages, or has a busier link"
