@@ -1,6 +1,7 @@
 """Where an array goes when nobody has said."""
 
 import itertools
+import math
 from collections.abc import Collection, Iterable, Sequence
 from functools import lru_cache
 
@@ -17,14 +18,21 @@ def are_alike(a: float, b: float) -> bool:
 def spread(mesh: tuple[int, ...], axes: Iterable[int], sizes: Sequence[float]) -> dict[int, int]:
     """Give each of `axes` one of `sizes` to split, always the longest that is left.
 
-    Shards come out near to cubes, which keeps them even and their halos small. Sizes that are
-    about as long as that go to the axes in order, so that shapes which are alike lie alike.
+    Shards come out near to cubes, which keeps them even and their halos small. Sizes that are alike
+    count as equal, and go to the axes in order, so that shapes which are alike lie alike. If there
+    are too many, several axes take the last, so that a stack of maps lies as one map does.
     """
-    left, chosen = list(sizes), {}
+    left, chosen, leader = list(sizes), dict[int, int](), math.inf
+    for d in sorted(range(len(left)), key=lambda d: -left[d]):
+        left[d] = leader = leader if are_alike(leader, left[d]) else left[d]
     order = sorted(axes, key=lambda axis: -mesh[axis]) if left else []
+    long = [axis for axis in order if mesh[axis] > 1]
     for k, axis in enumerate(order):
-        longest = [d for d, size in enumerate(left) if are_alike(size, max(left))]
-        earlier = sum(other < axis and mesh[other] > 1 for other in order[k:])
+        longest = [d for d, size in enumerate(left) if size == max(left)]
+        longest = [d for d in longest if d not in chosen.values()] or longest
+        if len(long) > 1:
+            longest = longest[-len(long[k:]) :]
+        earlier = sum(other < axis for other in long[k:])
         chosen[axis] = index = longest[min(earlier, len(longest) - 1)]
         left[index] /= mesh[axis]
     return chosen

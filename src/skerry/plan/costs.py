@@ -18,14 +18,12 @@ class Load(NamedTuple):
     rounds: int  # each of which waits for the one before
 
     def price(self, policy: Policy) -> float:
-        """As the bytes that a link could have carried in the same time."""
-        return self.link + self.messages * policy.message + self.rounds * policy.round
+        """As the bytes that a link could have carried in the same time. To begin takes a round."""
+        return self.link + self.messages * policy.message + (1 + self.rounds) * policy.round
 
 
 def load_of(step: Step, mesh: tuple[int, ...]) -> Load:
     """If the data decides who sends what, the bytes are taken to be spread evenly."""
-    if not step.moved:
-        return Load(0, 0, 0)
     known: Load | None = getattr(getattr(step, "exchange", step), "load", None)
     return known or Load(step.moved / math.prod(mesh), sum(mesh), 1)
 
@@ -33,7 +31,7 @@ def load_of(step: Step, mesh: tuple[int, ...]) -> Load:
 def price(steps: Iterable[Step], mesh: tuple[int, ...], policy: Policy) -> float:
     """In bytes between all workers, as they all wait. It is never less than the bytes moved."""
     ranks, total = math.prod(mesh), 0.0
-    for step in steps:
+    for step in (x for x in steps if x.moved):
         load = load_of(step, mesh)
         total += ranks * load.price(policy) - _MEAN_SHARE * (ranks * load.link - step.moved)
     return total

@@ -37,11 +37,12 @@ _NO_HALOS = 64  # a whole dimension this short is unlikely to be shifted along
 
 
 class Cost(NamedTuple):
-    """Compared in order."""
+    """Compared in order, so the last two only break ties."""
 
     swollen: bool
     bytes: float
     moves_largest: bool = False
+    uneven: bool = False  # its result's cuts
 
 
 class Candidate:
@@ -71,7 +72,9 @@ class Candidate:
         sizes = [x.nbytes for x in (*self.operands, *self.choice.gives)]
         stays = any(size == max(sizes) and not own for size, own in zip(sizes, prices))
         moves_largest = self.operation.kernel.accumulates and not stays
-        return Cost(self._swollen, sum(prices) + self.misshapen, moves_largest)
+        dims = self.choice.gives[0].layout.dims if any(prices) else ()
+        uneven = any((dim.longest - 1) * dim.parts >= dim.size for dim in dims)
+        return Cost(self._swollen, sum(prices) + self.misshapen, moves_largest, uneven)
 
     @property
     def put_off(self) -> list[Route]:
@@ -266,30 +269,48 @@ def candidates(
 
 @lru_cache(maxsize=16384)
 def plan_for(rule: Rule, operands: Operands, policy: Policy, *params: Hashable) -> Plan:
-    """The cheapest legal candidate of the first of the rule's offers that has one."""
+    """The cheapest legal candidate of the first of the rule's offers that has one. If none
+    has, they are judged again, and middle-sized arrays may then be whole."""
     returned: Offers = rule(operands, policy, *params)
-    offers = returned if isinstance(returned, Iterator) else [returned]
-    groups = (_candidates_of(offer, operands, policy) for offer in offers)
-    best: Candidate | Prepared | None = None
+    offers, again = itertools.tee(returned if isinstance(returned, Iterator) else [returned])
     refused: list[Candidate | Prepared] = []
-    legal: list[Candidate | Prepared] = []
-    if policy.forced is None:
-        best = next(filter(None, (_cheapest(group, refused) for group in groups)), None)
-    else:
-        for candidate in itertools.chain(*groups):
-            (refused if candidate.objection else legal).append(candidate)
-        best = legal[policy.forced % len(legal)] if legal else None
+    best, legal = _choose(offers, operands, policy, refused)
+    if best is None:
+        lenient = policy._replace(large=max(policy.large, policy.last_resort))
+        best, legal = _choose(again, operands, lenient, refused := [])
     if best is None:
         nearest = min(refused, key=lambda c: c.cost)
         name = nearest.operation.name if isinstance(nearest, Candidate) else rule.__name__
         raise PlanError(
             f"{name} of {' and '.join(map(repr, operands))} has no plan within the "
-            f"memory bound: at best, {nearest.objection}. If that is "
-            f"what you want, first redistribute the operands to Replicate() on every mesh axis"
+            f"memory bound: at best, {nearest.objection}. {_advice(operands, policy)}"
         )
     plan = best.plan()
-    plan.decisions += (Decision(rule.__name__, best.way, len(legal)),)
+    plan.decisions += (Decision(rule.__name__, best.way, legal),)
     return plan
+
+
+def _advice(operands: Operands, policy: Policy) -> str:
+    if not any(x.nbytes > policy.large for x in operands):  # so replicating them asks for nothing
+        return "Ask for a smaller result, or use a mesh of one worker"
+    return (
+        f"If that is what you want, first redistribute the operands to Replicate() on every mesh "
+        f"axis. Each worker then needs {format_bytes(sum(x.nbytes for x in operands))} for them, "
+        f"besides room for the work, so raise memory_limit if need be"
+    )
+
+
+def _choose(
+    offers: Iterable[Offer], operands: Operands, policy: Policy, refused: list[Candidate | Prepared]
+) -> tuple[Candidate | Prepared | None, int]:
+    """With it comes how many were legal, if the policy forces one."""
+    groups = (_candidates_of(offer, operands, policy) for offer in offers)
+    if policy.forced is None:
+        return next(filter(None, (_cheapest(group, refused) for group in groups)), None), 0
+    legal: list[Candidate | Prepared] = []
+    for candidate in itertools.chain(*groups):
+        (refused if candidate.objection else legal).append(candidate)
+    return legal[policy.forced % len(legal)] if legal else None, len(legal)
 
 
 def _candidates_of(

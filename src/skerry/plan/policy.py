@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from skerry.layout.tiles import TILE
-from skerry.units import KiB, MiB
+from skerry.units import GiB, KiB, MiB
 
 _SMALL_SHARE = 8
 _WORTH_RELEASING = 8  # in the smallest buffers
@@ -13,6 +13,7 @@ _LARGE_SHARE = 4  # an array under this fraction of a shard is small beside it
 class Policy(NamedTuple):
     shard_above: int = 256 * KiB  # larger arrays are sharded by default
     large: int = 64 * MiB  # no array up to this size counts as large; see `large_beside`
+    last_resort: int = 1 * GiB  # or up to this size, for an operation that has no other plan
     tiny: int = 64 * KiB  # shards up to this size are latency-bound: use few, long hops
     floor: int = 1 * MiB  # buffers shrink with the shard, down to this
     long_axis: int = 64  # along a longer one, linking every pair of ranks costs more than the bytes

@@ -12,8 +12,8 @@ from skerry.errors import PlanError
 from skerry.layout.tiles import extent
 from skerry.plan.exchange import Exchange
 from skerry.plan.stages import Halo, Stage
-from skerry.plan.steps import Reading, Step
-from skerry.units import format_bytes
+from skerry.plan.steps import Compute, Reading, Step
+from skerry.units import MiB, format_bytes
 from skerry.worker import chunked, pieces
 from skerry.worker.spill import SHIELD_MARGIN
 from skerry.worker.stages.boxes import Boxes
@@ -72,11 +72,16 @@ class Ledger:
         for spec in step.results[:1]:
             making = f"making {spec}"
             share = spec.nbytes // math.prod(spec.layout.mesh)
-            if spec.shard_bytes > 1.5 * share and held + share <= limit:
+            is_bound = type(step) is Compute and step.scratch  # by lines that it needs whole
+            if spec.shard_bytes > 1.5 * share and held + share <= limit and not is_bound:
                 advice.append(f"shard it on every mesh axis, which takes {format_bytes(share)}")
         if has_others and needed - held <= limit:
             advice.append(f"drop or donate {format_bytes(needed - limit)} a worker of other arrays")
-        advice.append(f"use {needed / limit:.2g} times the workers or the memory_limit")
+        if any(x.shard_bytes == x.nbytes and math.prod(x.layout.mesh) > 1 for x in step.results):
+            # More workers would each have as much.
+            advice.append(f"raise memory_limit to at least {math.ceil(needed / MiB)} MiB")
+        else:
+            advice.append(f"use {needed / limit:.2g} times the workers or the memory_limit")
         if self._is_capped:
             advice.append(
                 f"raise the workers' `ulimit -d` and let their machines overcommit memory, as each "

@@ -32,7 +32,7 @@ from skerry.tools.checking.samples import (
 
 # Thresholds so low that arrays of a few dozen elements are streamed and sent in rounds.
 TIGHT = Policy(shard_above=0, tiny=0, floor=8, row=2)
-_REFUSING = TIGHT._replace(large=64)  # under this one, an operation may have no legal plan
+_REFUSING = TIGHT._replace(large=64, last_resort=128)  # an operation may have no legal plan
 POLICIES = (Policy(shard_above=0), TIGHT, _REFUSING)
 _TINY_TILE = 4
 _ERRORS = (TypeError, ValueError, OverflowError)

@@ -77,7 +77,8 @@ def _why_not(loser: Candidate, best: Candidate) -> str:
     if loser.cost.swollen > best.cost.swollen:
         return "holds a partial that is larger than a shard"
     if loser.cost.bytes == best.cost.bytes:
-        return "costs the same, and moves the largest array"
+        is_largest = loser.cost.moves_largest > best.cost.moves_largest
+        return f"costs the same, and {'moves the largest array' if is_largest else 'cuts unevenly'}"
     if (extra := loser.plan().moved - best.plan().moved) > 0:
         return f"moves {format_bytes(extra)} more"
     owed, least = (sum(s.moved for steps in c.put_off for s in steps) for c in (loser, best))
