@@ -28,6 +28,10 @@ def load_of(step: Step, mesh: tuple[int, ...]) -> Load:
     return known or Load(step.moved / math.prod(mesh), sum(mesh), 1)
 
 
+def busiest_link(step: Step, mesh: tuple[int, ...]) -> int:
+    return math.ceil(load_of(step, mesh).link) if step.moved else 0
+
+
 def price(steps: Iterable[Step], mesh: tuple[int, ...], policy: Policy) -> float:
     """In bytes between all workers, as they all wait. It is never less than the bytes moved."""
     ranks, total = math.prod(mesh), 0.0

@@ -12,6 +12,7 @@ from skerry.layout import Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.plan.choices import Choice, choices
 from skerry.plan.costs import price
+from skerry.plan.grids import Grid, best_grid
 from skerry.plan.kernel import Kernel
 from skerry.plan.movement import Route, resolved, route
 from skerry.plan.operation import Operands, Operation, Rule
@@ -33,6 +34,7 @@ _UNEVEN = 1.5  # a new result may be this many times its even share at no charge
 _UNEVEN_PRICE = 1 / 8  # of its bytes, for each share beyond that
 _FLAT = 1.25  # its shards may have this many times the best surface at no charge
 _SURFACE_PRICE = 8  # beyond that, it is charged this many halo exchanges of the excess
+_DETOUR = 1.25  # a product's own grid is priced at this much more, for the copies that it makes
 _NO_HALOS = 64  # a whole dimension this short is unlikely to be shifted along
 
 
@@ -261,10 +263,31 @@ class Prepared:
         return self._plan
 
 
+class OnGrid:
+    """A product on a grid of its own. Its steps are many, so it is priced without them."""
+
+    way, objection = "grid panels", None
+
+    def __init__(self, grid: Grid) -> None:
+        self.grid, ranks = grid, math.prod(grid.result.layout.mesh)
+        self.least_cost = self.cost = Cost(False, _DETOUR * ranks * grid.load.price(grid.policy))
+
+    def plan(self) -> Plan:
+        plan = self.grid.plan()
+        plan.origin = self.grid.operation
+        return plan
+
+
+Option = Candidate | OnGrid | Prepared
+
+
 def candidates(
     operation: Operation, operands: Sequence[Spec], policy: Policy
-) -> Iterator[Candidate]:
-    return (Candidate(operation, operands, c, policy) for c in choices(operation, operands, policy))
+) -> Iterator[Candidate | OnGrid]:
+    for choice in choices(operation, operands, policy):
+        yield Candidate(operation, operands, choice, policy)
+    if grid := best_grid(operation, operands, policy):
+        yield OnGrid(grid)
 
 
 @lru_cache(maxsize=16384)
@@ -273,7 +296,7 @@ def plan_for(rule: Rule, operands: Operands, policy: Policy, *params: Hashable) 
     has, they are judged again, and middle-sized arrays may then be whole."""
     returned: Offers = rule(operands, policy, *params)
     offers, again = itertools.tee(returned if isinstance(returned, Iterator) else [returned])
-    refused: list[Candidate | Prepared] = []
+    refused: list[Option] = []
     best, legal = _choose(offers, operands, policy, refused)
     if best is None:
         lenient = policy._replace(large=max(policy.large, policy.last_resort))
@@ -301,29 +324,25 @@ def _advice(operands: Operands, policy: Policy) -> str:
 
 
 def _choose(
-    offers: Iterable[Offer], operands: Operands, policy: Policy, refused: list[Candidate | Prepared]
-) -> tuple[Candidate | Prepared | None, int]:
+    offers: Iterable[Offer], operands: Operands, policy: Policy, refused: list[Option]
+) -> tuple[Option | None, int]:
     """With it comes how many were legal, if the policy forces one."""
     groups = (_candidates_of(offer, operands, policy) for offer in offers)
     if policy.forced is None:
         return next(filter(None, (_cheapest(group, refused) for group in groups)), None), 0
-    legal: list[Candidate | Prepared] = []
+    legal: list[Option] = []
     for candidate in itertools.chain(*groups):
         (refused if candidate.objection else legal).append(candidate)
     return legal[policy.forced % len(legal)] if legal else None, len(legal)
 
 
-def _candidates_of(
-    offer: Offer, operands: Operands, policy: Policy
-) -> Iterable[Candidate | Prepared]:
+def _candidates_of(offer: Offer, operands: Operands, policy: Policy) -> Iterable[Option]:
     if isinstance(offer, Operation):  # forcing changes no route, so their caches are shared
         return candidates(offer, operands, policy._replace(forced=None))
     return [Prepared(plan, policy) for plan in (offer if isinstance(offer, list) else [offer])]
 
 
-def _cheapest(
-    group: Iterable[Candidate | Prepared], refused: list[Candidate | Prepared]
-) -> Candidate | Prepared | None:
+def _cheapest(group: Iterable[Option], refused: list[Option]) -> Option | None:
     """Of those that tie, the first wins."""
     best = None
     for candidate in group:

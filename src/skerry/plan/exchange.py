@@ -30,6 +30,11 @@ def maps_along(layout: Layout, axis: int, runs: Iterable[tuple[range, range]]) -
     return tuple(DimMap(runs) if d == axis else None for d in range(len(layout.dims)))
 
 
+def buffer_for(shard: int) -> int:
+    """The bytes that a round may take, beside a large shard."""
+    return min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER)
+
+
 class Source(NamedTuple):
     layout: Layout
     maps: Maps
@@ -88,7 +93,7 @@ class Exchange(Step):
         volume = int((received + sent + (0 if self.lazy or self.view else kept)).max())
         if self.panel and self._lands_in_place():
             volume = int(sent.max())
-        buffer = max(2 * self.floor, min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER))
+        buffer = max(2 * self.floor, buffer_for(shard))
         slices = max(1, -(-volume // buffer))
         self.rounds, self.scratch = Rounds(slices), -(-volume // slices)
         may_phase = slices > 1 or math.prod(target.mesh) > FEW_PEERS

@@ -5,11 +5,11 @@ differently placed arrays within the memory bound. A panel takes the same fracti
 of the label, so that all workers send and compute in every panel.
 """
 
-import itertools
-from bisect import bisect_left
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
+
+import numpy as np
 
 from skerry.layout import Dim, DimMap, Spec
 from skerry.layout.defaults import scattered, spread_over
@@ -105,7 +105,7 @@ def streamed(
     others = [x.layout.dims[labels.index(label)] for labels, x in ends if label in labels]
     # A group-by's source is mostly a file, of which every worker should decode some for each panel.
     others = others if stream.dim.parts == 1 or operation.kernel.moves_any else []
-    for dim, gather in _panels(stream.dim, others, stream.panels):
+    for (dim,), gather in panels_of([stream.dim], others, stream.panels):
         panel = list(slots)
         for index, (labels, need) in enumerate(zip(operation.inputs, choice.needs, strict=True)):
             if label in labels:
@@ -173,24 +173,22 @@ def _is_direct(x: Spec, need: Spec, policy: Policy) -> bool:
     return all(can_overlap(old, new, None) for old, new in dims)
 
 
-def _panels(dim: Dim, others: Sequence[Dim], count: int) -> list[tuple[Dim, DimMap]]:
-    """Each panel as a compact dimension, and the map that fills it."""
-    ordered = sorted({*dim.cuts, *(cut for other in others if other.plain for cut in other.cuts)})
-    panels = []
+def panels_of(
+    dims: Sequence[Dim], others: Sequence[Dim], count: int
+) -> Iterator[tuple[list[Dim], DimMap]]:
+    """Each panel of `dims` as compact dimensions, and the map that fills them."""
+    ordered = np.unique(np.concatenate([x.cut_array for x in (*dims, *others) if x.plain]))
+    starts, lengths = ordered[:-1], np.diff(ordered)
+    places = [ordered.searchsorted(dim.cut_array) for dim in dims]
+    # Staggering spreads the remainders of short stretches over the panels.
+    stagger = np.arange(len(starts)) % count
     for k in range(count):
-        # Staggering by `i` spreads the remainders of short stretches over the panels.
-        taken = [
-            range(
-                a + ((b - a) * k + i % count) // count, a + ((b - a) * (k + 1) + i % count) // count
-            )
-            for i, (a, b) in enumerate(itertools.pairwise(ordered))
-        ]
-        ends = list(itertools.accumulate(map(len, taken), initial=0))
+        first, last = (starts + (lengths * n + stagger) // count for n in (k, k + 1))
+        ends, kept = np.append(0, np.cumsum(last - first)), last > first
         if ends[-1]:
-            compact = Dim.cut(dim.axes, (ends[bisect_left(ordered, cut)] for cut in dim.cuts))
-            places = itertools.starmap(range, itertools.pairwise(ends))
-            panels.append((compact, DimMap(zip(taken, places, strict=True))))
-    return panels
+            sides = (x[kept].tolist() for x in (first, last, ends[:-1], ends[1:]))
+            gather = DimMap((range(a, b), range(c, d)) for a, b, c, d in zip(*sides))
+            yield [Dim.cut(x.axes, ends[at].tolist()) for x, at in zip(dims, places)], gather
 
 
 def _narrowed(x: Spec, labels: Labels, label: Label, dim: Dim) -> Spec:

@@ -8,9 +8,10 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from skerry.driver.display.forms.text import brief, placed, table
+from skerry.driver.display.forms.text import brief, grid, placed, table
 from skerry.layout import Spec
-from skerry.plan.engine import Candidate, candidates
+from skerry.plan.costs import busiest_link
+from skerry.plan.engine import Candidate, OnGrid, candidates
 from skerry.plan.operation import Operation
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -50,20 +51,28 @@ def _compare(name: str, origin: Operation, operands: list[Spec], policy: Policy)
     rows += [_row(c, _why_not(c, best)) for c in dearer[:_MOST_SHOWN]]
     rows += [_row(c, f"not allowed: {c.objection}") for c in refused[:_MOST_SHOWN]]
     yield f"Plans for {name} of {' and '.join(map(brief, operands))}:"
-    yield from table(["operands as", "result", "collectives", "moved", "verdict"], rows, {3}, "  ")
+    headings = ["operands as", "result", "collectives", "moved", "link", "verdict"]
+    yield from table(headings, rows, {3, 4}, "  ")
     if rest := len(ranked) - len(rows):
         yield f"  and {rest} more, which cost more still or are not allowed"
 
 
-def _row(candidate: Candidate, verdict: str) -> list[str]:
+def _row(candidate: Candidate | OnGrid, verdict: str) -> list[str]:
     plan = candidate.plan()
     names = _counted(call.step.name for call in plan.calls if call.step.moved)
     gives = [plan.specs[slot] for slot in plan.results]
-    needs = (
-        placed([new]) + " recut" * (new != old and placed([new]) == placed([old]))
-        for old, new in zip(candidate.operands, candidate.choice.needs, strict=True)
-    )
-    return [", ".join(needs), placed(gives), names, format_bytes(plan.moved), verdict]
+    if isinstance(candidate, OnGrid):
+        needs = f"blocks on a grid of {grid(tuple(candidate.grid.ways.values()))}"
+    else:
+        needs = ", ".join(
+            placed([new]) + " recut" * (new != old and placed([new]) == placed([old]))
+            for old, new in zip(candidate.operands, candidate.choice.needs, strict=True)
+        )
+    return [needs, placed(gives), names, *map(format_bytes, (plan.moved, _link(plan))), verdict]
+
+
+def _link(plan: Plan) -> int:
+    return sum(busiest_link(call.step, plan.specs[0].layout.mesh) for call in plan.calls)
 
 
 def _counted(names: Iterable[str]) -> str:
@@ -71,7 +80,7 @@ def _counted(names: Iterable[str]) -> str:
     return ", ".join(name + (f" x{n}" if n > 1 else "") for name, n in counts) or "none"
 
 
-def _why_not(loser: Candidate, best: Candidate) -> str:
+def _why_not(loser: Candidate | OnGrid, best: Candidate | OnGrid) -> str:
     if loser.cost == best.cost:
         return "costs the same, and comes later in the fixed order"
     if loser.cost.swollen > best.cost.swollen:
@@ -79,11 +88,20 @@ def _why_not(loser: Candidate, best: Candidate) -> str:
     if loser.cost.bytes == best.cost.bytes:
         is_largest = loser.cost.moves_largest > best.cost.moves_largest
         return f"costs the same, and {'moves the largest array' if is_largest else 'cuts unevenly'}"
-    if (extra := loser.plan().moved - best.plan().moved) > 0:
-        return f"moves {format_bytes(extra)} more"
-    owed, least = (sum(s.moved for steps in c.put_off for s in steps) for c in (loser, best))
+    ours, theirs = loser.plan(), best.plan()
+    if ours.moved > theirs.moved:
+        return f"moves {format_bytes(ours.moved - theirs.moved)} more"
+    if _link(ours) > _link(theirs):
+        return "has a busier link"
+    if isinstance(loser, OnGrid):
+        return "saves too little to pay for its copies"
+    owed, least = _owed(loser), _owed(best)
     if owed > least:
         return f"leaves a partial, which takes {format_bytes(owed)} to reduce"
-    if loser.misshapen > best.misshapen:
+    if loser.misshapen > getattr(best, "misshapen", 0):
         return "its result lies badly for later operations"
-    return "takes more rounds or messages, or has a busier link"
+    return "takes more rounds or messages"
+
+
+def _owed(candidate: Candidate | OnGrid) -> int:
+    return sum(step.moved for steps in getattr(candidate, "put_off", ()) for step in steps)
