@@ -1,11 +1,16 @@
-"""Products thick enough to go straight to BLAS, whatever their operands' strides."""
+"""General products: whatever their operands' strides, and whatever the shape of the mesh."""
 
+import itertools
 from typing import Any
 
 import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.ops.products import product
+from skerry.plan.grids import Grid
+from skerry.tools.checking.checker import TIGHT
+from skerry.tools.checking.samples import scattered_array
 from tests.support.arrays import assert_matches, sample
 
 VIEWS = [
@@ -37,3 +42,43 @@ def test_batches_and_transposed_results(mesh: sk.Mesh) -> None:
     x, y = (sk.asarray(data, placements=(sk.Shard(0), sk.Shard(0))) for data in (a, b))
     assert_matches(x @ y, a @ b)
     assert_matches(y.mT @ x.mT, b.mT @ a.mT)
+
+
+@pytest.mark.parametrize("mesh", [(128,), (2, 64), (127,), (8, 16)], ids=str)
+def test_a_product_moves_about_as_much_on_any_shape_of_mesh(mesh: tuple[int, ...]) -> None:
+    with sk.Mesh(mesh, dry_run=True) as dry:
+        a, b = (sk.random.random((40_000, 40_000)).persist() for _ in range(2))
+        _c = a @ b
+        stats = dry.stats()
+    assert stats.bytes_moved <= 25 * a.nbytes
+    assert stats.peak_bytes < 4 * a.nbytes / dry.size
+
+
+@pytest.mark.parametrize(
+    "shapes",
+    [
+        ((61, 53), (53, 67)),
+        ((2, 41, 23), (2, 23, 47)),
+        ((1, 41, 29), (2, 29, 47)),
+        ((3, 9), (9, 2)),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("shape", [(2, 3), (1, 4)], ids=str)
+def test_a_grid_of_its_own_gives_the_product(meshes: Any, shape: Any, shapes: Any) -> None:
+    rng, policy = np.random.default_rng(2), TIGHT._replace(floor=512)
+    with meshes(shape).as_default() as mesh:
+        for placements in itertools.product([sk.Shard(-1), sk.Shard(-2), sk.Replicate()], repeat=2):
+            data = [sample(rng, own, float, edges=False) for own in shapes]
+            x, y = (scattered_array(rng, mesh, own, placements) for own in data)
+            if not (x._spec.layout.plain and y._spec.layout.plain):
+                continue
+            labels = [(*"b"[: x.ndim - 2], *own) for own in ("ik", "kj", "ij")]
+            operation = product((x._spec, y._spec), policy, *labels)
+            ways = dict(zip("ij", (2, 2)))  # on six ranks, two are then idle
+            plan = Grid(operation, (x._spec, y._spec), ways, policy).plan()
+            counted = mesh.stats().bytes_moved
+            with mesh._program.lock:
+                (z,) = mesh._program.run(plan, [x._get(), y._get()])
+            assert_matches(sk.Array(z), data[0] @ data[1])
+            assert mesh.stats().bytes_moved - counted == plan.moved

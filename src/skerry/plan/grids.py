@@ -115,16 +115,11 @@ class Grid:
 
 def best_grid(operation: Operation, operands: Sequence[Spec], policy: Policy) -> Grid | None:
     """None unless the operation is a general product, which gains by splitting several labels."""
-    kernel, (shape, _), *others = operation.kernel, *operation.results
-    if not kernel.accumulates or kernel.moves_any or others or not operation.reduced:
+    shape = operation.results[0].shape
+    if not (operation.any_grid and operation.reduced) or 0 in shape:
         return None
-    if kernel.footprint([x.shape for x in operands], shape) or not math.prod(shape):
+    if any(x.layout.partial or not (x.layout.plain and x.layout.size) for x in operands):
         return None
-    for labels, (layout, _) in zip(operation.inputs, operands, strict=True):
-        if layout.partial or not (
-            layout.plain and layout.size and {*operation.reduced} <= {*labels}
-        ):
-            return None
     sizes, ranks = dict(zip(operation.outputs[0], shape)), math.prod(operands[0].layout.mesh)
     longest = sorted(operation.mapped, key=lambda label: -sizes[label])[:_MOST_LABELS]
     labels = tuple(label for label in operation.mapped if label in longest)

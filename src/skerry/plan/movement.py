@@ -19,7 +19,9 @@ from skerry.plan.policy import Policy
 Route = tuple[Exchange | AllReduce | TreeGather, ...]
 
 _FEW_PEERS = 16
-_SAVING = 2  # a broadcast sends more in all, so it must divide the price by this
+# A broadcast sends more in all, so it must divide the price by this. To spare a machine's link, a
+# route may multiply it by as much.
+_MARGIN = 2
 _UNEVEN = 2  # a stop may have shards so many times the best, if it is on the way
 
 
@@ -66,19 +68,22 @@ def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -
         return (TreeGather(tuple(sorted(axes)), layout, (Spec(target, dtype),)),)
     is_tree = len(axes) > 1 and layout.ways(axes) > _FEW_PEERS
     plainest = by_way_of(_less_split(layout, axes[-1])) if is_tree else direct()
-    if not (copied := copied_axes(layout, target)) or not target.dims:
-        return plainest
+    copied = [axis for axis in target.replicas if layout.mesh[axis] > 1]
     crosses = not small and _within_machines(layout, target, copied, policy)
+    copied = crosses or copied_axes(layout, target)
     is_lopsided = max(step.load.link for step in plainest) > Spec(target, dtype).shard_bytes
-    if (
-        not (crosses or is_lopsided)
-        or (stop := _split_further(target, copied[-1], layout)) is layout
-    ):
+    if not (copied and target.dims and (crosses or is_lopsided)):
+        return plainest
+    if (stop := _split_further(target, copied[-1], layout)) is layout:
         return plainest
     # From a few owners, this is a broadcast: they scatter it, and all then gather it.
     last = _hop(Spec(stop, dtype), target, policy, in_place)
     staged = (*route(source, stop, policy, False), last)
-    return staged if crosses or _SAVING * cost(staged) < cost(plainest) else plainest
+    return (
+        staged
+        if cost(staged) < cost(plainest) * (_MARGIN if crosses else 1 / _MARGIN)
+        else plainest
+    )
 
 
 def copied_axes(layout: Layout, target: Layout) -> list[int]:

@@ -33,6 +33,7 @@ class Operation:
     monoid: str | None = None
     scalars: int = 0  # how many more operands come with each call
     reduced_at_once: bool = False  # so a partial result is a temporary, and had better be small
+    any_grid: bool = False  # it is a matrix product, whose kernel runs alone; see `grids`
 
     @cached_property
     def mapped(self) -> Labels:

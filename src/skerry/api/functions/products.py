@@ -22,6 +22,7 @@ from skerry.api.functions.padding import pad
 from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.program.graph import Value
+from skerry.layout import Shard
 from skerry.ops import products
 from skerry.plan.operation import Labels
 
@@ -139,7 +140,8 @@ def _sum_of_products(
         made = math.prod(sizes[x] for x in kept)
         larger, own = max((factors[k] for k in pair), key=lambda factor: factor.array.size)
         # A sum over a split dimension moves its terms, or else the larger operand.
-        split = (dim.parts for dim, x in zip(larger._spec.layout.dims, own) if x not in kept)
+        axes = zip(larger.mesh.shape, larger.placements, strict=True)
+        split = (n for n, x in axes if isinstance(x, Shard) and own[x.dim] not in kept)
         moved = min(made * (math.prod(split) - 1), larger.size)
         return made + min(moved, _DETOUR * made), math.prod(sizes[x] for x in labels)
 

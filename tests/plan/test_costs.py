@@ -1,0 +1,148 @@
+"""The price of a move is its busiest link's, and no size or mesh falls off a cliff."""
+
+import itertools
+import math
+import re
+
+import numpy as np
+import pytest
+from cheapest import traffic
+
+import skerry as sk
+from skerry.layout import Dim, DimMap, Layout, Spec
+from skerry.layout.overlap import overlap, tally
+from skerry.ops.products import product
+from skerry.ops.reductions import reduction
+from skerry.plan.costs import busiest_link
+from skerry.plan.engine import plan_for
+from skerry.plan.exchange import Exchange, Source
+from skerry.plan.movement import resolved, route
+from skerry.plan.policy import Policy
+from skerry.units import MiB
+
+S0, S1, S2, R, P = sk.Shard(0), sk.Shard(1), sk.Shard(2), sk.Replicate(), sk.Partial("sum")
+FLOAT = np.dtype(float)
+
+
+def any_cuts(rng, size, axes, parts):
+    return Dim.cut(axes, [0, *sorted(rng.integers(0, size + 1, parts - 1).tolist()), size])
+
+
+def test_all_overlaps_at_once_are_those_of_each_pair():
+    rng = np.random.default_rng(0)
+    for _ in range(300):
+        segments, end = [], 0
+        for _ in range(rng.integers(4)):
+            start, stop = rng.integers(0, 30, 2).tolist()
+            source = range(start, stop, int(rng.integers(1, 5)) * (1 if start < stop else -1))
+            step = int(rng.integers(1, 3))
+            segments.append((source, range(end, end := end + step * len(source), step)))
+        old, new = any_cuts(rng, 30, (0,), 5), any_cuts(rng, end, (0,), 4)
+        i, j, n = tally(old, new, mapping := DimMap(segments))
+        np.add.at(found := np.zeros((5, 4), int), (i, j), n)
+        for i, j in np.ndindex(found.shape):
+            assert found[i, j] == sum(run.shape[0] for run in overlap(old, i, new, j, mapping))
+
+
+def test_the_busiest_link_is_that_of_the_traffic_between_all_ranks():
+    mesh, rng = (3, 4), np.random.default_rng(1)
+    layouts = [Layout.of(mesh, (9, 14), x) for x in itertools.product((S0, S1, R, P), repeat=2)]
+    for old, new in itertools.product(layouts, repeat=2):
+        old = old.with_dims(any_cuts(rng, x.size, x.axes, x.parts) for x in old.dims)
+        if not {*new.partial} & {*old.replicas}:
+            step = Exchange((Source.all_of(old),), (Spec(new, FLOAT),), MiB)
+            sent = traffic(step, mesh)[0]
+            assert busiest_link(step, mesh) == max(sent.sum(0).max(), sent.sum(1).max()), (old, new)
+
+
+def spec(mesh, shape, *dims):
+    return Spec(Layout.of(mesh, shape, [sk.Shard(d) for d in dims[-len(mesh) :]]), FLOAT)
+
+
+def link_of(rule, operands, *params):
+    plan, policy, mesh = (
+        plan_for(rule, operands, Policy(), *params),
+        Policy(),
+        operands[0].layout.mesh,
+    )
+    result = plan.specs[plan.results[0]]
+    owed = route(result, resolved(result, policy), policy)
+    return sum(busiest_link(step, mesh) for step in (*(x.step for x in plan.calls), *owed))
+
+
+def matmul(a, b):
+    return link_of(product, (a, b), ("i", "k"), ("k", "j"), ("i", "j"))
+
+
+# Each keeps 1.5 GB on a worker, while a smaller array grows from a fortieth of that to more.
+SWEEPS = {
+    "x.T @ x": lambda mesh, n, long: matmul(
+        spec(mesh, (n, long), 1, 1), spec(mesh, (long, n), 0, 0)
+    ),
+    "w @ x": lambda mesh, n, long: matmul(spec(mesh, (n, n), 0, 1), spec(mesh, (n, long), 1, 1)),
+    "x @ w": lambda mesh, n, long: matmul(spec(mesh, (long, n), 0, 0), spec(mesh, (n, n), 0, 1)),
+    "x.sum(0)": lambda mesh, n, long: link_of(
+        reduction,
+        (spec(mesh, (max(math.prod(mesh), long // n), n, n), 0, 0),),
+        "sum",
+        (0,),
+        False,
+        FLOAT,
+    ),
+}
+
+
+@pytest.mark.parametrize("mesh", [(4, 8), (16, 32), (5, 7), (64,)], ids=str)
+@pytest.mark.parametrize("name", SWEEPS)
+def test_a_slightly_larger_problem_never_costs_many_times_more(name, mesh):
+    for n in (int(2200 * 1.15**k) for k in range(15)):
+        link = SWEEPS[name](mesh, n, 187_500_000 * math.prod(mesh) // n)
+        assert link <= 1.25 * 8 * n * n, n
+
+
+@pytest.mark.parametrize("mesh", [(16, 32), (4, 4), (8,), (2, 2, 2), (3, 5)], ids=str)
+def test_shapes_that_are_alike_lie_alike(mesh):
+    shapes = [(4000, 4001), (4001, 4000), (4000, 4000), (4400, 4000)]
+    with sk.Mesh(mesh, dry_run=True):
+        (placements,) = {sk.ones(shape).placements for shape in shapes}
+        stacked = {sk.ones((3, 7, *shape)).placements for shape in shapes}
+        assert stacked == {tuple(sk.Shard(x.dim + 2) for x in placements)}
+
+
+def test_an_operand_that_lies_apart_moves_to_the_others():
+    with sk.Mesh((4, 8), dry_run=True):
+        a, b = sk.ones((3000, 500, 1000)), sk.ones((3000, 500, 1000), placements=(S1, S2))
+        assert (a * b).placements == a.placements != b.placements
+
+
+def test_einsum_first_contracts_what_is_not_split():
+    with sk.Mesh((4, 8), dry_run=True) as mesh:
+        x, w = sk.ones((1280,) * 3, placements=(S0, S1)), sk.ones((1280, 128), placements=(R, R))
+        _core = sk.einsum("ijk,ia,jb,kc->abc", x, w, w, w, optimize=True)
+        assert mesh.stats().bytes_moved < 0.12 * x.nbytes
+
+
+def test_a_middle_sized_matrix_is_held_whole_if_there_is_no_other_way():
+    rng = np.random.default_rng(2)
+    a, b = rng.random((2950, 2950)) + 100 * np.eye(2950), rng.random(2950)
+    with sk.Mesh(2):
+        x = sk.asarray(a)
+        assert x.nbytes > Policy().large and x.placements == (S0,)
+        np.testing.assert_allclose(a @ sk.linalg.solve(x, b).to_numpy(), b, atol=1e-10)
+
+
+def test_the_advice_for_a_larger_matrix_works_when_it_is_followed():
+    def attempt(limit, placements):
+        with sk.Mesh((4, 8), dry_run=True, memory_limit=limit, spill=False):
+            a = sk.random.random((12_000, 12_000)).redistribute(placements)
+            sk.linalg.solve(a, sk.ones(12_000)).persist()
+
+    with pytest.raises(sk.PlanError, match=r"redistribute the operands to Replicate.*1\.07 GiB"):
+        attempt("64 GiB", (S0, S1))
+    limit = "2 GiB"
+    for _ in range(2):  # for the work itself, and then for what is held beside it
+        with pytest.raises(sk.PlanError, match="raise memory_limit") as refusal:
+            attempt(limit, (R, R))
+        assert "shard it" not in str(refusal.value)
+        limit = re.findall(r"at least (\d+ MiB)", str(refusal.value))[0]
+    attempt(limit, (R, R))
