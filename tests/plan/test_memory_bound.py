@@ -56,6 +56,12 @@ def test_pairs_of_placements(roomy: sk.Mesh, thorough: bool) -> None:
         assert_bounded(roomy, SHAPE, old, new)
 
 
+def test_moves_that_go_one_mesh_axis_at_a_time() -> None:
+    with sk.Mesh((2, 4)) as mesh:
+        for old, new in [((S0, S1), (R, R)), ((S0, R), (S1, R)), ((P, P), (S0, S0))]:
+            assert_bounded(mesh, (4099, 3001), old, new)
+
+
 @pytest.mark.parametrize("machines", [1, 6])
 def test_three_dimensions_on_an_odd_mesh(machines: int, thorough: bool) -> None:
     placements = list(itertools.product((S0, S1, sk.Shard(2), R, P), repeat=2))

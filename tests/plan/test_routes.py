@@ -63,7 +63,7 @@ def test_one_owner_sends_about_two_copies(mesh, side):
 
 def test_going_one_axis_at_a_time_changes_no_bit(mesh, monkeypatch):
     rng, found = np.random.default_rng(0), []
-    total = sk.asarray(rng.standard_normal((6, 11, 7)), placements=(S0, S0)).sum(0)
+    total = sk.asarray(rng.standard_normal((600, 11, 7)), placements=(S0, S0)).sum(0)
     for policy in (Policy(shard_above=0), TIGHT._replace(row=99), TIGHT):
         monkeypatch.setattr(mesh._program, "policy", policy)
         steps = route(total._spec, Layout.of(mesh.shape, total.shape, (S0, S1)), policy)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
+_FREE_MESSAGES = 16  # go out while a round waits for its first answer
 _MEAN_SHARE = 1 / 8  # of the price. Links share switches and memory, so the total counts a little
 
 
@@ -19,7 +20,8 @@ class Load(NamedTuple):
 
     def price(self, policy: Policy) -> float:
         """As the bytes that a link could have carried in the same time. To begin takes a round."""
-        return self.link + self.messages * policy.message + (1 + self.rounds) * policy.round
+        extra = max(0, self.messages - _FREE_MESSAGES * self.rounds)
+        return self.link + extra * policy.message + (1 + self.rounds) * policy.round
 
 
 def load_of(step: Step, mesh: tuple[int, ...]) -> Load:

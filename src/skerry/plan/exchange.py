@@ -195,7 +195,7 @@ class AllReduce(Step):
         (total,) = self.results
         ways = total.layout.ways(self.axes)
         self.moved = (1 + self.to_all) * (ways - 1) * total.all_bytes // ways
-        self.load = _tree_load(total, self.axes, 1 + self.to_all)
+        self.load = _tree_load(total, self.axes)
         self.scratch = total.shard_bytes * min(ways - 1, FAN_IN)
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
@@ -219,7 +219,7 @@ class TreeGather(Step):
         (whole,) = self.results
         ways = whole.layout.ways(self.axes)
         self.moved = 2 * (ways - 1) * whole.all_bytes // ways
-        self.load, self.scratch = _tree_load(whole, self.axes, 2), (1 + FAN_IN) * whole.shard_bytes
+        self.load, self.scratch = _tree_load(whole, self.axes), (1 + FAN_IN) * whole.shard_bytes
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
         new = self.results[0].layout.dims
@@ -229,10 +229,10 @@ class TreeGather(Step):
         return replace(self, source=operands[0].layout, results=(result,))
 
 
-def _tree_load(x: Spec, axes: tuple[int, ...], passes: int) -> Load:
-    levels = relatives([x.layout.mesh[axis] for axis in axes], 0)[1]
-    children = sum(map(len, levels))
-    return Load(children * x.shard_bytes, children, passes * len(levels))
+def _tree_load(x: Spec, axes: tuple[int, ...]) -> Load:
+    """Its hops are short, and often shared with other trees, so they count as one round."""
+    children = sum(map(len, relatives([x.layout.mesh[axis] for axis in axes], 0)[1]))
+    return Load(children * x.shard_bytes, children, 1)
 
 
 def _traffic(source: Source, target: Layout) -> np.ndarray:

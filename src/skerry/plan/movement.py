@@ -6,9 +6,9 @@ machine's link then carries each once. Only the mesh's shape decides that, and i
 """
 
 from collections.abc import Collection
-from functools import lru_cache
+from functools import lru_cache, reduce
 
-from skerry.layout import Dim, Layout, Spec
+from skerry.layout import Dim, Layout, Shard, Spec
 from skerry.layout.defaults import nested, scattered, spread_over
 from skerry.layout.folding import must_fold
 from skerry.layout.overlap import can_overlap
@@ -19,6 +19,7 @@ from skerry.plan.policy import Policy
 Route = tuple[Exchange | AllReduce | TreeGather, ...]
 
 _FEW_PEERS = 16
+_SMALL = 4  # tiny shards. To gather so few bytes, few links matter more
 # A broadcast sends more in all, so it must divide the price by this. To spare a machine's link, a
 # route may multiply it by as much.
 _MARGIN = 2
@@ -34,20 +35,39 @@ def resolved(spec: Spec, policy: Policy) -> Layout:
 
 @lru_cache(maxsize=16384)
 def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -> Route:
-    layout, dtype = source
+    """The plainest, unless it is better to go to where each copy of the target has only a share,
+    and to gather from there. From a few owners, that is a broadcast."""
+    layout, whole = source.layout, Spec(target, source.dtype).shard_bytes
     if layout is target:
         return ()
+    plainest = _plainest(source, target, policy, in_place)
+    copies = [axis for axis in target.replicas if layout.mesh[axis] > 1]
+    if not (copies and target.dims) or any(type(step) is not Exchange for step in plainest):
+        return plainest
+    if whole > _SMALL * policy.tiny and (axes := _within_machines(layout, target, copies, policy)):
+        margin: float = _MARGIN
+    elif (axes := copied_axes(layout, target)) and max(x.load.link for x in plainest) > whole:
+        margin = 1 / _MARGIN
+    else:
+        return plainest
+    if (stop := _split_further(target, axes[-1], layout)) is layout:
+        return plainest
+    last = _hop(Spec(stop, source.dtype), target, policy, in_place)
+    staged = (*route(source, stop, policy, False), last)
+    ours, theirs = (price(steps, layout.mesh, policy) for steps in (staged, plainest))
+    return staged if ours < margin * theirs else plainest
+
+
+def _plainest(source: Spec, target: Layout, policy: Policy, in_place: bool) -> Route:
+    layout, dtype = source
 
     def by_way_of(middle: Layout) -> Route:
-        first = route(source, middle, policy, in_place=False)
+        first = () if middle is layout else _plainest(source, middle, policy, in_place=False)
         return first + route(Spec(middle, dtype), target, policy, in_place)
 
     def direct(*stops: Layout) -> Route:
         hops = zip((layout, *stops), (*stops, target))
         return tuple(_hop(Spec(a, dtype), b, policy, in_place and b is target) for a, b in hops)
-
-    def cost(steps: Route) -> float:
-        return price(steps, layout.mesh, policy)
 
     folded = must_fold(source, target)
     if folded and source.shard_bytes <= policy.tiny:
@@ -60,30 +80,21 @@ def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -
         middle = scattered(layout, folded)
         if target.partial and (target.monoid != layout.monoid or {*folded} & {*target.partial}):
             return direct() if middle is target else by_way_of(middle)
-        straight = direct(*_folding_stops(layout, target, folded, policy))
-        return straight if middle is target else min(straight, by_way_of(middle), key=cost)
-    small = Spec(target, dtype).shard_bytes <= 4 * policy.tiny
+        routes = [direct(*_folding_stops(layout, target, folded, policy))]
+        routes += [] if middle is target else [by_way_of(middle)]
+        spare = [a for a in layout.replicas if isinstance(target.placements[a], Shard)]
+        if spare:  # each copy need fold only its own share
+            share = reduce(lambda x, a: _split_further(x, a, target), spare, layout)
+            first = _hop(source, middle := scattered(share, folded), policy, False)
+            routes.append((first, *route(Spec(middle, dtype), target, policy, in_place)))
+        return min(routes, key=lambda steps: price(steps, layout.mesh, policy))
+    small = Spec(target, dtype).shard_bytes <= _SMALL * policy.tiny
     axes = _gathered(layout, target) if small else []
     if any(layout.mesh[axis] > policy.long_axis for axis in axes):
         return (TreeGather(tuple(sorted(axes)), layout, (Spec(target, dtype),)),)
-    is_tree = len(axes) > 1 and layout.ways(axes) > _FEW_PEERS
-    plainest = by_way_of(_less_split(layout, axes[-1])) if is_tree else direct()
-    copied = [axis for axis in target.replicas if layout.mesh[axis] > 1]
-    crosses = not small and _within_machines(layout, target, copied, policy)
-    copied = crosses or copied_axes(layout, target)
-    is_lopsided = max(step.load.link for step in plainest) > Spec(target, dtype).shard_bytes
-    if not (copied and target.dims and (crosses or is_lopsided)):
-        return plainest
-    if (stop := _split_further(target, copied[-1], layout)) is layout:
-        return plainest
-    # From a few owners, this is a broadcast: they scatter it, and all then gather it.
-    last = _hop(Spec(stop, dtype), target, policy, in_place)
-    staged = (*route(source, stop, policy, False), last)
-    return (
-        staged
-        if cost(staged) < cost(plainest) * (_MARGIN if crosses else 1 / _MARGIN)
-        else plainest
-    )
+    if len(axes) > 1 and layout.ways(axes) > _FEW_PEERS:
+        return by_way_of(_less_split(layout, axes[-1]))
+    return direct()
 
 
 def copied_axes(layout: Layout, target: Layout) -> list[int]:
