@@ -63,16 +63,22 @@ def find_stream(
         is_plain = dim.plain and all(x.layout.plain for x in results if fold)
         if is_plain and whole < room and sliced and {*too_large} <= {*sliced}:
             panels = int(per_panel // (room - whole)) + 1
-            # A product's bits depend on its panels, and its blocks are best long.
-            is_free = label in operation.mapped or operation.kernel.moves_any
-            if is_free and panels > 1 and per_panel > policy.large:
-                # Each adds to all of a total, which may be on disk, so none is far smaller.
-                totals = 1 if label in operation.mapped else choice.gives[0].shard_bytes
-                panels = max(panels, min(_FINE, dim.longest, 2 * per_panel // max(1, totals)))
+            if panels > 1 and per_panel > policy.large:
+                panels = max(panels, min(dim.longest, _finest(operation, choice, label, per_panel)))
             panels = max(panels, 2 if fold or too_large else 1)
             if 1 < panels <= dim.longest:
                 found.append(Stream(label, dim, panels, tuple(sliced), results))
     return min(found, key=lambda stream: stream.panels, default=None)
+
+
+def _finest(operation: Operation, choice: Choice, label: Label, per_panel: int) -> int:
+    """How many panels a large operand is cut into, if fewer would fit."""
+    if label in operation.mapped:
+        return _FINE
+    if not operation.kernel.moves_any:
+        return 1  # a product's bits depend on its panels, and its blocks are best long
+    # Each adds to all of a total, which may be on disk, so none is far smaller.
+    return min(_FINE, 2 * per_panel // max(1, choice.gives[0].shard_bytes))
 
 
 def _copies(
