@@ -11,6 +11,8 @@ from skerry.errors import PlanError
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.plan.choices import Choice, choices
+from skerry.plan.costs import price
+from skerry.plan.grids import Grid, best_grid
 from skerry.plan.kernel import Kernel
 from skerry.plan.movement import Route, resolved, route
 from skerry.plan.operation import Operands, Operation, Rule
@@ -18,7 +20,7 @@ from skerry.plan.plans import Decision, Offer, Offers, Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute
 from skerry.plan.streaming import Stream, find_stream, streamed
-from skerry.units import KiB, format_bytes
+from skerry.units import format_bytes
 
 # The memory bound. A shard here is the largest of the operands' and the results'.
 _ROOM_SHARDS = 0.5  # moved operands may take this much of a shard...
@@ -27,21 +29,22 @@ _OVERSIZED = 2  # a large result may be this many times its even share, if it ou
 _TEMPORARY_SHARDS = 0.5  # a partial that is reduced at once outgrows them at this much of a shard
 _SWOLLEN_SHARDS = 1.25  # and is a last resort at this much
 
-# The cost model, in bytes moved.
-_LATENCY = 2 * KiB  # what starting a collective costs each worker
+# Charges on a result that lies badly, to be added to the price of moving.
 _UNEVEN = 1.5  # a new result may be this many times its even share at no charge
 _UNEVEN_PRICE = 1 / 8  # of its bytes, for each share beyond that
 _FLAT = 1.25  # its shards may have this many times the best surface at no charge
 _SURFACE_PRICE = 8  # beyond that, it is charged this many halo exchanges of the excess
+_DETOUR = 1.25  # a product's own grid is priced at this much more, for the copies that it makes
 _NO_HALOS = 64  # a whole dimension this short is unlikely to be shifted along
 
 
 class Cost(NamedTuple):
-    """Compared in order."""
+    """Compared in order, so the last two only break ties."""
 
     swollen: bool
-    moves_largest: bool
     bytes: float
+    moves_largest: bool = False
+    uneven: bool = False  # its result's cuts
 
 
 class Candidate:
@@ -62,21 +65,18 @@ class Candidate:
     @property
     def least_cost(self) -> Cost:
         """A bound that needs no routes, which are most of the time that planning takes."""
-        return Cost(False, False, self.choice.least_moved)
+        return Cost(False, self.choice.least_moved)
 
     @cached_property
     def cost(self) -> Cost:
-        prices = [_price(steps) for steps in self.routes + self.put_off]
+        mesh = self.operands[0].layout.mesh
+        prices = [price(steps, mesh, self.policy) for steps in self.routes + self.put_off]
         sizes = [x.nbytes for x in (*self.operands, *self.choice.gives)]
-        largest = max(sizes)
-        stays = (
-            not self.operation.kernel.accumulates
-            or self.operation.kernel.moves_any
-            or largest <= self.policy.floor
-            or sizes[0] == sizes[1] == largest > sizes[-1]  # as in `x @ x.T`, they tie
-            or any(size == largest and not price for size, price in zip(sizes, prices))
-        )
-        return Cost(self._swollen, not stays, sum(prices) + self.misshapen)
+        stays = any(size == max(sizes) and not own for size, own in zip(sizes, prices))
+        moves_largest = self.operation.kernel.accumulates and not stays
+        dims = self.choice.gives[0].layout.dims if any(prices) else ()
+        uneven = any((dim.longest - 1) * dim.parts >= dim.size for dim in dims)
+        return Cost(self._swollen, sum(prices) + self.misshapen, moves_largest, uneven)
 
     @property
     def put_off(self) -> list[Route]:
@@ -88,14 +88,10 @@ class Candidate:
         """Why this is not allowed, if it is not."""
         policy, out = self.policy, self.choice.gives[0]
         large = [x.nbytes > policy.large for x in (*self.operands, *self.choice.gives)]
-        asked = any(big and _is_whole(x) for big, x in zip(large, self.operands))
-        limit = policy.large_beside(max(x.shard_bytes for x in self.operands))
         after = (*self.choice.needs, *(self.stream.results if self.stream else self.choice.gives))
-        for index, x in enumerate(after):
-            was = _is_whole(self.operands[index]) if index < len(self.operands) else asked
-            gathered = _is_whole(x) and not (self.stream and index in self.stream.sliced)
-            if x.nbytes > limit and gathered and not was and math.prod(x.layout.mesh) > 1:
-                return _whole_array(x)
+        for index in self._too_large(after):
+            if not (self.stream and index in self.stream.sliced):
+                return _whole_array(after[index])
         if self._oversized and not (self.stream and out.layout.partial):
             return f"each worker would hold {format_bytes(out.shard_bytes)} of the result"
         extra = sum(held for held, big in zip(self._copies, large) if big)
@@ -112,10 +108,28 @@ class Candidate:
     @cached_property
     def stream(self) -> Stream | None:
         """How to work in panels, if the moved operands or the result would take too much room."""
-        fold = self._oversized and bool(self.choice.gives[0].layout.partial)
-        if (not fold and sum(self._copies) <= self._room) or self.operation.kernel.view:
+        fold = (self._oversized or self._has_whole_result) and self.choice.gives[0].layout.partial
+        too_large = self._too_large(self.choice.needs)
+        if not (fold or too_large or sum(self._copies) > self._room) or self.operation.kernel.view:
             return None
-        return find_stream(self.operation, self.operands, self.choice, fold, self.policy)
+        operation, operands = self.operation, self.operands
+        return find_stream(operation, operands, self.choice, bool(fold), too_large, self.policy)
+
+    def _too_large(self, arrays: Sequence[Spec]) -> list[int]:
+        """Which of these operands, and then results, would be whole though nobody asked."""
+        policy, operands = self.policy, self.operands
+        limit = policy.large_beside(max(x.shard_bytes for x in operands))
+        asked = any(x.nbytes > policy.large and _is_whole(x) for x in operands)
+        return [
+            index
+            for index, x in enumerate(arrays)
+            if x.nbytes > limit and _is_whole(x) and math.prod(x.layout.mesh) > 1
+            if not (_is_whole(operands[index]) if index < len(operands) else asked)
+        ]
+
+    @property
+    def _has_whole_result(self) -> bool:
+        return len(self.operands) in self._too_large((*self.choice.needs, self.choice.gives[0]))
 
     @property
     def way(self) -> str:
@@ -197,7 +211,7 @@ class Candidate:
         out = self.choice.gives[0]
         if not (self.operation.reduced_at_once and out.layout.partial):
             return False
-        if self._oversized:  # each of its panels would be one more pass over a file
+        if self._oversized or self._has_whole_result:  # each panel is one more pass over a file
             return self.operation.kernel.moves_any
         shard = max(self._even.largest, *(x.layout.largest for x in self.operands))
         return out.nbytes > self.policy.large and out.layout.largest > _SWOLLEN_SHARDS * shard
@@ -223,7 +237,13 @@ class Prepared:
 
     def __init__(self, plan: Plan, policy: Policy) -> None:
         self._plan, self._policy, self.way = plan, policy, plan.name
-        self.least_cost = self.cost = Cost(False, False, plan.moved + plan.charge)
+        self.least_cost = Cost(False, plan.moved + plan.charge)
+
+    @cached_property
+    def cost(self) -> Cost:
+        plan = self._plan
+        steps, mesh = [call.step for call in plan.calls], plan.specs[0].layout.mesh
+        return Cost(False, price(steps, mesh, self._policy) + plan.charge)
 
     @cached_property
     def objection(self) -> str | None:
@@ -243,51 +263,86 @@ class Prepared:
         return self._plan
 
 
+class OnGrid:
+    """A product on a grid of its own. Its steps are many, so it is priced without them."""
+
+    way, objection = "grid panels", None
+
+    def __init__(self, grid: Grid) -> None:
+        self.grid, ranks = grid, math.prod(grid.result.layout.mesh)
+        self.least_cost = self.cost = Cost(False, _DETOUR * ranks * grid.load.price(grid.policy))
+
+    def plan(self) -> Plan:
+        plan = self.grid.plan()
+        plan.origin = self.grid.operation
+        return plan
+
+
+Option = Candidate | OnGrid | Prepared
+
+
 def candidates(
     operation: Operation, operands: Sequence[Spec], policy: Policy
-) -> Iterator[Candidate]:
-    return (Candidate(operation, operands, c, policy) for c in choices(operation, operands, policy))
+) -> Iterator[Candidate | OnGrid]:
+    for choice in choices(operation, operands, policy):
+        yield Candidate(operation, operands, choice, policy)
+    if grid := best_grid(operation, operands, policy):
+        yield OnGrid(grid)
 
 
 @lru_cache(maxsize=16384)
 def plan_for(rule: Rule, operands: Operands, policy: Policy, *params: Hashable) -> Plan:
-    """The cheapest legal candidate of the first of the rule's offers that has one."""
+    """The cheapest legal candidate of the first of the rule's offers that has one. If none
+    has, they are judged again, and middle-sized arrays may then be whole."""
     returned: Offers = rule(operands, policy, *params)
-    offers = returned if isinstance(returned, Iterator) else [returned]
-    groups = (_candidates_of(offer, operands, policy) for offer in offers)
-    best: Candidate | Prepared | None = None
-    refused: list[Candidate | Prepared] = []
-    legal: list[Candidate | Prepared] = []
-    if policy.forced is None:
-        best = next(filter(None, (_cheapest(group, refused) for group in groups)), None)
-    else:
-        for candidate in itertools.chain(*groups):
-            (refused if candidate.objection else legal).append(candidate)
-        best = legal[policy.forced % len(legal)] if legal else None
+    offers, again = itertools.tee(returned if isinstance(returned, Iterator) else [returned])
+    refused: list[Option] = []
+    best, legal = _choose(offers, operands, policy, refused)
+    if best is None:
+        lenient = policy._replace(large=max(policy.large, policy.last_resort))
+        best, legal = _choose(again, operands, lenient, refused := [])
     if best is None:
         nearest = min(refused, key=lambda c: c.cost)
         name = nearest.operation.name if isinstance(nearest, Candidate) else rule.__name__
         raise PlanError(
             f"{name} of {' and '.join(map(repr, operands))} has no plan within the "
-            f"memory bound: at best, {nearest.objection}. If that is "
-            f"what you want, first redistribute the operands to Replicate() on every mesh axis"
+            f"memory bound: at best, {nearest.objection}. {_advice(operands, policy)}"
         )
     plan = best.plan()
-    plan.decisions += (Decision(rule.__name__, best.way, len(legal)),)
+    plan.decisions += (Decision(rule.__name__, best.way, legal),)
     return plan
 
 
-def _candidates_of(
-    offer: Offer, operands: Operands, policy: Policy
-) -> Iterable[Candidate | Prepared]:
+def _advice(operands: Operands, policy: Policy) -> str:
+    if not any(x.nbytes > policy.large for x in operands):  # so replicating them asks for nothing
+        return "Ask for a smaller result, or use a mesh of one worker"
+    return (
+        f"If that is what you want, first redistribute the operands to Replicate() on every mesh "
+        f"axis. Each worker then needs {format_bytes(sum(x.nbytes for x in operands))} for them, "
+        f"besides room for the work, so raise memory_limit if need be"
+    )
+
+
+def _choose(
+    offers: Iterable[Offer], operands: Operands, policy: Policy, refused: list[Option]
+) -> tuple[Option | None, int]:
+    """With it comes how many were legal, if the policy forces one."""
+    groups = (_candidates_of(offer, operands, policy) for offer in offers)
+    if policy.forced is None:
+        return next(filter(None, (_cheapest(group, refused) for group in groups)), None), 0
+    legal: list[Option] = []
+    for candidate in itertools.chain(*groups):
+        (refused if candidate.objection else legal).append(candidate)
+    return legal[policy.forced % len(legal)] if legal else None, len(legal)
+
+
+def _candidates_of(offer: Offer, operands: Operands, policy: Policy) -> Iterable[Option]:
     if isinstance(offer, Operation):  # forcing changes no route, so their caches are shared
         return candidates(offer, operands, policy._replace(forced=None))
     return [Prepared(plan, policy) for plan in (offer if isinstance(offer, list) else [offer])]
 
 
-def _cheapest(
-    group: Iterable[Candidate | Prepared], refused: list[Candidate | Prepared]
-) -> Candidate | Prepared | None:
+def _cheapest(group: Iterable[Option], refused: list[Option]) -> Option | None:
     """Of those that tie, the first wins."""
     best = None
     for candidate in group:
@@ -297,22 +352,13 @@ def _cheapest(
             refused.append(candidate)
             continue
         best = candidate
-        if best.cost == (False, False, 0):
+        if isinstance(best, Candidate) and not any(best.cost):
             break
     return best
 
 
 def _whole_array(x: Spec) -> str:
     return f"it would put a whole array of {format_bytes(x.nbytes)} on one worker"
-
-
-def _price(steps: Route) -> float:
-    """Midway between the bytes moved and what they would be if all got as much as the busiest."""
-    return sum(
-        (step.moved + math.prod(step.results[0].layout.mesh) * (step.most_received + _LATENCY)) / 2
-        for step in steps
-        if step.moved
-    )
 
 
 def _is_whole(x: Spec) -> bool:
