@@ -29,7 +29,7 @@ def moved_by_a_turn(mesh, x, data, turn):
 @pytest.mark.parametrize("hidden", [False, True])
 def test_a_loop_keeps_the_halo_of_what_has_not_changed(mesh, hidden):
     empty = held(mesh)
-    (data,), (x,) = uploaded(mesh, (24, 61, 92), (1, 2))
+    (data,), (x,) = uploaded(mesh, (48, 61, 92), (1, 2))
     with in_slabs(mesh, 0) if hidden else contextlib.nullcontext():
         first, *later = (moved_by_a_turn(mesh, x, data, k) for k in range(4))
         assert first and later == [first, 0, 0]
@@ -42,7 +42,7 @@ def test_a_loop_keeps_the_halo_of_what_has_not_changed(mesh, hidden):
 
 def test_kept_halos_go_with_a_cancellation_and_a_recovery():
     with sk.Mesh((2, 2), shard_above=0) as mesh:
-        (data,), (x,) = uploaded(mesh, (24, 61, 92), (1, 2))
+        (data,), (x,) = uploaded(mesh, (48, 61, 92), (1, 2))
         bare = held(mesh)
 
         def lose_a_worker():

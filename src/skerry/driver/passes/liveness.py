@@ -235,6 +235,7 @@ class Account:
     def _stage(self, unit: Unit, free: list[Term]) -> tuple[Scheduled, int, int]:
         """The instruction, the bytes that its results add, and its scratch."""
         is_spilled = not self._on_disk.isdisjoint(unit.results)
+        free = [x for x in free if x not in self._hidden]
         aliases = _aliases(unit, free, self._batch.limit // 4 if is_spilled else UNLIMITED)
         over = tuple(unit.inputs.index(aliases[x]) if x in aliases else None for x in unit.results)
         rings = sum(unit.tiling.aliases[x][given] for x, given in aliases.items())
