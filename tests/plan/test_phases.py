@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.layout import Layout
+from skerry.layout import Layout, Spec
 from skerry.plan import rounds
 from skerry.plan.movement import route
 from skerry.plan.policy import Policy
@@ -41,3 +41,10 @@ def test_every_piece_arrives(
                 left -= 1
                 assert_matches(x.redistribute(new), data, exact=True)
                 assert_matches(x.redistribute(new, donate=True), data, exact=True)
+
+
+@pytest.mark.parametrize("side", [1024, 2048, 4096, 8192])
+def test_small_shards_on_many_workers_are_not_cut_into_crumbs(side: int) -> None:
+    old, new = (Layout.of((16, 16), (side, side), (sk.Shard(d),) * 2) for d in (0, 1))
+    for step in route(Spec(old, np.dtype(float)), new, Policy(), False):
+        assert step.rounds.slices <= 3

@@ -10,6 +10,7 @@ import sys
 import termios
 import time
 import types
+from unittest import mock
 
 import skerry as sk
 from skerry.driver.display import progress
@@ -126,3 +127,22 @@ def test_a_file_is_told_the_running_line_and_how_far_it_has_got(monkeypatch, cap
     with sk.Mesh(2):
         float(sk.local_map(slowly, placements=(sk.Replicate(),)))
     assert re.search(r"\d+% after \d+ s: test_scripts.py:\d+  float\(sk", capsys.readouterr().err)
+
+
+def test_a_run_of_short_waits_is_counted_and_given_no_share(monkeypatch, capsys):
+    """Each one's own share would read 48%, 2%, 11%."""
+    now = [0.0]
+    monkeypatch.delenv("TQDM_DISABLE", raising=False)
+    monkeypatch.setattr(progress, "_current", progress._Current())
+    monkeypatch.setattr(progress, "time", mock.Mock(wraps=time, monotonic=lambda: now[0]))
+    for length in [8] * 9 + [70]:
+        with progress.job() as job:
+            for second in range(length):
+                now[0] += 1
+                job.show(second / length, 0, 0)
+    assert re.findall(r"skerry: (.*):", capsys.readouterr().err) == [
+        "wait 4, with 30 s of waiting in all",
+        "wait 8, with 60 s of waiting in all",
+        "wait 10, with 90 s of waiting in all",
+        "wait 10, with 120 s of waiting in all, is at 67% after 48 s",
+    ]

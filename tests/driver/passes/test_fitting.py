@@ -1,6 +1,7 @@
 """Schedules under a limit."""
 
 import inspect
+import math
 import types
 
 import limit_sweep
@@ -181,3 +182,23 @@ def test_an_array_stays_pending_once_small_ones_have_passed_the_limit():
         y = sk.arange(2**19, dtype=float) * 2
         mesh.wait()
         assert float(y.max()) == 2**20 - 2
+
+
+@pytest.mark.parametrize("spill", [False, True])
+def test_the_main_job_fits_though_its_caller_holds_the_inputs_that_it_made(spill):
+    shape = 50, 25, 1080, 1080
+    shard = 8 * math.prod(shape) // 4
+    with sk.Mesh((2, 2), dry_run=True, memory_limit=int(1.3 * shard), spill=spill) as mesh:
+        inputs = reanalysis.inputs(sk, shape, 0)
+        mesh.wait()
+        state = inputs["ensemble"]
+        for cycle in range(3):
+            with watching(mesh) as seen:
+                given = inputs | {"ensemble": state, "observed": inputs["observed"][cycle, None]}
+                del state
+                state = reanalysis.run(sk, **given, watch=False)["ensemble"]
+                del given
+                mesh.wait()
+            stages = [x for found in seen for x in steps(found, Stage)]
+            assert sum(len(x.members) > 64 for x in stages) == 1, "the forecast is repeated"
+        assert mesh.stats().bytes_spilled == 0 and mesh.stats().peak_bytes < 1.15 * shard

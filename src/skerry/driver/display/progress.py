@@ -28,7 +28,7 @@ class Job:
         self._done, self._stage, self._began = 0, total, time.monotonic()
         self._bar: Any = None
         self._site = self._begun = 0
-        self._shown = self._began
+        self._shown, self._share = self._began, 0.0
 
     def stage(self, size: int) -> None:
         """What went before is done, and the next `size` bytes begin."""
@@ -41,21 +41,31 @@ class Job:
             if time.monotonic() - self._began < DELAY:
                 return
             self._bar = _new_bar(self._title(), time.monotonic() - self._began)
+            _current.waits += not self._label
         if self._label:
             share = (self._done + min(filed, self._stage)) / max(self._total, 1)
+        self._share = max(self._share, min(share, 1))
         if self._bar is not False:
             self._bar.set_description_str(self._title(), refresh=False)
-            self._bar.update(max(0, min(share, 1) - self._bar.n))
+            self._bar.update(self._share - self._bar.n)
         now = time.monotonic()
-        _current.unnoted, self._shown = _current.unnoted + now - self._shown, now
-        if _current.unnoted >= NOTED_EVERY:
-            _current.unnoted = 0.0
-            self._note(share, now - self._began)
+        _current.waited, self._shown = _current.waited + now - self._shown, now
+        if _current.waited >= _current.noted + NOTED_EVERY:
+            _current.noted = _current.waited
+            self._note(now - self._began)
 
-    def _note(self, share: float, seconds: float) -> None:
-        """A batch job's output should show progress, though its script never set up logging."""
+    def _note(self, seconds: float) -> None:
+        """A batch job's output should show progress, though its script never set up logging.
+
+        How many more waits the script has is not known. So they are counted, and a share is given
+        only for one that is long enough to have a line to itself.
+        """
         what = self._title() if self._label or not self._site else sites.brief(self._site)
-        line = f"skerry: {min(max(share, 0), 1):.0%} after {seconds:.0f} s: {what}"
+        how_far = f"{self._share:.0%} after {seconds:.0f} s"
+        if not self._label:
+            so_far = f"wait {_current.waits}, with {_current.waited:.0f} s of waiting in all"
+            how_far = f"{so_far}, is at {how_far}" if seconds >= NOTED_EVERY else so_far
+        line = f"skerry: {how_far}: {what}"
         if _log.isEnabledFor(logging.INFO):
             _log.info("%s", line)
         elif self._bar is False and sys.stderr and not os.environ.get("TQDM_DISABLE"):
@@ -80,7 +90,8 @@ class Job:
 
 class _Current(threading.local):
     job: Job | None = None
-    unnoted = 0.0  # seconds, over any number of waits, since the last line about progress
+    waits = 0  # that were long enough to show
+    waited = noted = 0.0  # seconds in all jobs: now, and at the last line about progress
 
 
 _current = _Current()

@@ -41,13 +41,18 @@ class _Habit(NamedTuple):
 
 
 class HaloCache:
-    is_off = False  # for a program whose workers will be handed to another
+    """One that `keeps` nothing is for a replay, whose workers are handed to another program. To
+    send ahead is worth its memory only between machines."""
 
-    def __init__(self) -> None:
+    def __init__(self, keeps: bool = False, sends_ahead: bool = False) -> None:
+        self._keeps, self._sends_ahead = keeps, sends_ahead
         self.held: dict[_Key, _Held] = {}
         self.seen: set[_Key] = set()
         self.makers: dict[int, _Maker] = {}  # of the values that are stored, by name
         self.habits: dict[_Maker, _Habit] = {}
+
+    def blank(self) -> "HaloCache":
+        return HaloCache(self._keeps, self._sends_ahead)
 
     def revise(
         self, planned: Schedule, names: list[int], first: int, room: float
@@ -55,9 +60,9 @@ class HaloCache:
         """The schedule to run, and the names to drop beforehand. `names` has one for each slot,
         counted from `first` if it is new, and is edited. The peak may grow to `room`."""
         is_plain = not any(type(x.step) in (Halo, Stage) for x in planned.instructions)
-        if self.is_off or (is_plain and not self.held):
+        if not self._keeps or (is_plain and not self.held):
             return planned, []
-        for sends_ahead in (True, False) if not planned.spilled else ():
+        for sends_ahead in () if planned.spilled else dict.fromkeys([self._sends_ahead, False]):
             revision = _Revision(self, planned, list(names), first, sends_ahead)
             if (revised := revision.schedule()).peak <= room:
                 names[:] = revision.names

@@ -22,6 +22,7 @@ from skerry.driver.passes.liveness import Schedule
 from skerry.driver.passes.rematerialisation import LONGEST_RECIPE
 from skerry.driver.passes.schedule import forget_stages, is_abandoned, schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
+from skerry.driver.passes.terms import NARROW
 from skerry.driver.program import interrupts, sites
 from skerry.driver.program.graph import Graph, Node
 from skerry.errors import PlanError
@@ -34,6 +35,9 @@ _T = TypeVar("_T")
 Look = Callable[[], object]
 
 _LONG = 256  # calls. A shorter batch is planned too quickly to be worth a thread
+_FEW_STEPS = 16  # So many may be repeated, or their results spilled, to keep what was waited for.
+_LARGE_SHARE = 32  # of the limit
+_MOST_ANCESTORS = 512  # of any size, in a recipe
 _log = logging.getLogger("skerry")
 
 
@@ -103,7 +107,11 @@ def _fitted(
 ) -> tuple[Batch, Schedule, list[Node]] | None:
     inside, idle = set(nodes), list[Node]()
     spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in inside]
-    rereadable = {k for k, node in enumerate(nodes) if node.rereadable}
+    rereadable = {
+        k
+        for k, x in enumerate(nodes)
+        if x.rereadable or (x.name is not None and _is_outgrown(graph, x, nodes, batch.limit))
+    }
     room = batch.limit - graph.nbytes + sum(node.nbytes for node in spare)
     closest: tuple[Schedule, int] | None = None  # that spills, and what it leaves held beforehand
     for wished in _wishes(batch) if batch.may_spill else ():
@@ -132,6 +140,35 @@ def _fitted(
                 raise PlanError(f"{error}{_advice_on_pins(graph)}{cause}")
     _evict_spare(graph, spare, batch.limit + sum(node.nbytes for node in idle) - planned.peak)
     return fitted, planned, [node for node in idle if node.name is not None]
+
+
+def _is_outgrown(graph: Graph, node: Node, nodes: list[Node], limit: int) -> bool:
+    """Whether a large stored array was made from its indices, in fewer steps than a batch's `nodes`
+    take from it. It is mostly a loop's first state, which the caller still holds. To keep it, the
+    batch would have to spill or repeat more work than that, so it gives way as if it were loaded.
+    """
+
+    def is_large(x: Node) -> bool:
+        return len(x.step.results) == 1 and NARROW * x.nbytes > node.nbytes and not x.step.view
+
+    if node.nbytes * _LARGE_SHARE < limit or not _is_unasked(graph, node):
+        return False
+    derived = {node}
+    for x in nodes:
+        derived.update([x] * (x.name is None and not derived.isdisjoint(x.operands)))
+    if (steps := sum(map(is_large, derived))) <= _FEW_STEPS:
+        return False
+    recipe, left = {node}, [node]
+    while left and len(recipe) <= _MOST_ANCESTORS:
+        if (x := left.pop()) is not node and x.name is not None and not x.is_loaded:
+            if is_large(x):
+                return False
+        elif x.step.foreign or x.step.is_file or x.sources or not x.step.shareable:
+            return False
+        else:
+            left += (new := set(x.operands) - recipe)
+            recipe |= new
+    return not left and sum(map(is_large, recipe)) < min(steps, LONGEST_RECIPE)
 
 
 def _advice_on_pins(graph: Graph) -> str:

@@ -438,7 +438,7 @@ class Program:
 
     def forget_workers(self) -> None:
         """The workers are new, and know no steps."""
-        self._keys, self._undigested, self.halos = {}, {}, HaloCache()
+        self._keys, self._undigested, self.halos = {}, {}, self.halos.blank()
 
     def forget_unfinished(self, digests: list[dict[int, bytes]]) -> None:
         """After a cancellation, given each rank's digests. Some batches may never have left."""

@@ -48,6 +48,7 @@ class Recorder(Program):
 
     def __init__(self, like: Program) -> None:
         super().__init__(like.mesh, like.policy, like.ledger.blank(), like.fuse)
+        self.halos = like.halos.blank()
         self.has_ended = False  # the explanation has
         self.sources: dict[int, int] = {}  # the bytes of each file that is read, by its node
         self.schedules: list[Schedule] = []
