@@ -11,7 +11,7 @@ _MESSAGE = 512 * KiB  # longer ones cost no less for each byte
 _STRETCH = 128 * KiB  # long enough that the pages at its two ends hardly count
 FEW_PEERS = 170  # the links to more than these take much of the bound's floor
 _CROWDED_SHARE = 16  # then buffers shrink with the shard, to this fraction
-_LEAST_BUFFER = 256 * KiB  # but no further, or messages would shrink to a few bytes
+_LEAST_BUFFER = 64 * KiB  # but no further, or messages would shrink to a few bytes
 _MOST_SWAPS = 16  # phases of `in_pairs`
 
 

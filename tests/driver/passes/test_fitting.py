@@ -191,14 +191,13 @@ def test_the_main_job_fits_though_its_caller_holds_the_inputs_that_it_made(spill
     with sk.Mesh((2, 2), dry_run=True, memory_limit=int(1.3 * shard), spill=spill) as mesh:
         inputs = reanalysis.inputs(sk, shape, 0)
         mesh.wait()
-        state = inputs["ensemble"]
+        found = {}
         for cycle in range(3):
             with watching(mesh) as seen:
-                given = inputs | {"ensemble": state, "observed": inputs["observed"][cycle, None]}
-                del state
-                state = reanalysis.run(sk, **given, watch=False)["ensemble"]
-                del given
+                observed = inputs["observed"][cycle, None]
+                found = reanalysis.run(sk, **inputs | found | {"observed": observed}, watch=False)
+                found = {"ensemble": found["ensemble"]}
                 mesh.wait()
-            stages = [x for found in seen for x in steps(found, Stage)]
+            stages = [x for batch in seen for x in steps(batch, Stage)]
             assert sum(len(x.members) > 64 for x in stages) == 1, "the forecast is repeated"
         assert mesh.stats().bytes_spilled == 0 and mesh.stats().peak_bytes < 1.15 * shard
