@@ -43,8 +43,8 @@ def test_every_piece_arrives(
                 assert_matches(x.redistribute(new, donate=True), data, exact=True)
 
 
-@pytest.mark.parametrize("side", [1024, 2048, 4096, 8192])
+@pytest.mark.parametrize("side", [1024, 3000, 4096])
 def test_small_shards_on_many_workers_are_not_cut_into_crumbs(side: int) -> None:
     old, new = (Layout.of((16, 16), (side, side), (sk.Shard(d),) * 2) for d in (0, 1))
-    for step in route(Spec(old, np.dtype(float)), new, Policy(), False):
-        assert step.rounds.slices <= 3
+    (step,) = route(Spec(old, np.dtype(float)), new, Policy(), False)
+    assert step.rounds.total == 1

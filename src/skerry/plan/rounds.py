@@ -11,7 +11,7 @@ _MESSAGE = 512 * KiB  # longer ones cost no less for each byte
 _STRETCH = 128 * KiB  # long enough that the pages at its two ends hardly count
 FEW_PEERS = 170  # the links to more than these take much of the bound's floor
 _CROWDED_SHARE = 16  # then buffers shrink with the shard, to this fraction
-_LEAST_BUFFER = 64 * KiB  # but no further, or messages would shrink to a few bytes
+_LEAST_BUFFER = 64 * KiB  # A shard that would have less goes in one round, and not in crumbs.
 _MOST_SWAPS = 16  # phases of `in_pairs`
 
 
@@ -52,7 +52,9 @@ def in_phases(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rou
         return None
     piece *= itemsize
     if is_crowded := ranks > FEW_PEERS and piece * ranks < _CROWDED_SHARE * buffer:
-        buffer = max(min(buffer, _LEAST_BUFFER), piece * ranks // _CROWDED_SHARE)
+        if piece * ranks // _CROWDED_SHARE < _LEAST_BUFFER <= buffer:
+            return None
+        buffer = max(1, piece * ranks // _CROWDED_SHARE)
     for slices in range(max(1, -(-piece // _MESSAGE)), 2 * piece * ranks // buffer):
         chunk = -(-piece // slices)
         if block := min(buffer // (2 * chunk), ranks):

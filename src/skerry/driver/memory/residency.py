@@ -107,11 +107,7 @@ def _fitted(
 ) -> tuple[Batch, Schedule, list[Node]] | None:
     inside, idle = set(nodes), list[Node]()
     spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in inside]
-    rereadable = {
-        k
-        for k, x in enumerate(nodes)
-        if x.rereadable or (x.name is not None and _is_outgrown(graph, x, nodes, batch.limit))
-    }
+    rereadable = _giving_way(graph, nodes, batch.limit)
     room = batch.limit - graph.nbytes + sum(node.nbytes for node in spare)
     closest: tuple[Schedule, int] | None = None  # that spills, and what it leaves held beforehand
     for wished in _wishes(batch) if batch.may_spill else ():
@@ -142,8 +138,15 @@ def _fitted(
     return fitted, planned, [node for node in idle if node.name is not None]
 
 
-def _is_outgrown(graph: Graph, node: Node, nodes: list[Node], limit: int) -> bool:
-    """Whether a large stored array was made from its indices, in fewer steps than a batch's `nodes`
+def _giving_way(graph: Graph, nodes: list[Node], limit: int) -> set[int]:
+    """The calls of a batch that are the first to be left pending, or made so again."""
+    large = (x for x in nodes if x.name is not None and x.nbytes * _LARGE_SHARE >= limit)
+    outgrown = {x for x in large if _is_unasked(graph, x) and _is_outgrown(x, nodes)}
+    return {k for k, node in enumerate(nodes) if node.rereadable or node in outgrown}
+
+
+def _is_outgrown(node: Node, nodes: list[Node]) -> bool:
+    """Whether a stored array was made from its indices, in fewer steps than a batch's `nodes`
     take from it. It is mostly a loop's first state, which the caller still holds. To keep it, the
     batch would have to spill or repeat more work than that, so it gives way as if it were loaded.
     """
@@ -151,8 +154,6 @@ def _is_outgrown(graph: Graph, node: Node, nodes: list[Node], limit: int) -> boo
     def is_large(x: Node) -> bool:
         return len(x.step.results) == 1 and NARROW * x.nbytes > node.nbytes and not x.step.view
 
-    if node.nbytes * _LARGE_SHARE < limit or not _is_unasked(graph, node):
-        return False
     derived = {node}
     for x in nodes:
         derived.update([x] * (x.name is None and not derived.isdisjoint(x.operands)))
