@@ -29,7 +29,7 @@ def moved_by_a_turn(mesh, x, data, turn):
 @pytest.mark.parametrize("hidden", [False, True])
 def test_a_loop_keeps_the_halo_of_what_has_not_changed(mesh, hidden):
     empty = held(mesh)
-    (data,), (x,) = uploaded(mesh, (24, 61, 92), (1, 2))
+    (data,), (x,) = uploaded(mesh, (48, 61, 92), (1, 2))
     with in_slabs(mesh, 0) if hidden else contextlib.nullcontext():
         first, *later = (moved_by_a_turn(mesh, x, data, k) for k in range(4))
         assert first and later == [first, 0, 0]
@@ -42,7 +42,7 @@ def test_a_loop_keeps_the_halo_of_what_has_not_changed(mesh, hidden):
 
 def test_kept_halos_go_with_a_cancellation_and_a_recovery():
     with sk.Mesh((2, 2), shard_above=0) as mesh:
-        (data,), (x,) = uploaded(mesh, (24, 61, 92), (1, 2))
+        (data,), (x,) = uploaded(mesh, (48, 61, 92), (1, 2))
         bare = held(mesh)
 
         def lose_a_worker():
@@ -63,7 +63,7 @@ def test_kept_halos_go_with_a_cancellation_and_a_recovery():
 
 def turns(limit, count=4):
     """The bytes that each moves in a dry run, and the peak."""
-    with sk.Mesh((4, 4), dry_run=True, memory_limit=limit, spill=False) as mesh:
+    with sk.Mesh((4, 4), machines=2, dry_run=True, memory_limit=limit, spill=False) as mesh:
         x = sk.random.default_rng(0).random((16, 16, 4000, 4000))
         x, totals = x.redistribute((sk.Shard(2), sk.Shard(3))), []
         for _ in range(count + 1):
