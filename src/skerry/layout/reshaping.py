@@ -8,6 +8,7 @@ from typing import NamedTuple
 from skerry.layout.defaults import spread_dims
 from skerry.layout.dims import Dim, Factor
 from skerry.layout.layout import Layout
+from skerry.layout.overlap import can_overlap
 
 
 class Reshaping(NamedTuple):
@@ -79,4 +80,10 @@ def _recut(dim: Dim, sizes: Sequence[int], mesh: tuple[int, ...]) -> list[Dim]:
         nudged = Dim.cut(dim.axes, ((cut + row // 2) // row * row for cut in dim.cuts))
         if nudged.longest <= 1.25 * max(dim.longest, math.prod(d.longest for d in fresh)):
             return _split(nudged, sizes) or fresh
+    elif not can_overlap(dim, _merge(fresh), None):
+        # Factors of unrelated sizes meet only by way of a plain dimension, so it may as well stay.
+        first = next(d for d, size in enumerate(sizes) if size > 1)
+        rows = [Dim.balanced(n, dim.axes * (d == first), mesh) for d, n in enumerate(sizes)]
+        if _merge(rows).longest <= 1.25 * _merge(fresh).longest:
+            return rows
     return fresh

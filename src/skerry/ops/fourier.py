@@ -45,7 +45,7 @@ def transform(
 ) -> Iterator[Offer]:
     """One of `numpy.fft`'s functions, on whole lines along the last axis.
 
-    The same call transforms the `others` too. If they fit, all are made whole by one move.
+    The same call transforms the `others` next. If they fit, all are made whole by one move.
     """
     (x,), options = operands, (("n", n), ("norm", norm))
     function = WithOptions(

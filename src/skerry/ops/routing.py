@@ -38,7 +38,7 @@ def batch_size(nbytes: int, each: int, members: int) -> int:
 def room(policy: Policy, *specs: Spec) -> int:
     """The bytes that each worker may spend on a copy of a small operand."""
     share = max(x.nbytes for x in specs) // math.prod(specs[0].layout.mesh)
-    return min(policy.large, max(4 * policy.floor, share // 2))
+    return min(policy.large_beside(share), max(4 * policy.floor, share // 2))
 
 
 class Batch(NamedTuple):

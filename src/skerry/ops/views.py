@@ -7,9 +7,12 @@ from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.overlap import within
 from skerry.layout.reshaping import reshaping
 from skerry.plan import Draft, Operands, Operation, Plan, Policy, common_shape, rule, views
-from skerry.plan.exchange import maps_along
+from skerry.plan.exchange import Maps, maps_along
 from skerry.plan.kernel import ShapeDtype, broadcast_labels
 from skerry.plan.remapping import Remapping, index_map, remapped
+from skerry.plan.steps import Compute
+
+_MOST_CARRIES = 3  # between the factors that a roll shifts. Each doubles its boxes
 
 
 @rule
@@ -106,6 +109,15 @@ def picking(operands: Sequence[Spec], axis: int, runs: tuple[range, ...]) -> Rem
     return Remapping((maps,), (x.with_dim(axis, dim),))
 
 
+@index_map
+def fetching(
+    operands: Sequence[Spec], layout: Layout, axis: int, rows: tuple[int, ...]
+) -> Remapping:
+    """`table[codes]`: some `rows` of a table along one axis, for the workers that repeat them."""
+    runs = ((range(row, row + 1), range(k, k + 1)) for k, row in enumerate(rows))
+    return Remapping((maps_along(layout, axis, runs),), (layout,))
+
+
 @rule
 def assignment(operands: Operands, policy: Policy, key: tuple[range, ...]) -> list[Plan]:
     """`target[key] = value`, for a value that broadcasts. The target keeps its layout."""
@@ -125,16 +137,41 @@ def _assigned(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
     return Remapping((maps,), (target,), onto=True)
 
 
-@index_map
-def rolling(operands: Sequence[Spec], shifts: tuple[int, ...]) -> Remapping:
+@rule
+def rolling(operands: Operands, policy: Policy, shifts: tuple[int, ...]) -> list[Plan]:
     """roll. The layout stays, so a short shift moves only the boundaries."""
-    ((x, _),) = operands
-    maps = tuple(_rolled(n, shift) if shift else None for n, shift in zip(x.shape, shifts))
-    return Remapping((maps,), (x.made_plain([d for d, shift in enumerate(shifts) if shift]),))
+    plan, ((x, dtype),) = Draft("rolling", operands, policy), operands
+    shifted = [d for d, shift in enumerate(shifts) if shift]
+    if not 0 < sum(len(x.dims[d].factors) - 1 for d in shifted) <= _MOST_CARRIES:
+        maps = tuple(_rolled(n, shift) for n, shift in zip(x.shape, shifts))
+        return remapped(plan, [0], lambda _: Remapping((maps,), (x.made_plain(shifted),)))
+    # A merged dimension is rolled where it lies, with a dimension for each of its factors.
+    sides = [[Dim([f]) for f in dim.factors] if n else [dim] for dim, n in zip(x.dims, shifts)]
+    apart = x.with_dims(itertools.chain(*sides))
+    ways = (_carried([dim.size for dim in dims], shift) for dims, shift in zip(sides, shifts))
+    boxes = tuple(tuple(itertools.chain(*way)) for way in itertools.product(*ways))
+    slots = [plan.compute(views.Reshape(), [0], Spec(apart, dtype))] * len(boxes)
+    plans = remapped(plan, slots, lambda _: Remapping(boxes, (apart,)))
+    merged = Compute(views.Reshape(), operands)
+    return [own.returning(own.add(merged, *own.results)) for own in plans]
 
 
-def _rolled(n: int, shift: int) -> DimMap:
-    return DimMap([(range(n - shift, n), range(shift)), (range(n - shift), range(shift, n))])
+def _rolled(n: int, shift: int) -> DimMap | None:
+    runs = (range(n - shift, n), range(shift)), (range(n - shift), range(shift, n))
+    return DimMap(runs) if shift else None
+
+
+def _carried(sizes: Sequence[int], shift: int) -> list[Maps]:
+    """A roll of a number with these digits, as boxes. Where a digit wraps round, one is carried."""
+    *outer, n = sizes
+    if not outer:
+        return [(_rolled(n, shift % n),)]
+    carry, own = divmod(shift, n)
+    if not (rolled := _rolled(n, own)):
+        return [(*maps, None) for maps in _carried(outer, carry)]
+    wrapped, rest = rolled.segments
+    halves = (wrapped, carry + 1), (rest, carry)
+    return [(*maps, DimMap([run])) for run, more in halves for maps in _carried(outer, more)]
 
 
 @index_map

@@ -18,6 +18,7 @@ from skerry.api.functions.creation import arange, generated_like
 from skerry.api.functions.elementwise import where
 from skerry.api.functions.manipulation import Axes, concat, moveaxis, roll
 from skerry.api.functions.padding import pad
+from skerry.api.functions.reducing import is_split
 from skerry.driver import operations
 from skerry.driver.mesh import Mesh
 from skerry.ops import fourier
@@ -54,17 +55,30 @@ def _several_axes(name: str, last: Kind, default: _Ints = None) -> Callable[...,
             raise ValueError("Shape and axes have different lengths.")
         sizes = [x.shape[axis] if n == -1 else n for n, axis in zip(sizes, axes, strict=True)]
         steps = list(zip([*[rest] * (len(axes) - 1), last], sizes, axes))
-        for kind, n, axis in steps if last.takes_half else steps[::-1]:
-            x = _along(kind, x, n, axis, norm, axes)
+        steps = steps if last.takes_half else steps[::-1]
+        while steps:
+            kind, n, axis = steps.pop(_next_step(x, steps))
+            x = _along(kind, x, n, axis, norm, [later for _, _, later in steps])
         return x
 
     return operation(named(function, name), chunks=chunks.like_first)
 
 
+def _next_step(x: Array, steps: Sequence[tuple[Kind, int | None, int]]) -> int:
+    """Complex transforms of different axes commute, so one that moves nothing goes first."""
+    axes = normalize_axis_tuple([axis for _, _, axis in steps], x.ndim, allow_duplicate=True)
+    for place, (kind, _, axis) in enumerate(steps):
+        if kind.gives_half or kind.takes_half or len(set(axes)) < len(axes):
+            break
+        if not is_split(x, axis):
+            return place
+    return 0
+
+
 def _along(
     kind: Kind, x: Array, n: int | None, axis: int, norm: str | None, among: Sequence[int] = ()
 ) -> Array:
-    """`among` has all the axes that the user's call transforms."""
+    """`among` has the axes that the user's call has yet to transform."""
     axis = normalize_axis_index(axis, x.ndim)
     every = normalize_axis_tuple(among, x.ndim, allow_duplicate=True)
     others = tuple(sorted({d - (d > axis) for d in every if d != axis}))

@@ -12,7 +12,6 @@ from skerry.api.arguments import Axis, axes_in, one_or_all
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.chunks import alike
-from skerry.api.functions.creation import index_along
 from skerry.api.functions.elementwise import isfinite, unless, where
 from skerry.api.functions.manipulation import atleast_1d, broadcast_to, concat, roll, stretch
 from skerry.api.functions.padding import pad
@@ -143,7 +142,7 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
         slopes = _weighted([_standing(w, axis, f.ndim) for w in weights], (before, here, after))
     else:
         slopes = (after - before) / (2.0 * steps)
-    index = _standing(index_along(slopes, axis), axis, f.ndim)
+    slopes = slopes.astype(dtype, copy=False)
     for end, inward in ((0, 1), (f.shape[axis] - 1, -1)):
         places = [end + k * inward for k in range(edge_order + 1)]
         near = terms(*(stretch(f, axis, k, k + 1) for k in places))
@@ -153,8 +152,8 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
         else:
             sided = _one_sided(*h) if np.ndim(steps) else (-1.5 / steps, 2.0 / steps, -0.5 / steps)
             edge = _weighted([inward * w for w in sided][::inward], near[::inward])
-        slopes = where(index == end, edge, slopes)
-    return slopes.astype(dtype, copy=False)
+        slopes[(slice(None),) * axis + (slice(end, end + 1),)] = edge
+    return slopes
 
 
 def _one_sided(h1: Array, h2: Array) -> tuple[Array, Array, Array]:

@@ -20,7 +20,7 @@ from skerry.driver import operations
 from skerry.driver.program.graph import Value
 from skerry.layout import MONOIDS, Shard
 from skerry.ops import magnitudes, reductions, views
-from skerry.ops.grouping import GroupReduce, group_reduction, runs_long
+from skerry.ops.grouping import GroupReduce, group_reduction, runs_long, sparse_groups
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 
 Term = Callable[[Array], Array]
@@ -147,6 +147,7 @@ def _by_group(
         raise ValueError(f"the groups must be integers for dimensions {axis} on, of {x.shape}")
     is_known = isinstance(codes, np.ndarray) and codes.size
     starts = _starts(codes, count) if is_known and codes.ndim == 1 and count <= _MOST_STARTS else ()
+    is_line = is_known and codes.ndim == 1 and codes.max() < count
     if is_known and -(2**15) <= codes.min() <= codes.max() < 2**15:
         codes = codes.astype(np.int16)  # few enough bytes to go inside an instruction, mostly
     dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
@@ -156,8 +157,10 @@ def _by_group(
     work = for_long_runs(monoid, final) if is_long else widened(final)
 
     def total(monoid: str, work: np.dtype, each: _Each = _unchanged) -> Value:
-        params = GroupReduce(monoid, axis, codes.ndim, count, counted), work, starts
-        totals = by_rule(group_reduction, [Array(each(terms)), codes], *params)
+        own, policy = each(terms), terms.program.policy
+        touched = sparse_groups(own.spec, policy, axis, codes, count) if is_line else ()
+        params = GroupReduce(monoid, axis, codes.ndim, count, counted), work, starts, touched
+        totals = by_rule(group_reduction, [Array(own), codes], *params)
         return operations.resolve(totals._get())
 
     can_overflow = magnitudes.can_overflow(monoid, final)

@@ -1,9 +1,11 @@
 """A small table's rows, repeated to make a large array: a climatology for every day, say.
 
 The result is deferred, so it is never stored just to be subtracted, and it can take the layout of
-whatever it meets. Only the table moves, unless a worker may not hold all that it needs of it.
+whatever it meets. Only the table moves, and only the rows of it that a worker needs, unless those
+are too many for it to hold.
 """
 
+import itertools
 from typing import Self, cast
 
 import numpy as np
@@ -14,7 +16,9 @@ from skerry.driver.program.graph import Value
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.ops.creation import pick
+from skerry.ops.grouping import Touched, dim_of, touched_by
 from skerry.ops.indexing import Take
+from skerry.ops.views import fetching
 from skerry.plan.steps import Compute
 
 _LONGEST_INDEX = 2**18  # it travels inside the instruction
@@ -25,7 +29,14 @@ class Repeated(Deferred):
 
     def __init__(self, table: Value, dim: int, index: np.ndarray, layout: Layout) -> None:
         self.table, self.dim, self.index, self.spec = table, dim, index, Spec(layout, table.dtype)
-        self.needs = Spec(layout.with_dim(dim, Dim.whole(table.shape[dim])), table.dtype)
+        rows, count = layout.dims[dim], table.shape[dim]
+        self.needs = Spec(layout.with_dim(dim, Dim.whole(count)), table.dtype)
+        self.touched: Touched = ()  # the rows that each part fetches, if it does not take them all
+        if self.needs.shard_bytes > max(table.spec.shard_bytes, table.program.policy.floor):
+            is_plain = table.layout.plain and not table.layout.partial
+            self.touched = touched_by(rows, index, count) if is_plain else ()
+        if self.touched:
+            self.needs = Spec(layout.with_dim(dim, dim_of(self.touched, rows.axes)), table.dtype)
 
     def persisted(self, value: Value) -> Self:
         own = super().persisted(value)
@@ -42,11 +53,16 @@ class Repeated(Deferred):
             return None
         if self.elements:  # the table may be in a file that has gone
             return self.attached(operations.align(self.elements, self.spec.layout))
-        rows = Layout(program.mesh, [self.spec.layout.dims[self.dim]])
-        operands = [
-            operations.align(self.table, needs.layout),
-            operations.generate(program, Spec(rows, self.index.dtype), pick, self.index),
-        ]
+        rows, index = self.spec.layout.dims[self.dim], self.index
+        if self.touched:
+            params = needs.layout, self.dim, tuple(itertools.chain(*self.touched))
+            (table,) = operations.apply(fetching, [self.table], *params)
+            parts = zip(self.touched, np.split(index, rows.cuts[1:-1]), strict=True)
+            index = np.concatenate([np.searchsorted(own, part) for own, part in parts])
+        else:
+            table = operations.align(self.table, needs.layout)
+        spec = Spec(Layout(program.mesh, [rows]), index.dtype)
+        operands = [table, operations.generate(program, spec, pick, index)]
         step = Compute(Take((self.dim,), self.dim), (self.spec,))
         return self.attached(program.emit(step, operands)[0])
 
