@@ -176,7 +176,8 @@ def full_like(
     fill = np.full((), fill_value, dtype)
     if x._windows:  # like the windows, it takes no memory
         return by_rule(placing.spreading, [fill.reshape((1,) * x.ndim), x])
-    return generated_like(x, fill.dtype, creation.constant, fill)._as_scalar(False)
+    made = generated_like(x, fill.dtype, creation.constant, fill)._get()
+    return Array(operations.with_origin(made, [x._get()]))._as_scalar(False)
 
 
 def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[..., Array]]:

@@ -30,7 +30,7 @@ class Selection(NamedTuple):
     def take(self, x: Value) -> Value:
         if self.ranges != tuple(map(range, x.shape)):
             unread = x.deferred and x.deferred.selected(self.ranges)
-            x = unread or operations.apply(views.slicing, [x], self.ranges)[0]
+            x = unread or operations.rearrange(views.slicing, [x], self.ranges)
         return rearranged(x, self.kept)
 
     def put(self, whole: Value, part: Value) -> Value:

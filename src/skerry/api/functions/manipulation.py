@@ -12,7 +12,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api import chunks, memory_order
 from skerry.api.arguments import DType, axes_in, integers, one_or_all
-from skerry.api.array import Array, as_array, by_rule
+from skerry.api.array import Array, as_array
 from skerry.api.calls import is_weak, operation, operation_with, publish, value_of
 from skerry.api.handle import View
 from skerry.api.memory_order import checked_order
@@ -176,7 +176,9 @@ def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
     axes = normalize_axis_tuple(axis, len(shifts), allow_duplicate=True)
     for amount, d in np.broadcast(shift, axes) if axes else ():
         shifts[d] = (shifts[d] + operator.index(amount)) % max(1, value.shape[d])
-    return by_rule(views.rolling, [Array(value)], tuple(shifts)) if any(shifts) else Array(value)
+    if any(shifts):
+        value = operations.rearrange(views.rolling, [value], tuple(shifts))
+    return Array(value)
 
 
 @operation_with(chunks=chunks.joined)
@@ -209,7 +211,7 @@ def concat(
         return Array(unread)
     dtype = np.result_type(*{x.dtype for x in values})
     values = [operations.cast(x, dtype) for x in values]
-    return Array(operations.apply(views.concatenation, values, axis)[0])
+    return Array(operations.rearrange(views.concatenation, values, axis))
 
 
 concatenate = concat

@@ -21,6 +21,8 @@ from skerry.driver.program.graph import Value
 from skerry.layout import MONOIDS, Shard
 from skerry.ops import magnitudes, reductions, views
 from skerry.ops.grouping import GroupReduce, group_reduction, runs_long, sparse_groups
+from skerry.ops.origins import widths_of
+from skerry.ops.segments import Totalling, reduction_at_origin
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 
 Term = Callable[[Array], Array]
@@ -62,8 +64,7 @@ def reduce(
             (result,) = operations.apply(window_reduction, [each(terms)], kernel, work)
             result = _finished(monoid, result, rolled, axes, keepdims)
         else:
-            params = monoid, axes, bool(keepdims), work
-            (result,) = operations.apply(reductions.reduction, [each(terms)], *params)
+            result = _reduced(monoid, each(terms), axes, bool(keepdims), work)
         if initial is None:
             return result
         first = initial.astype(final)._get() if isinstance(initial, Array) else final.type(initial)
@@ -76,6 +77,15 @@ def reduce(
         terms = operations.resolve(terms)
         return Array(operations.cast(_product(total, work, count), final))
     return Array(operations.cast(total(monoid, work), final))
+
+
+def _reduced(
+    monoid: str, x: Value, axes: tuple[int, ...], keepdims: bool, dtype: np.dtype
+) -> Value:
+    if x.origin and (widths := widths_of(x.origin, x.layout, axes)):
+        totalling = Totalling(x.origin, widths, monoid, dtype)
+        return operations.apply(reduction_at_origin, [x], totalling, axes, keepdims)[0]
+    return operations.apply(reductions.reduction, [x], monoid, axes, keepdims, dtype)[0]
 
 
 def _unchanged(x: Value) -> Value:

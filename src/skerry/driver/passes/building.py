@@ -5,8 +5,9 @@ from functools import lru_cache
 
 from skerry.driver.passes.batch import Batch, Pick
 from skerry.driver.passes.terms import Term
-from skerry.layout import Spec
+from skerry.layout import Dim, Spec
 from skerry.plan.exchange import Exchange
+from skerry.plan.kernel import Pointwise
 from skerry.plan.steps import Compute, Step
 from skerry.plan.views import Reshape, Transpose
 
@@ -17,6 +18,7 @@ def build(batch: Batch) -> list[Term]:
     """The term of each call. Calls that repeat one another have the same."""
     terms: list[Term] = []
     known: dict[object, Term] = {}
+    cores: dict[Term, Term] = {}  # see `_key_without_ones`
     small, picks = batch.policy.small, Counter(k for call in batch.calls for k in call.operands)
     for number, call in enumerate(batch.calls):
         step, operands, origin = call.step, [terms[k] for k in call.operands], number
@@ -28,6 +30,8 @@ def build(batch: Batch) -> list[Term]:
         # Work that is done once is also kept for longer, which a lean schedule cannot afford.
         is_shared = batch.fuse and not batch.lean
         key = _key(step, operands, batch.calls[origin].arguments) if is_shared else None
+        if key and operands and operands[0] in cores:
+            key = _key_without_ones(step, operands, cores, batch.calls[origin].arguments) or key
         live, required = call.live and number not in batch.unkept, number in batch.required
         term = _twin(known, key, number)
         if term and not isinstance(step, Spec) and term.spec != step.results[0]:
@@ -36,6 +40,7 @@ def build(batch: Batch) -> list[Term]:
             term = Term(step, operands, origin, small)  # each live value has memory of its own
             if key is not None:
                 known.setdefault(key, term)
+                _note_core(term, cores)
         term.live, term.required = term.live | live, term.required | required
         term.seen, term.digested = term.seen | call.seen, term.digested | call.digested
         term.transient = call.transient if live else term.transient
@@ -52,10 +57,10 @@ def _twin(known: dict[object, Term], key: object, number: int) -> Term | None:
 
 
 def _but_for_keepdims(step: Step, operands: list[Term], twin: Term) -> tuple[Step, list[Term]]:
-    """A reduction that has been done with another shape of result need only be relabelled."""
+    """A step that has been done with another shape of result need only be relabelled."""
     (spec,) = step.results
     is_same = twin.spec.dtype == spec.dtype and twin.spec.layout.size > 1
-    return (_relabelled(spec), [twin]) if is_same else (step, operands)
+    return (relabelled(spec), [twin]) if is_same else (step, operands)
 
 
 def _undone(step: Step | Spec, view: Term) -> Term | None:
@@ -84,8 +89,42 @@ def _key(step: Step | Spec, operands: list[Term], arguments: int) -> object:
     return step, *operands, arguments
 
 
+def _note_core(term: Term, cores: dict[Term, Term]) -> None:
+    """Totals, and what is made of them, are known by the first term that has their elements."""
+    if len(term.results) != 1 or not term.operands:
+        return
+    if (x := term.operands[0]) in cores:
+        is_reshape = type(term.step) is Compute and type(term.step.kernel) is Reshape
+        is_same = is_reshape and _without_ones(x.spec) == _without_ones(term.spec)
+        if term.spec.layout.size == x.spec.layout.size:
+            cores[term] = cores[x] if is_same else term
+    elif term.spec.layout.partial:
+        cores[term] = term
+
+
+def _key_without_ones(
+    step: Step | Spec, operands: list[Term], cores: dict[Term, Term], arguments: int
+) -> object:
+    """Equal for the steps that finish a mean with `keepdims` and without, as `std` and the program
+    may each do. None for other steps."""
+    if type(step) is Exchange and step.shareable and len(operands) == 1:
+        what = None if any(step.sources[0].maps) else step.in_place
+    elif type(step) is Compute and isinstance(step.kernel, Pointwise):
+        is_alike = all(x in cores and x.spec.shape == step.results[0].shape for x in operands)
+        what = step.kernel if is_alike else None
+    else:
+        return None
+    spec = _without_ones(step.results[0])
+    return None if what is None else (what, spec, *map(cores.get, operands), arguments)
+
+
 @lru_cache(maxsize=1024)
-def _relabelled(spec: Spec) -> Compute:
+def _without_ones(x: Spec) -> Spec:
+    return Spec(x.layout.with_dims(d for d in x.layout.dims if d is not Dim.whole(1)), x.dtype)
+
+
+@lru_cache(maxsize=1024)
+def relabelled(spec: Spec) -> Compute:
     return Compute(Reshape(), (spec,))
 
 

@@ -10,6 +10,7 @@ from skerry.driver.passes import (
     composition,
     fusion,
     halos,
+    hoisting,
     ordering,
     outputs,
     relayout,
@@ -22,7 +23,7 @@ from skerry.driver.passes import (
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.liveness import Account, Schedule
-from skerry.driver.passes.panels import columns, copying, stretches
+from skerry.driver.passes.panels import columns, copying, sharing, stretches
 from skerry.driver.passes.terms import Kind, Term, in_order
 from skerry.errors import Cancelled
 
@@ -95,6 +96,10 @@ def _fused(batch: Batch) -> _Fused:
     rematerialisation.mark(terms, batch)
     wanted = outputs.choose(batch, terms)
     terms = after("outputs", wanted)
+    while batch.fuse and hoisting.reduce_first(terms, wanted, batch):
+        rematerialisation.mark(terms := after("hoisting", wanted), batch)
+    if batch.fuse and not batch.lean and sharing.share(terms, policy):
+        rematerialisation.mark(terms := after("sharing", wanted), batch)
     if batch.fuse and relayout.avoid_moves(terms, policy):
         rematerialisation.mark(terms := after("relayout", wanted), batch)
     choose = columns.choose if batch.in_panels else batch.in_stretches and stretches.choose

@@ -25,6 +25,7 @@ from skerry.plan.steps import Step
 if TYPE_CHECKING:
     from skerry.driver.program.deferred import Deferred
     from skerry.driver.program.program import Program
+    from skerry.ops.origins import Origin
 
 _NUMBERS = frozenset({bool, int, float, complex, np.float64})
 _COMPARED = 2**14  # bytes of an argument, beyond which it is taken to be unlike any other
@@ -87,7 +88,10 @@ class Node:
 class Value:
     """The program's handle on one immutable distributed value."""
 
-    __slots__ = ("__weakref__", "_drop", "deferred", "is_transposed", "node", "program", "spec")
+    __slots__ = (
+        *("__weakref__", "_drop", "deferred", "is_transposed"),
+        *("node", "origin", "program", "spec"),
+    )
 
     def __init__(self, program: "Program", node: Node) -> None:
         graph = program.graph
@@ -95,6 +99,7 @@ class Value:
         self._drop = partial(graph.released.append, node)
         self.program, self.node, self.spec = program, node, node.step.results[0]
         self.deferred: Deferred | None = None
+        self.origin: Origin | None = None  # where its elements lay, if a large move made it
         # Whether the program made it by moving another's last dimension, stored since or not.
         self.is_transposed = node.step.transposes
 
@@ -121,8 +126,8 @@ class Value:
 
     def as_written(self) -> "Value":
         """The same elements, for a view that has been written to. Whether those come through a
-        transpose depends on when its base was collected, which must not decide a product's bits."""
-        if not self.is_transposed:
+        transpose or a move depends on when its base was collected, which must decide no bits."""
+        if not (self.is_transposed or self.origin):
             return self
         twin = Value(self.program, self.node)
         twin.deferred, twin.is_transposed = self.deferred, False

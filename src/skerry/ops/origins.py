@@ -1,0 +1,167 @@
+"""Where an array's elements lay before a reshape, a flip, a roll or a concatenation moved them.
+
+A reduction over the moved dimensions can then be done there. That changes the order of adding, so
+it is a rule, which goes by an `Origin` alone. An origin is layouts and maps: it follows from the
+program's calls, and keeps no array alive.
+
+The moved dimensions are cut into *segments*, each of which is on one worker both before and after
+the move. A segment's total has the same bits on either side, so it does not matter to the answer
+whether the move has been made. If it has not, `passes.hoisting` leaves it out.
+"""
+
+import itertools
+import math
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.layout import Dim, DimMap, Layout
+from skerry.plan import Plan, Policy
+from skerry.plan.exchange import Exchange, Source
+
+_THIN = 64  # a move of under this fraction of an array is cheaper than taking it in segments
+_FEWEST_FACES = 2  # of each shard, that a move must send. The totals take about one
+_FEWEST_TERMS = 3  # in the average segment
+_MOST_SEGMENTS = 2**16  # along one dimension. They are kept in a plan
+
+
+class Origin(NamedTuple):
+    sources: tuple[Source, ...]
+    target: Layout  # of the move. A reshape goes on to split its dimensions
+
+    @property
+    def moved(self) -> list[int]:
+        """The dimensions along which any element changes its index or its part."""
+        return [
+            d
+            for d, new in enumerate(self.target.dims)
+            if any(maps[d] or layout.dims[d] is not new for layout, maps in self.sources)
+        ]
+
+
+class Segments(NamedTuple):
+    """Those of one dimension of one array."""
+
+    dim: Dim  # of their totals
+    stops: tuple[int, ...]  # where each ends, within its part
+
+
+class Cut(NamedTuple):
+    """One moved dimension, in segments."""
+
+    after: Segments
+    is_flipped: bool  # then those are of the target with each of its parts turned back
+    before: tuple[Segments, ...]  # for each source
+    homeward: tuple[DimMap, ...]  # and how its totals are picked out of the target's
+    starts: tuple[int, ...]  # in the target, in order
+
+
+@lru_cache(maxsize=4096)
+def origin_of(plan: Plan, policy: Policy) -> Origin | None:
+    """That of a plan's result, if one exchange rearranges all of its operands, and moves much."""
+    moves = [step for step, _ in plan.calls if step.moved]
+    if len(moves) != 1 or type(move := moves[0]) is not Exchange or move.onto:
+        return None
+    (result,), origin = move.results, Origin(move.sources, move.results[0].layout)
+    if result.shard_bytes <= policy.floor or _THIN * move.moved < result.nbytes:
+        return None
+    faces = sum(dim.parts / dim.size for dim in (result.layout.dims[d] for d in origin.moved))
+    if move.moved < _FEWEST_FACES * faces * result.nbytes:
+        return None
+    layouts = [layout for layout, _ in move.sources]
+    runs = [run for _, maps in move.sources for m in maps if m for run in m.segments]
+    is_whole = sum(x.size for x in layouts) == result.layout.size
+    is_plain = all(x.dims[d].plain for x in layouts for d in origin.moved)
+    is_dense = all(abs(run.source.step) == run.target.step == 1 for run in runs)
+    if not (is_whole and is_plain and is_dense) or any(x.partial for x in (*layouts, origin.target)):
+        return None
+    is_apart = len(layouts) == len(plan.specs[: plan.arity])  # and not boxes of one operand
+    return origin if is_apart and spans(plan.specs[plan.results[0]].layout, origin.target) else None
+
+
+def spans(split: Layout, merged: Layout) -> list[range] | None:
+    """For each dimension of `merged`, those of `split` that it is made of, if it is."""
+    found, start = list[range](), 0
+    for d, dim in enumerate(merged.dims):
+        stops = range(start + 1, len(split.dims) + 1)
+        for stop in stops if d + 1 < len(merged.dims) else stops[-1:]:
+            if Dim(f for own in split.dims[start:stop] for f in own.factors) is dim:
+                found.append(range(start, start := stop))
+                break
+        else:
+            return None
+    return found
+
+
+@lru_cache(maxsize=256)
+def cuts_of(origin: Origin, widths: tuple[int, ...]) -> dict[int, Cut] | None:
+    """By moved dimension, with no segment across a multiple of that dimension's width. None if
+    the segments would be too short or too many."""
+    cuts, terms = {}, 1.0
+    for d in origin.moved:
+        new = origin.target.dims[d]
+        last = new.factors[-1]
+        if new.size // widths[d] + new.size // last.size * last.parts > _MOST_SEGMENTS:
+            return None
+        cuts[d] = _cut([(x.dims[d], maps[d]) for x, maps in origin.sources], new, widths[d])
+        terms *= new.longest / cuts[d].after.dim.longest
+    return cuts if terms >= _FEWEST_TERMS else None
+
+
+def _cut(sources: Sequence[tuple[Dim, DimMap | None]], new: Dim, width: int) -> Cut:
+    last = new.factors[-1]
+    edges = [np.arange(0, new.size, width), np.arange(0, new.size, last.size)[:, None] + last.cuts]
+    runs = [m.segments if m else [(range(old.size), range(old.size))] for old, m in sources]
+    for (old, _), own in zip(sources, runs):
+        for source, target in own:
+            places = np.array(old.cuts) - source[0]
+            edges.append(target.start + (places if source.step > 0 else 1 - places).clip(0, len(source)))
+    bounds = np.unique(np.concatenate([x.ravel() for x in edges]))
+    starts, lengths = bounds[:-1], np.diff(bounds)
+    is_flipped = any(source.step < 0 for own in runs for source, _ in own)
+    order, after = _in_parts(new, starts, lengths, is_flipped)
+    rows, before, homeward = np.argsort(order), [], []
+    for (old, _), own in zip(sources, runs):
+        firsts = np.full(len(starts), -1)  # an index of each segment in this source, if it has it
+        for source, target in own:
+            inside = (target.start <= starts) & (starts < target.stop)
+            firsts[inside] = source[0] + (starts[inside] - target.start) * source.step
+        (chosen,) = np.nonzero(firsts >= 0)
+        order, segments = _in_parts(old, firsts[chosen], lengths[chosen], False)
+        before.append(segments)
+        homeward.append(_picking(rows[chosen[order]]))
+    return Cut(after, is_flipped, tuple(before), tuple(homeward), tuple(starts.tolist()))
+
+
+def _in_parts(
+    dim: Dim, indices: np.ndarray, lengths: np.ndarray, is_flipped: bool
+) -> tuple[np.ndarray, Segments]:
+    """The order in which `dim` holds some segments that cover it, given an index of each."""
+    digits = np.unravel_index(indices, [factor.size for factor in dim.factors])
+    owners = [np.searchsorted(f.cuts, digit, "right") - 1 for f, digit in zip(dim.factors, digits)]
+    parts = np.ravel_multi_index(owners, [factor.parts for factor in dim.factors])
+    order = np.lexsort((-indices if is_flipped else indices, parts))
+    stops = lengths[order].cumsum() - np.cumsum([0, *dim.lengths])[parts[order]]
+    cuts = np.searchsorted(parts[order], np.arange(dim.parts + 1)).tolist()
+    return order, Segments(Dim.cut(dim.axes, cuts), tuple(stops.tolist()))
+
+
+def _picking(rows: np.ndarray) -> DimMap:
+    """The map that takes these rows, in this order."""
+    ends = [0, *(np.flatnonzero(np.diff(rows) != 1) + 1).tolist(), len(rows)]
+    pairs = itertools.pairwise(ends if len(rows) else ())
+    return DimMap((range(int(rows[a]), int(rows[a]) + b - a), range(a, b)) for a, b in pairs)
+
+
+def widths_of(origin: Origin, layout: Layout, axes: Sequence[int]) -> tuple[int, ...] | None:
+    """For each dimension of the target, how many consecutive indices a reduction of `layout` over
+    `axes` takes together. None unless that covers every moved dimension, in long enough segments."""
+    widths = []
+    for d, span in enumerate(spans(layout, origin.target) or ()):
+        inner = itertools.takewhile(lambda k: k in axes or layout.shape[k] == 1, reversed(span))
+        widths.append(math.prod(layout.shape[k] for k in inner))
+        if widths[-1] == 1 < origin.target.shape[d] and d in origin.moved:
+            return None
+    return tuple(widths) if widths and cuts_of(origin, tuple(widths)) else None

@@ -1,0 +1,225 @@
+"""Reducing an array that was moved, in the order of where it lay before; see `origins`."""
+
+import itertools
+import math
+from bisect import bisect_right
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from functools import lru_cache, partial
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.layout import MONOIDS, Dim, DimMap, Layout, Spec
+from skerry.layout.tiles import tiles
+from skerry.ops import views
+from skerry.ops.creation import pick
+from skerry.ops.elementwise import elementwise
+from skerry.ops.filling import Filling
+from skerry.ops.grouping import GroupReduce, group_reduction, touched_by
+from skerry.ops.origins import Cut, Origin, Segments, cuts_of, spans
+from skerry.ops.reductions import Reduce
+from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan.exchange import Exchange, Source
+from skerry.plan.kernel import Footprint, Shape, ShapeDtype, TileFunction
+from skerry.plan.maps import IndexingMap
+from skerry.plan.steps import Compute, Generate
+from skerry.plan.views import Reshape
+from skerry.worker.lazy import Local, read, stored
+
+
+class Totalling(NamedTuple):
+    """The first part of a reduction, which gives the same bits before a move as after it."""
+
+    origin: Origin
+    widths: tuple[int, ...]
+    monoid: str
+    dtype: np.dtype
+
+    @property
+    def cuts(self) -> dict[int, Cut]:
+        cuts = cuts_of(self.origin, self.widths)
+        assert cuts
+        return cuts
+
+    @property
+    def others(self) -> tuple[int, ...]:
+        """The dimensions that did not move, and are reduced whole. They go first."""
+        sides = enumerate(zip(self.widths, self.origin.target.shape))
+        return tuple(d for d, (width, n) in sides if width == n > 1 and d not in self.cuts)
+
+    @property
+    def steps(self) -> int:
+        """How many the target's elements go through."""
+        is_flipped = any(cut.is_flipped for cut in self.cuts.values())
+        return bool(self.others) + is_flipped + len(self.cuts)
+
+    @property
+    def homeward(self) -> list[tuple[DimMap | None, ...]]:
+        """For each source, the maps that take its totals out of the target's."""
+        cuts, dims = self.cuts, range(len(self.widths))
+        return [
+            tuple(cuts[d].homeward[k] if d in cuts else None for d in dims)
+            for k in range(len(self.origin.sources))
+        ]
+
+    def reduce_locally(self, plan: Plan, slot: int, axes: tuple[int, ...], keepdims: bool) -> int:
+        """Into a partial, since those of several sources are added before they are sent."""
+        layout = plan.specs[slot].layout
+        kept = [d for d in range(len(layout.dims)) if keepdims or d not in axes]
+        dims = (Dim.whole(1) if d in axes else layout.dims[d] for d in kept)
+        terms = (*layout.partial, *(axis for d in axes for axis in layout.dims[d].axes))
+        result = Spec(Layout(layout.mesh, dims, terms, self.monoid), self.dtype)
+        return plan.add(Compute(Reduce(self.monoid, axes), (result,)), slot)
+
+    @lru_cache(maxsize=256)  # noqa: B019  It is a small value, and holds nothing alive.
+    def plan(self, dtype: np.dtype, source: int | None, floor: int) -> Plan:
+        """From the elements of one source, or else of the target, to their segments' totals."""
+        layout = self.origin.target if source is None else self.origin.sources[source].layout
+        plan, slot, cuts = Plan("segment totals", [Spec(layout, dtype)]), 0, self.cuts
+        if others := self.others:
+            layout, dtype = plan.specs[slot := self.reduce_locally(plan, slot, others, True)]
+        if source is None and (flipped := [d for d in cuts if cuts[d].is_flipped]):
+            maps = tuple(_turned(x) if d in flipped else None for d, x in enumerate(layout.dims))
+            turn = Exchange((Source(layout, maps),), (Spec(layout, dtype),), floor, in_place=True)
+            slot = plan.add(turn, slot)
+        for d in reversed(cuts):
+            segments: Segments = cuts[d].after if source is None else cuts[d].before[source]
+            layout = layout.with_dim(d, segments.dim)
+            ended = self if source is None and d == min(cuts) else None
+            kernel = SegmentReduce(self.monoid, d, segments.dim.longest, ended)
+            stops = _listed(plan, segments.stops, segments.dim)
+            slot = plan.add(Compute(kernel, (Spec(layout, self.dtype),)), slot, stops)
+        return plan.returning(slot)
+
+
+@rule
+def reduction_at_origin(
+    operands: Operands, policy: Policy, totalling: Totalling, axes: tuple[int, ...], keepdims: bool
+) -> Plan:
+    """A reduction of a reshape, a flip, a roll or a concatenation: only totals need move."""
+    plan, ((layout, given),) = Draft("reduction at origin", operands, policy), operands
+    origin, _, monoid, dtype = totalling
+    slot = 0
+    if layout is not origin.target:
+        slot = plan.compute(Reshape(), [0], Spec(origin.target, given))
+    (totals,) = plan.include(totalling.plan(given, None, policy.floor), slot)
+    results = []
+    for k, maps in enumerate(totalling.homeward):
+        if origin.sources[k].layout.size:
+            home = totalling.plan(given, k, policy.floor).specs[-1]
+            back = Exchange((Source(plan.layout(totals), maps),), (home,), policy.floor)
+            slot = _regrouped(plan, plan.add(back, totals), totalling, layout)
+            results.append(totalling.reduce_locally(plan, slot, axes, keepdims))
+    while len(results) > 1:  # in pairs, as a long sum must be
+        pairs = (results[k : k + 2] for k in range(0, len(results), 2))
+        params = MONOIDS[monoid].combine, (0, 1), dtype
+        results = [plan.apply(elementwise, x, *params) if x[1:] else x[0] for x in pairs]
+    return plan.returning(*results)
+
+
+def _regrouped(plan: Draft, slot: int, totalling: Totalling, layout: Layout) -> int:
+    """Segments' totals, with the dimensions of `layout`. Those to be reduced may be shorter."""
+    target, shape = totalling.origin.target, list[int]()
+    for d, span in enumerate(spans(layout, target) or ()):
+        width, sizes = totalling.widths[d], [layout.shape[k] for k in span]
+        if d in totalling.cuts and width < target.shape[d]:
+            codes, count = np.array(totalling.cuts[d].starts) // width, target.shape[d] // width
+            starts = tuple(codes.searchsorted(np.arange(count)).tolist())
+            touched = touched_by(plan.layout(slot := plan.resolve(slot)).dims[d], codes, count)
+            slots = [slot, _listed(plan, codes, Dim.whole(len(codes)))]
+            kernel = GroupReduce(totalling.monoid, d, 1, count)
+            slot = plan.apply(group_reduction, slots, kernel, totalling.dtype, starts, touched)
+            sizes = [n if math.prod(sizes[k:]) > width else 1 for k, n in enumerate(sizes)]
+        elif d in totalling.cuts or d in totalling.others:
+            first = sizes.index(max(sizes))
+            sizes = [plan.layout(slot).shape[d] if k == first else 1 for k in range(len(sizes))]
+        shape += sizes
+    is_done = tuple(shape) == plan.layout(slot).shape
+    return slot if is_done else plan.apply(views.reshape, [slot], tuple(shape))
+
+
+def _listed(plan: Plan, numbers: Any, dim: Dim) -> int:
+    spec = Spec(Layout(plan.specs[0].layout.mesh, [dim]), np.dtype(np.intp))
+    return plan.add(Generate(partial(pick, data=np.array(numbers, np.intp)), (spec,)))
+
+
+def _turned(dim: Dim) -> DimMap:
+    """Each part backwards, where it is."""
+    parts = itertools.starmap(range, itertools.pairwise(dim.cuts))
+    return DimMap((part[::-1], part) for part in parts)
+
+
+@dataclass(frozen=True)
+class SegmentReduce(Filling):
+    """Reduces consecutive segments of one axis, each as `Reduce` would if it were alone.
+    The second operand says where each stops."""
+
+    monoid: str
+    axis: int
+    count: int  # the most segments on a worker
+    totalling: Totalling | None = None  # which this step ends, if it comes after the move
+    in_order = reduces = True
+    costly = may_raise = False
+
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
+        labels = tuple(range(len(result)))
+        output = tuple("segment" if d == self.axis else d for d in labels)
+        return Footprint((labels, ("segment",)), output)
+
+    def indexing(self, operands: Sequence[Spec], result: Spec) -> IndexingMap | None:
+        indexing = super().indexing(operands, result)
+        return indexing and replace(indexing, whole=(self.axis,))
+
+    def totals_held(self, stretches: int, terms: int, dtype: np.dtype) -> int:
+        """Only one segment is under way at a time."""
+        return -(-Reduce(self.monoid, ()).totals_held(stretches, terms, dtype) // max(1, self.count))
+
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
+        (x, stops), axis = operands, self.axis
+        add = self.tiled([x.shape], ShapeDtype(out.shape, out.dtype))
+        for box in tiles(x.shape) if out.size else ():
+            place = (*box[:axis], slice(0, None), *box[axis + 1 :])
+            bounds = [*(side.start for side in place), box[axis].start, box[axis].stop]
+            add(bounds, [read(x, box), stored(stops)], out[place])
+
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
+        return _Segmented(self, shapes[0], wanted.dtype)
+
+
+class _Segmented:
+    """A reduction under way. Along its axis, it must be given its tiles in order."""
+
+    def __init__(self, kernel: SegmentReduce, shape: Shape, dtype: np.dtype) -> None:
+        self._kernel, self._shape, self._dtype = kernel, shape, dtype
+        self._edges: list[int] = []
+        self._by_length: dict[int, TileFunction] = {}
+
+    def __call__(self, bounds: Sequence[int], operands: list[Any], out: np.ndarray) -> None:
+        (x, stops), (*place, start, stop), axis = operands, bounds, self._kernel.axis
+        if not out.size:
+            return
+        if not self._edges:
+            length = self._shape[axis]
+            self._edges = np.unique([0, *stops[:-1].clip(0, length), length]).tolist()
+        edges, before = self._edges, (slice(None),) * axis
+        out[(*before, slice(len(edges) - 1, None))] = 0  # if the rule checker has made `stops` up
+        k = bisect_right(edges, start) - 1
+        while edges[k] < stop:
+            first, length, count = edges[k], edges[k + 1] - edges[k], 1
+            low, high = max(first, start), min(first + length, stop)
+            if high - low == length:  # Segments of one length that are all here are taken at once.
+                while high + length <= stop and edges[k + count + 1] == high + length:
+                    high, count = high + length, count + 1
+            terms = x[(*before, slice(low - start, high - start))]
+            terms = terms.reshape(*x.shape[:axis], count, -1, *x.shape[axis + 1 :])
+            ends = [*place, low - first, low - first + terms.shape[axis + 1]]
+            self._reduction(length)(ends, [terms], out[(*before, slice(k, k := k + count))])
+
+    def _reduction(self, length: int) -> TileFunction:
+        if length not in self._by_length:
+            axis, shape = self._kernel.axis, self._shape
+            shape = (*shape[:axis], 1, length, *shape[axis + 1 :])
+            kernel = Reduce(self._kernel.monoid, (axis + 1,))
+            self._by_length[length] = kernel.tiled([shape], ShapeDtype((), self._dtype))
+        return self._by_length[length]
