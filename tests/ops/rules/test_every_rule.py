@@ -67,7 +67,7 @@ WAYS = {
     "look_up": {"look up by asking", "labels"},
     "gather": {"gather from a copy", "gather"},
     "scatter": {"scatter into copies", "scatter"},
-    "group_reduction": {"groups where they start", "labels"},
+    "group_reduction": {"groups where they start", "touched groups", "labels"},
 }
 
 

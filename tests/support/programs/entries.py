@@ -115,6 +115,15 @@ def reduction(d: Draw):
     return Line(f"{d.new} = {text}", "terms" if name in ("sum", "mean") else "result")
 
 
+@entry(2)
+def moved_for_a_reduction(d: Draw):
+    """Shards must be long for a reduction to go ahead of a move, and few other arrays' are."""
+    count, width, other = d.choice([2, 2, 4, 5]), d.choice([24, 36, 48]), d.choice([1, 2, 3])
+    x, y = (d.fresh((count * width, other), d.dtype()) for _ in range(2))
+    moves = f"{x}.reshape({count}, {width}, {other})", f"{x}[::-1]", f"xp.concat([{x}, {y}])"
+    return f"{d.new} = {d.choice([*moves, f'xp.roll({x}, {width - 1}, 0)'])}"
+
+
 @entry()
 def spread(d: Draw):
     x = d.array(where=lambda x: is_moderate(x) and np.abs(x.astype(complex)).max(initial=0) < 9)

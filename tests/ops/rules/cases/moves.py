@@ -1,0 +1,27 @@
+"""Reductions of arrays that have just been moved, and rules that send only some rows."""
+
+import numpy as np
+
+from skerry.tools.checking.checker import Case
+from tests.ops.rules.cases.groups import counted, grouped
+
+SEASONS = np.arange(72) // 9 % 6
+SEASONS[[3, 40]] = -1
+
+
+def repeats(xp, x, table):
+    return x - table[np.arange(len(x)) // 20 % len(table)]
+
+
+CASES = [
+    Case("yearly sums", lambda xp, x: x.reshape(2, 36, 2).sum(1), [(72, 2)]),
+    Case("yearly peaks", lambda xp, x: x.reshape(4, 24).max(1, keepdims=True), [(96,)]),
+    Case("coarsen", lambda xp, x: x.reshape(2, 18, 2, 12).sum((1, 3)), [(36, 24)], ["f8"]),
+    Case("sum of a flip", lambda xp, x: (x[::-1].sum(0), x[::-1].sum(1)), [(36, 4)]),
+    Case("sum of a roll", lambda xp, x: xp.roll(x, 19, 0).sum(), [(48, 2)]),
+    Case("sum of a concat", lambda xp, x, y: xp.concat([x, y]).sum(0), [(48, 2), (60, 2)]),
+    Case("roll of a merged dimension", lambda xp, x: xp.roll(x.reshape(2, -1), 7, 1), [(2, 4, 5)]),
+    Case("few groups each", lambda xp, x: grouped(xp, "sum", x, SEASONS, 8, 0), [(72, 2)]),
+    Case("few means each", counted(SEASONS, 8), [(72, 2)], ["f8"]),
+    Case("few rows each", repeats, [(120, 2), (6, 2)], ["f8"]),
+]
