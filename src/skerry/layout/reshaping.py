@@ -24,15 +24,15 @@ def reshaping(layout: Layout, shape: tuple[int, ...]) -> Reshaping:
     """How to give an array of two or more elements a new shape."""
     merged, ready, result = [], [], []
     for dims, sizes in _groups(layout.dims, shape):
-        flat = _merge(dims)
+        flat = merge(dims)
         pieces = _split(flat, sizes) or _recut(flat, sizes, layout.mesh)
         merged.append(flat)
-        ready.append(_merge(pieces))
+        ready.append(merge(pieces))
         result += pieces
     return Reshaping(*map(layout.with_dims, (merged, ready, result)))
 
 
-def _merge(dims: Sequence[Dim]) -> Dim:
+def merge(dims: Sequence[Dim]) -> Dim:
     return Dim(factor for dim in dims for factor in dim.factors)
 
 
@@ -80,10 +80,10 @@ def _recut(dim: Dim, sizes: Sequence[int], mesh: tuple[int, ...]) -> list[Dim]:
         nudged = Dim.cut(dim.axes, ((cut + row // 2) // row * row for cut in dim.cuts))
         if nudged.longest <= 1.25 * max(dim.longest, math.prod(d.longest for d in fresh)):
             return _split(nudged, sizes) or fresh
-    elif not can_overlap(dim, _merge(fresh), None):
+    elif not can_overlap(dim, merge(fresh), None):
         # Factors of unrelated sizes meet only by way of a plain dimension, so it may as well stay.
         first = next(d for d, size in enumerate(sizes) if size > 1)
         rows = [Dim.balanced(n, dim.axes * (d == first), mesh) for d, n in enumerate(sizes)]
-        if _merge(rows).longest <= 1.25 * _merge(fresh).longest:
+        if merge(rows).longest <= 1.25 * merge(fresh).longest:
             return rows
     return fresh

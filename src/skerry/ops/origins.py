@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.layout import Dim, DimMap, Layout
+from skerry.layout.reshaping import merge
 from skerry.plan import Plan, Policy
 from skerry.plan.exchange import Exchange, Source
 
@@ -56,6 +57,7 @@ class Cut(NamedTuple):
     before: tuple[Segments, ...]  # for each source
     homeward: tuple[DimMap, ...]  # and how its totals are picked out of the target's
     starts: tuple[int, ...]  # in the target, in order
+    width: int  # so many consecutive indices there are reduced together
 
 
 @lru_cache(maxsize=4096)
@@ -75,39 +77,42 @@ def origin_of(plan: Plan, policy: Policy) -> Origin | None:
     is_whole = sum(x.size for x in layouts) == result.layout.size
     is_plain = all(x.dims[d].plain for x in layouts for d in origin.moved)
     is_dense = all(abs(run.source.step) == run.target.step == 1 for run in runs)
-    if not (is_whole and is_plain and is_dense) or any(x.partial for x in (*layouts, origin.target)):
+    if not (is_whole and is_plain and is_dense) or any(
+        x.partial for x in (*layouts, origin.target)
+    ):
         return None
     is_apart = len(layouts) == len(plan.specs[: plan.arity])  # and not boxes of one operand
     return origin if is_apart and spans(plan.specs[plan.results[0]].layout, origin.target) else None
 
 
-def spans(split: Layout, merged: Layout) -> list[range] | None:
-    """For each dimension of `merged`, those of `split` that it is made of, if it is."""
+@lru_cache(maxsize=1024)
+def spans(split: Layout, merged: Layout) -> list[range]:
+    """For each dimension of `merged`, those of `split` that it is made of. Empty if it is not."""
     found, start = list[range](), 0
     for d, dim in enumerate(merged.dims):
         stops = range(start + 1, len(split.dims) + 1)
-        for stop in stops if d + 1 < len(merged.dims) else stops[-1:]:
-            if Dim(f for own in split.dims[start:stop] for f in own.factors) is dim:
-                found.append(range(start, start := stop))
-                break
-        else:
-            return None
+        stops = stops if d + 1 < len(merged.dims) else stops[-1:]
+        stop = next((stop for stop in stops if merge(split.dims[start:stop]) is dim), None)
+        if stop is None:
+            return []
+        found.append(range(start, start := stop))
     return found
 
 
 @lru_cache(maxsize=256)
-def cuts_of(origin: Origin, widths: tuple[int, ...]) -> dict[int, Cut] | None:
-    """By moved dimension, with no segment across a multiple of that dimension's width. None if
-    the segments would be too short or too many."""
-    cuts, terms = {}, 1.0
+def cuts_of(origin: Origin, layout: Layout, axes: tuple[int, ...]) -> dict[int, Cut]:
+    """Each moved dimension's segments, for a reduction of `layout` over `axes`. Empty unless that
+    shortens every one of them, and the segments are neither too short nor too many."""
+    cuts, terms, parts = {}, 1.0, spans(layout, origin.target)
     for d in origin.moved:
-        new = origin.target.dims[d]
-        last = new.factors[-1]
-        if new.size // widths[d] + new.size // last.size * last.parts > _MOST_SEGMENTS:
-            return None
-        cuts[d] = _cut([(x.dims[d], maps[d]) for x, maps in origin.sources], new, widths[d])
+        new, last = origin.target.dims[d], origin.target.dims[d].factors[-1]
+        inner = itertools.takewhile(lambda k: k in axes or layout.shape[k] == 1, parts[d][::-1])
+        width = math.prod(layout.shape[k] for k in inner)
+        if width == 1 or new.size // width + new.size // last.size * last.parts > _MOST_SEGMENTS:
+            return {}
+        cuts[d] = _cut([(x.dims[d], maps[d]) for x, maps in origin.sources], new, width)
         terms *= new.longest / cuts[d].after.dim.longest
-    return cuts if terms >= _FEWEST_TERMS else None
+    return cuts if terms >= _FEWEST_TERMS else {}
 
 
 def _cut(sources: Sequence[tuple[Dim, DimMap | None]], new: Dim, width: int) -> Cut:
@@ -117,7 +122,9 @@ def _cut(sources: Sequence[tuple[Dim, DimMap | None]], new: Dim, width: int) -> 
     for (old, _), own in zip(sources, runs):
         for source, target in own:
             places = np.array(old.cuts) - source[0]
-            edges.append(target.start + (places if source.step > 0 else 1 - places).clip(0, len(source)))
+            edges.append(
+                target.start + (places if source.step > 0 else 1 - places).clip(0, len(source))
+            )
     bounds = np.unique(np.concatenate([x.ravel() for x in edges]))
     starts, lengths = bounds[:-1], np.diff(bounds)
     is_flipped = any(source.step < 0 for own in runs for source, _ in own)
@@ -132,7 +139,7 @@ def _cut(sources: Sequence[tuple[Dim, DimMap | None]], new: Dim, width: int) -> 
         order, segments = _in_parts(old, firsts[chosen], lengths[chosen], False)
         before.append(segments)
         homeward.append(_picking(rows[chosen[order]]))
-    return Cut(after, is_flipped, tuple(before), tuple(homeward), tuple(starts.tolist()))
+    return Cut(after, is_flipped, tuple(before), tuple(homeward), tuple(starts.tolist()), width)
 
 
 def _in_parts(
@@ -153,15 +160,3 @@ def _picking(rows: np.ndarray) -> DimMap:
     ends = [0, *(np.flatnonzero(np.diff(rows) != 1) + 1).tolist(), len(rows)]
     pairs = itertools.pairwise(ends if len(rows) else ())
     return DimMap((range(int(rows[a]), int(rows[a]) + b - a), range(a, b)) for a, b in pairs)
-
-
-def widths_of(origin: Origin, layout: Layout, axes: Sequence[int]) -> tuple[int, ...] | None:
-    """For each dimension of the target, how many consecutive indices a reduction of `layout` over
-    `axes` takes together. None unless that covers every moved dimension, in long enough segments."""
-    widths = []
-    for d, span in enumerate(spans(layout, origin.target) or ()):
-        inner = itertools.takewhile(lambda k: k in axes or layout.shape[k] == 1, reversed(span))
-        widths.append(math.prod(layout.shape[k] for k in inner))
-        if widths[-1] == 1 < origin.target.shape[d] and d in origin.moved:
-            return None
-    return tuple(widths) if widths and cuts_of(origin, tuple(widths)) else None

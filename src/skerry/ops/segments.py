@@ -6,21 +6,22 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from skerry.layout import MONOIDS, Dim, DimMap, Layout, Spec
+from skerry.layout.reshaping import merge
 from skerry.layout.tiles import tiles
 from skerry.ops import views
 from skerry.ops.creation import pick
 from skerry.ops.elementwise import elementwise
 from skerry.ops.filling import Filling
 from skerry.ops.grouping import GroupReduce, group_reduction, touched_by
-from skerry.ops.origins import Cut, Origin, Segments, cuts_of, spans
+from skerry.ops.origins import Cut, Origin, cuts_of, spans
 from skerry.ops.reductions import Reduce
 from skerry.plan import Draft, Operands, Plan, Policy, rule
-from skerry.plan.exchange import Exchange, Source
+from skerry.plan.exchange import Exchange, Maps, Source
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype, TileFunction
 from skerry.plan.maps import IndexingMap
 from skerry.plan.steps import Compute, Generate
@@ -28,40 +29,69 @@ from skerry.plan.views import Reshape
 from skerry.worker.lazy import Local, read, stored
 
 
-class Totalling(NamedTuple):
+@dataclass(frozen=True)
+class Totalling:
     """The first part of a reduction, which gives the same bits before a move as after it."""
 
     origin: Origin
-    widths: tuple[int, ...]
+    layout: Layout  # of the operand, which may have split the dimensions of the move's target
+    axes: tuple[int, ...]
     monoid: str
     dtype: np.dtype
 
     @property
     def cuts(self) -> dict[int, Cut]:
-        cuts = cuts_of(self.origin, self.widths)
-        assert cuts
-        return cuts
-
-    @property
-    def others(self) -> tuple[int, ...]:
-        """The dimensions that did not move, and are reduced whole. They go first."""
-        sides = enumerate(zip(self.widths, self.origin.target.shape))
-        return tuple(d for d, (width, n) in sides if width == n > 1 and d not in self.cuts)
+        return cuts_of(self.origin, self.layout, self.axes)
 
     @property
     def steps(self) -> int:
-        """How many the target's elements go through."""
-        is_flipped = any(cut.is_flipped for cut in self.cuts.values())
-        return bool(self.others) + is_flipped + len(self.cuts)
+        """How many the elements go through after the move, from the first that is no reshape."""
+        plan = self.plan(self.dtype, None, 0)
+        kernels = [getattr(x, "kernel", None) for x, _ in plan.calls if type(x) is not Generate]
+        return len(kernels) - (type(kernels[0]) is Reshape)
 
     @property
-    def homeward(self) -> list[tuple[DimMap | None, ...]]:
+    def homeward(self) -> list[Maps]:
         """For each source, the maps that take its totals out of the target's."""
-        cuts, dims = self.cuts, range(len(self.widths))
+        cuts, dims = self.cuts, range(len(self.origin.target.dims))
         return [
             tuple(cuts[d].homeward[k] if d in cuts else None for d in dims)
             for k in range(len(self.origin.sources))
         ]
+
+    @lru_cache(maxsize=256)  # noqa: B019  It is a small value, and holds nothing alive.
+    def plan(self, dtype: np.dtype, source: int | None, floor: int) -> Plan:
+        """From the elements of one source, or else of the target, to their segments' totals."""
+        layout = self.origin.target if source is None else self.origin.sources[source].layout
+        plan, cuts = Plan("segment totals", [Spec(layout, dtype)]), self.cuts
+        layout, dtype = plan.specs[slot := self._reduce_unmoved(plan)]
+        if source is None and (flipped := [d for d in cuts if cuts[d].is_flipped]):
+            maps = tuple(_turned(x) if d in flipped else None for d, x in enumerate(layout.dims))
+            turn = Exchange((Source(layout, maps),), (Spec(layout, dtype),), floor, in_place=True)
+            slot = plan.add(turn, slot)
+        for d in reversed(cuts):
+            dim, stops = cuts[d].after if source is None else cuts[d].before[source]
+            layout = layout.with_dim(d, dim)
+            ended = self if source is None and d == min(cuts) else None
+            kernel = SegmentReduce(self.monoid, d, dim.longest, ended)
+            step = Compute(kernel, (Spec(layout, self.dtype),))
+            slot = plan.add(step, slot, listed(plan, stops, dim))
+        return plan.returning(slot)
+
+    def _reduce_unmoved(self, plan: Plan) -> int:
+        """The dimensions that did not move go first, since a plain reduction is the quickest."""
+        (layout, _), dims, axes, ends = plan.specs[0], list[Dim](), list[int](), [0]
+        for d, span in enumerate(spans(self.layout, self.origin.target)):
+            for k in span if d not in self.cuts else ():
+                axes += [len(dims)] * (k in self.axes)
+                dims.append(self.layout.dims[k])
+            dims += [layout.dims[d]] * (d in self.cuts)
+            ends.append(len(dims))
+        if not axes:
+            return 0
+        slot = self.reduce_locally(plan, relabel(plan, 0, dims), tuple(axes), True)
+        totals = plan.specs[slot].layout.dims
+        return relabel(plan, slot, [merge(totals[a:b]) for a, b in itertools.pairwise(ends)])
 
     def reduce_locally(self, plan: Plan, slot: int, axes: tuple[int, ...], keepdims: bool) -> int:
         """Into a partial, since those of several sources are added before they are sent."""
@@ -72,74 +102,59 @@ class Totalling(NamedTuple):
         result = Spec(Layout(layout.mesh, dims, terms, self.monoid), self.dtype)
         return plan.add(Compute(Reduce(self.monoid, axes), (result,)), slot)
 
-    @lru_cache(maxsize=256)  # noqa: B019  It is a small value, and holds nothing alive.
-    def plan(self, dtype: np.dtype, source: int | None, floor: int) -> Plan:
-        """From the elements of one source, or else of the target, to their segments' totals."""
-        layout = self.origin.target if source is None else self.origin.sources[source].layout
-        plan, slot, cuts = Plan("segment totals", [Spec(layout, dtype)]), 0, self.cuts
-        if others := self.others:
-            layout, dtype = plan.specs[slot := self.reduce_locally(plan, slot, others, True)]
-        if source is None and (flipped := [d for d in cuts if cuts[d].is_flipped]):
-            maps = tuple(_turned(x) if d in flipped else None for d, x in enumerate(layout.dims))
-            turn = Exchange((Source(layout, maps),), (Spec(layout, dtype),), floor, in_place=True)
-            slot = plan.add(turn, slot)
-        for d in reversed(cuts):
-            segments: Segments = cuts[d].after if source is None else cuts[d].before[source]
-            layout = layout.with_dim(d, segments.dim)
-            ended = self if source is None and d == min(cuts) else None
-            kernel = SegmentReduce(self.monoid, d, segments.dim.longest, ended)
-            stops = _listed(plan, segments.stops, segments.dim)
-            slot = plan.add(Compute(kernel, (Spec(layout, self.dtype),)), slot, stops)
-        return plan.returning(slot)
-
 
 @rule
 def reduction_at_origin(
-    operands: Operands, policy: Policy, totalling: Totalling, axes: tuple[int, ...], keepdims: bool
+    operands: Operands, policy: Policy, totalling: Totalling, keepdims: bool
 ) -> Plan:
     """A reduction of a reshape, a flip, a roll or a concatenation: only totals need move."""
-    plan, ((layout, given),) = Draft("reduction at origin", operands, policy), operands
-    origin, _, monoid, dtype = totalling
-    slot = 0
-    if layout is not origin.target:
-        slot = plan.compute(Reshape(), [0], Spec(origin.target, given))
+    plan, ((_, given),) = Draft("reduction at origin", operands, policy), operands
+    slot = relabel(plan, 0, totalling.origin.target.dims)
     (totals,) = plan.include(totalling.plan(given, None, policy.floor), slot)
     results = []
     for k, maps in enumerate(totalling.homeward):
-        if origin.sources[k].layout.size:
+        if totalling.origin.sources[k].layout.size:
             home = totalling.plan(given, k, policy.floor).specs[-1]
             back = Exchange((Source(plan.layout(totals), maps),), (home,), policy.floor)
-            slot = _regrouped(plan, plan.add(back, totals), totalling, layout)
-            results.append(totalling.reduce_locally(plan, slot, axes, keepdims))
+            slot = _regrouped(plan, plan.add(back, totals), totalling)
+            results.append(totalling.reduce_locally(plan, slot, totalling.axes, keepdims))
     while len(results) > 1:  # in pairs, as a long sum must be
-        pairs = (results[k : k + 2] for k in range(0, len(results), 2))
-        params = MONOIDS[monoid].combine, (0, 1), dtype
+        pairs = [results[k : k + 2] for k in range(0, len(results), 2)]
+        params = MONOIDS[totalling.monoid].combine, (0, 1), totalling.dtype
         results = [plan.apply(elementwise, x, *params) if x[1:] else x[0] for x in pairs]
     return plan.returning(*results)
 
 
-def _regrouped(plan: Draft, slot: int, totalling: Totalling, layout: Layout) -> int:
-    """Segments' totals, with the dimensions of `layout`. Those to be reduced may be shorter."""
-    target, shape = totalling.origin.target, list[int]()
-    for d, span in enumerate(spans(layout, target) or ()):
-        width, sizes = totalling.widths[d], [layout.shape[k] for k in span]
-        if d in totalling.cuts and width < target.shape[d]:
-            codes, count = np.array(totalling.cuts[d].starts) // width, target.shape[d] // width
-            starts = tuple(codes.searchsorted(np.arange(count)).tolist())
-            touched = touched_by(plan.layout(slot := plan.resolve(slot)).dims[d], codes, count)
-            slots = [slot, _listed(plan, codes, Dim.whole(len(codes)))]
-            kernel = GroupReduce(totalling.monoid, d, 1, count)
-            slot = plan.apply(group_reduction, slots, kernel, totalling.dtype, starts, touched)
-            sizes = [n if math.prod(sizes[k:]) > width else 1 for k, n in enumerate(sizes)]
-        elif d in totalling.cuts or d in totalling.others:
-            first = sizes.index(max(sizes))
-            sizes = [plan.layout(slot).shape[d] if k == first else 1 for k in range(len(sizes))]
-        shape += sizes
+def _regrouped(plan: Draft, slot: int, totalling: Totalling) -> int:
+    """Segments' totals, in the operand's shape, but shorter along the reduced dimensions."""
+    shape = [1 if k in totalling.axes else n for k, n in enumerate(totalling.layout.shape)]
+    parts = spans(totalling.layout, totalling.origin.target)
+    for d, cut in totalling.cuts.items():
+        if (count := totalling.origin.target.shape[d] // cut.width) == 1:
+            shape[max(parts[d], key=totalling.layout.shape.__getitem__)] = plan.layout(slot).shape[
+                d
+            ]
+            continue
+        codes, slot = np.array(cut.starts) // cut.width, plan.resolve(slot)
+        starts = tuple(codes.searchsorted(np.arange(count)).tolist())
+        touched = touched_by(plan.layout(slot).dims[d], codes, count)
+        slots = [slot, listed(plan, codes, Dim.whole(len(codes)))]
+        kernel = GroupReduce(totalling.monoid, d, 1, count)
+        slot = plan.apply(group_reduction, slots, kernel, totalling.dtype, starts, touched)
+        for k in parts[d]:  # An outer dimension may be reduced too, though one within it is not.
+            is_outer = math.prod(totalling.layout.shape[k : parts[d].stop]) > cut.width
+            shape[k] = totalling.layout.shape[k] if is_outer else 1
     is_done = tuple(shape) == plan.layout(slot).shape
     return slot if is_done else plan.apply(views.reshape, [slot], tuple(shape))
 
 
-def _listed(plan: Plan, numbers: Any, dim: Dim) -> int:
+def relabel(plan: Plan, slot: int, dims: Sequence[Dim]) -> int:
+    old = plan.specs[slot]
+    new = Spec(old.layout.with_dims(dims), old.dtype)
+    return slot if new == old else plan.add(Compute(Reshape(), (new,)), slot)
+
+
+def listed(plan: Plan, numbers: Any, dim: Dim) -> int:
     spec = Spec(Layout(plan.specs[0].layout.mesh, [dim]), np.dtype(np.intp))
     return plan.add(Generate(partial(pick, data=np.array(numbers, np.intp)), (spec,)))
 
@@ -173,7 +188,9 @@ class SegmentReduce(Filling):
 
     def totals_held(self, stretches: int, terms: int, dtype: np.dtype) -> int:
         """Only one segment is under way at a time."""
-        return -(-Reduce(self.monoid, ()).totals_held(stretches, terms, dtype) // max(1, self.count))
+        return -(
+            -Reduce(self.monoid, ()).totals_held(stretches, terms, dtype) // max(1, self.count)
+        )
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         (x, stops), axis = operands, self.axis

@@ -162,6 +162,8 @@ AT_SCALE = {
     "of a view that is kept": lambda x: _named(x)[1],
     "annual peaks": lambda x: np.nanmax(x.reshape(40, 365, -1), axis=1),
     "annual covariances": lambda x: (x.reshape(40, 365, -1) * (x + 1).reshape(40, 365, -1)).mean(1),
+    "annual spread": lambda x: x.reshape(40, 365, *x.shape[1:]).std(1),
+    "in singles": lambda x: np.nanstd(x.astype("f4").reshape(40, 365, *x.shape[1:]), axis=1),
     "a series by year": lambda x: x.reshape(40, 365, *x.shape[1:]).mean((2, 3)),
     "coarsen": lambda x: _ocean(x).coarsen(time=365).mean().data,
     "coarsen and sum": lambda x: _ocean(x).coarsen(time=360, boundary="trim").sum().data,

@@ -21,7 +21,7 @@ from skerry.driver.program.graph import Value
 from skerry.layout import MONOIDS, Shard
 from skerry.ops import magnitudes, reductions, views
 from skerry.ops.grouping import GroupReduce, group_reduction, runs_long, sparse_groups
-from skerry.ops.origins import widths_of
+from skerry.ops.origins import cuts_of
 from skerry.ops.segments import Totalling, reduction_at_origin
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 
@@ -79,12 +79,16 @@ def reduce(
     return Array(operations.cast(total(monoid, work), final))
 
 
+def is_reduced_at_origin(x: Value, axes: tuple[int, ...]) -> bool:
+    return bool(x.origin and cuts_of(x.origin, x.layout, axes))
+
+
 def _reduced(
     monoid: str, x: Value, axes: tuple[int, ...], keepdims: bool, dtype: np.dtype
 ) -> Value:
-    if x.origin and (widths := widths_of(x.origin, x.layout, axes)):
-        totalling = Totalling(x.origin, widths, monoid, dtype)
-        return operations.apply(reduction_at_origin, [x], totalling, axes, keepdims)[0]
+    if x.origin and is_reduced_at_origin(x, axes):
+        totalling = Totalling(x.origin, x.layout, axes, monoid, dtype)
+        return operations.apply(reduction_at_origin, [x], totalling, keepdims)[0]
     return operations.apply(reductions.reduction, [x], monoid, axes, keepdims, dtype)[0]
 
 

@@ -241,7 +241,8 @@ def _scatter(x: Array, axis: Axis, keepdims: bool, count: Any) -> Array:
     axes, wide = axes_of(x, axis), x.astype(np.float64)
     sums, run = [wide, wide * wide], 0
     held = math.prod(n for d, n in enumerate(x._spec.layout.local_shape(0)) if d not in axes)
-    if x.size > _LARGE_MAP * reducing.count_along(x, axis) and 2 * held > _LARGE_MAP:
+    is_large = x.size > _LARGE_MAP * reducing.count_along(x, axis) and 2 * held > _LARGE_MAP
+    if is_large and not reducing.is_reduced_at_origin(x._get(), axes):
         codes = np.zeros(x.shape[first := builtins.max(axes, key=x.shape.__getitem__)], np.int8)
         sums, run = (sums, len(codes)) if len(codes) <= SHORT_RUN else ([wide, *halves(sums[1])], 0)
         sums = [reducing.reduce_by_group("sum", terms, codes, 1, first) for terms in sums]

@@ -108,7 +108,7 @@ def _key_without_ones(
     """Equal for the steps that finish a mean with `keepdims` and without, as `std` and the program
     may each do. None for other steps."""
     if type(step) is Exchange and step.shareable and len(operands) == 1:
-        what = None if any(step.sources[0].maps) else step.in_place
+        what: object = None if any(step.sources[0].maps) else step.in_place
     elif type(step) is Compute and isinstance(step.kernel, Pointwise):
         is_alike = all(x in cores and x.spec.shape == step.results[0].shape for x in operands)
         what = step.kernel if is_alike else None

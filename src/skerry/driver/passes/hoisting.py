@@ -12,17 +12,19 @@ from functools import lru_cache
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.building import relabelled, unchanged
 from skerry.driver.passes.halos import is_thin
-from skerry.driver.passes.terms import NARROW, Term
+from skerry.driver.passes.terms import Term
 from skerry.layout import Dim, DimMap, Layout, Spec
+from skerry.ops.following import at_origin
 from skerry.ops.origins import Origin, spans
 from skerry.ops.reductions import Reduce
 from skerry.ops.segments import SegmentReduce, Totalling
-from skerry.plan.exchange import Exchange, Maps, Source
+from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Pointwise
 from skerry.plan.maps import Along
+from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute, Step
-from skerry.plan.views import Broadcast, Reshape
+from skerry.plan.views import Reshape
 
 _LONGEST_FORMULA = 64  # steps
 
@@ -81,7 +83,9 @@ class _Move:
         if is_thin(self._term) and not any(map(self._homeward, self._reductions)):
             return False  # a halo costs less than another exchange of the totals
         return all(
-            x not in self.formula if term.exchange else x in self.formula or self._can_follow(x, term)
+            x not in self.formula
+            if term.exchange
+            else x in self.formula or self._can_follow(x, term)
             for term in self.formula
             for x in term.operands
         )
@@ -114,7 +118,7 @@ class _Move:
         return all(map(self._spans, [term, *term.operands[:is_same]]))
 
     def _spans(self, term: Term) -> list[range]:
-        return _spans(term.spec.layout, self._origin.target) or []
+        return spans(term.spec.layout, self._origin.target)
 
     def _goes_first(self, term: Term) -> bool:
         if term.operands[0] not in self.formula or not self.formula.isdisjoint(term.operands[1:]):
@@ -125,7 +129,7 @@ class _Move:
         """If a term begins to total this move's segments, the moves that take those totals back."""
         chain = [term]
         while not (totalling := _totalling(chain[-1])):
-            if len(chain[-1].readers) != 1 or len(chain) > len(self._moved) + 1:
+            if len(chain[-1].readers) != 1 or len(chain) > len(self._moved) + 2:
                 return None
             chain += chain[-1].readers
         if totalling.origin != self._origin or len(chain) != totalling.steps:
@@ -139,10 +143,8 @@ class _Move:
             assert term.exchange
             k = totalling.homeward.index(term.exchange.sources[0].maps)
             plan = totalling.plan(terms.spec.dtype, k, self._batch.policy.floor)
-            made = [self._before(terms, k)]
-            for step, slots in plan.calls:
-                made.append(self._new(step, [made[slot] for slot in slots], term))
-            term.become(made[-1].step, made[-1].operands, self._batch.policy.small)
+            made = self._included(plan, self._before(terms, k), term)
+            term.become(made.step, made.operands, self._batch.policy.small)
 
     def _without_moved(self, term: Term) -> tuple[Step, dict[int, int]] | None:
         """If a term takes each index of the moved dimensions by itself, and is small: its step on
@@ -202,27 +204,8 @@ class _Move:
         """Whether another operand of the formula can be had beside each source, at little cost."""
         if x.spec.layout.partial or not isinstance(_kernel(reader), Pointwise):
             return False
-        _, merged = self._widened(x, reader)
-        if not any(merged.dims[d] is not Dim.whole(1) for d in self._moved) or x.step.uniform:
-            return True
-        maps = [m for _, own in self._step.sources for m in own if m]
-        runs = [run for m in maps for run in m.segments]
-        is_simple = merged.plain and all(abs(run.source.step) == 1 for run in runs)
-        is_simple &= all(layout.plain for layout, _ in self._step.sources)
-        is_simple &= all(_is_one_to_one(m) for m in maps)
-        return is_simple and NARROW * merged.largest <= self._origin.target.largest
-
-    def _widened(self, x: Term, reader: Term) -> tuple[Layout, Layout]:
-        """An operand broadcast until it has all or none of each of the target's dimensions: with
-        those of its reader, and with those of the target."""
-        layout, one = reader.spec.layout, Dim.whole(1)
-        own = (one,) * (len(layout.dims) - len(x.spec.shape)) + x.spec.layout.dims
-        split, merged = list[Dim](), []
-        for span, dim in zip(self._spans(reader), self._origin.target.dims, strict=True):
-            is_absent = all(own[k] is one for k in span)
-            split += (one if is_absent else layout.dims[k] for k in span)
-            merged.append(one if is_absent else dim)
-        return layout.with_dims(split), layout.with_dims(merged)
+        sources, given = range(len(self._step.sources)), (x.spec, reader.spec.layout, self._origin)
+        return x.step.uniform or all(at_origin(*given, k, self._step.floor) for k in sources)
 
     def _before(self, term: Term, k: int) -> Term:
         """A term of the formula, computed from one source alone, and lying as that does."""
@@ -241,25 +224,21 @@ class _Move:
         return self._made[term, k]
 
     def _beside(self, x: Term, reader: Term, k: int) -> Term:
-        (layout, maps), dtype = self._step.sources[k], x.spec.dtype
-        split, merged = self._widened(x, reader)
-        varies = [d for d in self._moved if merged.dims[d] is not Dim.whole(1)]
-        dims = (layout.dims[d] if d in varies else dim for d, dim in enumerate(merged.dims))
-        wanted = Spec(layout.with_dims(dims), dtype)
         if x.step.uniform:
-            return self._new(_resized(x.step, wanted, []), [], x)
-        if split.size > x.spec.layout.size or split.largest > x.spec.layout.largest:
-            x = self._new(_broadcast(Spec(split, dtype)), [x], reader)
-        if x.spec.layout is not merged:
-            x = self._new(relabelled(Spec(merged, dtype)), [x], reader)
-        back = Source(merged, _inverse(tuple(m if d in varies else None for d, m in enumerate(maps))))
-        return self._new(_moving((back,), wanted, self._step.floor), [x], reader) if varies else x
+            spec = Spec(self._step.sources[k].layout, x.spec.dtype)
+            return self._new(_resized(x.step, spec, []), [], x)
+        plan = at_origin(x.spec, reader.spec.layout, self._origin, k, self._step.floor)
+        assert plan
+        return self._included(plan, x, self._term)
+
+    def _included(self, plan: Plan, x: Term, served: Term) -> Term:
+        made = [x]
+        for step, slots in plan.calls:
+            made.append(self._new(step, [made[slot] for slot in slots], served))
+        return made[plan.results[0]]
 
     def _new(self, step: Step, operands: Sequence[Term], served: Term) -> Term:
         return Term(step, operands, served.call, self._batch.policy.small)
-
-
-_spans = lru_cache(maxsize=1024)(spans)
 
 
 def _kernel(term: Term) -> object:
@@ -277,24 +256,7 @@ def _resized(step: Step, result: Spec, operands: Sequence[Term]) -> Step:
     return resized
 
 
-def _is_one_to_one(mapping: DimMap) -> bool:
-    runs = sorted((min(x[0], x[-1]), len(x)) for x, _ in mapping.segments)
-    return all(a + n == b for (a, n), (b, _) in zip([(0, 0), *runs], runs))
-
-
-def _inverse(maps: Maps) -> Maps:
-    return tuple(
-        m and DimMap(sorted(((b, a) for a, b in m.segments), key=lambda run: run[1][0]))
-        for m in maps
-    )
-
-
 # Workers know a step again by its identity.
 @lru_cache(maxsize=256)
 def _moving(sources: tuple[Source, ...], result: Spec, floor: int) -> Exchange:
     return Exchange(sources, (result,), floor)
-
-
-@lru_cache(maxsize=256)
-def _broadcast(result: Spec) -> Compute:
-    return Compute(Broadcast(), (result,))

@@ -38,7 +38,7 @@ def share(terms: Sequence[Term], policy: Policy) -> bool:
 
 
 def _read_beside(panel: Term, first: Term, policy: Policy) -> bool:
-    """A reader goes early, while the first panel is there, if its result is small enough to wait."""
+    """A reader goes early, while the first panel is there, if its result is small to keep."""
     for x in panel.readers:
         is_small = len(x.results) == 1 and NARROW * x.nbytes <= panel.nbytes
         if type(x.step) is not Compute or x.step.may_raise or not is_small:
