@@ -72,17 +72,21 @@ def origin_of(plan: Plan, policy: Policy) -> Origin | None:
     faces = sum(dim.parts / dim.size for dim in (result.layout.dims[d] for d in origin.moved))
     if move.moved < _FEWEST_FACES * faces * result.nbytes:
         return None
-    layouts = [layout for layout, _ in move.sources]
-    runs = [run for _, maps in move.sources for m in maps if m for run in m.segments]
-    is_whole = sum(x.size for x in layouts) == result.layout.size
-    is_plain = all(x.dims[d].plain for x in layouts for d in origin.moved)
-    is_dense = all(abs(run.source.step) == run.target.step == 1 for run in runs)
-    if not (is_whole and is_plain and is_dense) or any(
-        x.partial for x in (*layouts, origin.target)
-    ):
-        return None
-    is_apart = len(layouts) == len(plan.specs[: plan.arity])  # and not boxes of one operand
-    return origin if is_apart and spans(plan.specs[plan.results[0]].layout, origin.target) else None
+    is_apart = len(move.sources) == plan.arity  # and not boxes of one operand
+    is_split = spans(plan.specs[plan.results[0]].layout, origin.target)
+    return origin if is_apart and is_split and _is_in_runs(origin) else None
+
+
+def _is_in_runs(origin: Origin) -> bool:
+    """Whether whole sources go to the target in runs without gaps, and no array is partial."""
+    layouts = [layout for layout, _ in origin.sources]
+    runs = [run for _, maps in origin.sources for m in maps if m for run in m.segments]
+    return (
+        sum(x.size for x in layouts) == origin.target.size
+        and all(x.dims[d].plain for x in layouts for d in origin.moved)
+        and all(abs(run.source.step) == run.target.step == 1 for run in runs)
+        and not any(x.partial for x in (*layouts, origin.target))
+    )
 
 
 @lru_cache(maxsize=1024)

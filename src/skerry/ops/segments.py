@@ -66,7 +66,7 @@ class Totalling:
         plan, cuts = Plan("segment totals", [Spec(layout, dtype)]), self.cuts
         layout, dtype = plan.specs[slot := self._reduce_unmoved(plan)]
         if source is None and (flipped := [d for d in cuts if cuts[d].is_flipped]):
-            maps = tuple(_turned(x) if d in flipped else None for d, x in enumerate(layout.dims))
+            maps = tuple(turned(x) if d in flipped else None for d, x in enumerate(layout.dims))
             turn = Exchange((Source(layout, maps),), (Spec(layout, dtype),), floor, in_place=True)
             slot = plan.add(turn, slot)
         for d in reversed(cuts):
@@ -159,7 +159,7 @@ def listed(plan: Plan, numbers: Any, dim: Dim) -> int:
     return plan.add(Generate(partial(pick, data=np.array(numbers, np.intp)), (spec,)))
 
 
-def _turned(dim: Dim) -> DimMap:
+def turned(dim: Dim) -> DimMap:
     """Each part backwards, where it is."""
     parts = itertools.starmap(range, itertools.pairwise(dim.cuts))
     return DimMap((part[::-1], part) for part in parts)

@@ -29,9 +29,7 @@ def build(batch: Batch) -> list[Term]:
             step, operands = unchanged(undone.spec), [undone]
         # Work that is done once is also kept for longer, which a lean schedule cannot afford.
         is_shared = batch.fuse and not batch.lean
-        key = _key(step, operands, batch.calls[origin].arguments) if is_shared else None
-        if key and operands and operands[0] in cores:
-            key = _key_without_ones(step, operands, cores, batch.calls[origin].arguments) or key
+        key = _key(step, operands, batch.calls[origin].arguments, cores) if is_shared else None
         live, required = call.live and number not in batch.unkept, number in batch.required
         term = _twin(known, key, number)
         if term and not isinstance(step, Spec) and term.spec != step.results[0]:
@@ -79,9 +77,13 @@ def _is_panel(step: Step | Spec) -> bool:
     return type(step) is Exchange and step.panel
 
 
-def _key(step: Step | Spec, operands: list[Term], arguments: int) -> object:
+def _key(
+    step: Step | Spec, operands: list[Term], arguments: int, cores: dict[Term, Term]
+) -> object:
     if isinstance(step, Spec) or not (step.shareable or _is_panel(step)):
         return None
+    if operands and operands[0] in cores and (key := _key_without_ones(step, operands, cores)):
+        return key, arguments
     if type(step) is Compute and type(step.kernel) is Transpose:
         return step.kernel, *step.results, *operands
     if type(step) is Compute and step.kernel.reduces and len(operands) == 1:
@@ -102,9 +104,7 @@ def _note_core(term: Term, cores: dict[Term, Term]) -> None:
         cores[term] = term
 
 
-def _key_without_ones(
-    step: Step | Spec, operands: list[Term], cores: dict[Term, Term], arguments: int
-) -> object:
+def _key_without_ones(step: Step, operands: list[Term], cores: dict[Term, Term]) -> object:
     """Equal for the steps that finish a mean with `keepdims` and without, as `std` and the program
     may each do. None for other steps."""
     if type(step) is Exchange and step.shareable and len(operands) == 1:
@@ -115,7 +115,7 @@ def _key_without_ones(
     else:
         return None
     spec = _without_ones(step.results[0])
-    return None if what is None else (what, spec, *map(cores.get, operands), arguments)
+    return None if what is None else (what, spec, *map(cores.get, operands))
 
 
 @lru_cache(maxsize=1024)

@@ -155,16 +155,7 @@ class _Move:
         if 2 * term.spec.all_bytes > self._term.spec.all_bytes:
             return None
         if x.spec.layout is not target:
-            reduced = step.kernel.axes if type(step.kernel) is Reduce else ()
-            axes = tuple(d for d, span in enumerate(self._spans(x)) if span[0] in reduced)
-            is_apart = [k for d in axes for k in self._spans(x)[d]] == sorted(reduced)
-            is_single = 0 < len(axes) == len(reduced) and set(axes).isdisjoint(self._moved)
-            if not (is_apart and is_single):
-                return None
-            dims = (Dim.whole(1) if d in axes else dim for d, dim in enumerate(target.dims))
-            result = Spec(term.spec.layout.with_dims(dims), term.spec.dtype)
-            kernel = replace(step.kernel, axes=axes)  # type: ignore[type-var]
-            return Compute(kernel, (result,)), {d: d for d in self._moved}
+            return self._before_reshape(step, self._spans(x))
         indexing, places = term.map, {}
         others = {d for own in indexing.operands[1:] for x in own.relations for d in x.dims}
         for d in self._moved:
@@ -176,6 +167,20 @@ class _Move:
                 return None
             places[d] = place
         return (step, places) if self._has_own_axes(term.spec.layout, places) else None
+
+    def _before_reshape(
+        self, step: Compute, parts: list[range]
+    ) -> tuple[Step, dict[int, int]] | None:
+        """The same, for a plain reduction of dimensions that a reshape has left as they were."""
+        if type(kernel := step.kernel) is not Reduce:
+            return None
+        axes = tuple(d for d, span in enumerate(parts) if len(span) == 1 and span[0] in kernel.axes)
+        if len(axes) < len(kernel.axes) or not set(axes).isdisjoint(self._moved):
+            return None
+        ((layout, dtype),), target = step.results, self._origin.target
+        dims = (Dim.whole(1) if d in axes else dim for d, dim in enumerate(target.dims))
+        result = Spec(layout.with_dims(dims), dtype)
+        return Compute(replace(kernel, axes=axes), (result,)), {d: d for d in self._moved}
 
     def _has_own_axes(self, result: Layout, places: dict[int, int]) -> bool:
         """Whether the mesh axes that split the sources' moved dimensions are free in a result."""
