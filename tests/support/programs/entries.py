@@ -115,13 +115,25 @@ def reduction(d: Draw):
     return Line(f"{d.new} = {text}", "terms" if name in ("sum", "mean") else "result")
 
 
-@entry(2)
-def moved_for_a_reduction(d: Draw):
+@entry(3)
+def reduction_of_a_move(d: Draw):
     """Shards must be long for a reduction to go ahead of a move, and few other arrays' are."""
+    if any(d[x].ndim > 1 and d[x].shape[-2] >= 24 for x in d.arrays) and d.random() < 0.6:
+        x = d.array(ndim=2, where=lambda x: x.shape[-2] >= 24 and is_moderate(x))
+        name, axis = d.choice(["sum", "mean", "max"]), d.choice([-2, -2, (-2, -1), -1])
+        return Line(
+            f"{d.new} = xp.{name}({x}, axis={axis})", "result" if name == "max" else "terms"
+        )
     count, width, other = d.choice([2, 2, 4, 5]), d.choice([24, 36, 48]), d.choice([1, 2, 3])
     x, y = (d.fresh((count * width, other), d.dtype()) for _ in range(2))
     moves = f"{x}.reshape({count}, {width}, {other})", f"{x}[::-1]", f"xp.concat([{x}, {y}])"
     return f"{d.new} = {d.choice([*moves, f'xp.roll({x}, {width - 1}, 0)'])}"
+
+
+@entry()
+def scan_from_the_end(d: Draw):
+    x = d.fresh((d.choice([31, 48, 50]), d.choice([1, 3])), d.dtype(WHOLE))
+    return f"{d.new} = xp.cumsum({x}[::-1], axis=0)[::-1]"
 
 
 @entry()

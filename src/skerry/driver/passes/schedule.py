@@ -18,6 +18,7 @@ from skerry.driver.passes import (
     roots,
     selections,
     spilling,
+    suffixes,
     thick_moves,
 )
 from skerry.driver.passes.batch import Batch
@@ -98,6 +99,8 @@ def _fused(batch: Batch) -> _Fused:
     terms = after("outputs", wanted)
     while batch.fuse and hoisting.reduce_first(terms, wanted, batch):
         rematerialisation.mark(terms := after("hoisting", wanted), batch)
+    if batch.fuse and suffixes.scan_in_place(terms, policy):
+        rematerialisation.mark(terms := after("suffixes", wanted), batch)
     if batch.fuse and not batch.lean and sharing.share(terms, policy):
         rematerialisation.mark(terms := after("sharing", wanted), batch)
     if batch.fuse and relayout.avoid_moves(terms, policy):

@@ -21,6 +21,10 @@ CASES = [
     Case("sum of a roll", lambda xp, x: xp.roll(x, 19, 0).sum(), [(48, 2)]),
     Case("sum of a concat", lambda xp, x, y: xp.concat([x, y]).sum(0), [(48, 2), (60, 2)]),
     Case("roll of a merged dimension", lambda xp, x: xp.roll(x.reshape(2, -1), 7, 1), [(2, 4, 5)]),
+    Case("scan from the end", lambda xp, x: xp.cumsum(x[::-1] * 2, 0)[::-1], [(50, 2)]),
+    Case(
+        "low rank", lambda xp, c, u, v: c - u @ v, [(66, 65), (66, 2), (2, 65)], ["f8"], costly=True
+    ),
     Case("few groups each", lambda xp, x: grouped(xp, "sum", x, SEASONS, 8, 0), [(72, 2)]),
     Case("few means each", counted(SEASONS, 8), [(72, 2)], ["f8"]),
     Case("few rows each", repeats, [(120, 2), (6, 2)], ["f8"]),
