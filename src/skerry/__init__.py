@@ -10,6 +10,7 @@ __version__ = "0.1.0"
 
 if TYPE_CHECKING:
     from skerry import compat as compat
+    from skerry import scipy as scipy
     from skerry import testing as testing
     from skerry.api import *
     from skerry.api import fft as fft
@@ -22,7 +23,7 @@ if TYPE_CHECKING:
 else:
 
     def __getattr__(name):
-        if name in ("compat", "testing"):
+        if name in ("compat", "scipy", "testing"):
             return import_module(f"skerry.{name}")
         public = _public()
         globals().update(public, __all__=list(public))

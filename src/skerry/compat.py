@@ -30,10 +30,19 @@ _switch = Switch(
         "xskillscore": ("for_xskillscore",),
     },
 )
+# These send SciPy's names to `skerry.scipy`, which relies only on their documented arguments.
+_for_scipy = Switch(
+    "skerry.scipy",
+    {
+        f"scipy.{name}": (name,)
+        for name in ("interpolate", "ndimage", "signal", "special", "stats")
+    },
+    suit_any_version=True,
+)
 
 
 def enable() -> None:
-    """Let Dask's functions, flox, xgcm, xrft, xeofs, xclim and their like take our arrays.
+    """Let SciPy, Dask's functions, flox, xgcm, xrft, xeofs, xclim and their like take our arrays.
 
     Each package is patched now if it has been imported, and otherwise as soon as it is. A patch
     acts only on calls that involve our arrays. A function that is already imported by name, as in
@@ -58,7 +67,7 @@ def enable() -> None:
     >>> sk.compat.disable()
     """
     module = sys.modules.get(sys._getframe(1).f_globals.get("__name__", ""))
-    for switch in (for_xarray, _switch):
+    for switch in (for_xarray, _switch, _for_scipy):
         switch.turn_on()
         if module:
             switch.rebind_in(module)
@@ -79,5 +88,6 @@ def disable() -> None:
     >>> sk.compat.enable()
     >>> sk.compat.disable()
     """
+    _for_scipy.turn_off()
     _switch.turn_off()
     for_xarray.turn_off()

@@ -1,0 +1,197 @@
+"""A call of one of SciPy's functions, as a worker makes it on a block. SciPy does the sums."""
+
+import copy
+import math
+import pkgutil
+import warnings
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any, Literal, Self
+
+import numpy as np
+
+from skerry.layout import Spec
+from skerry.ops.windows import Overlapped
+from skerry.plan.maps import Along, IndexingMap, Operand
+
+Slot = int | str  # where an argument was given: its position, or its keyword
+Path = tuple[int | str, ...]  # the way to an array in a result, by items and attributes
+Axes = tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class Call:
+    function: Any  # or "module:name", by which a worker finds its own
+    args: tuple[Any, ...]
+    kwargs: dict[str, Any]
+    then: tuple["Call", ...] = ()  # methods to call in turn, each on what the last one gave
+
+    @property
+    def __name__(self) -> str:
+        name: str = getattr(self.function, "__name__", self.function)
+        return name.rpartition(":")[2]
+
+    @property
+    def given(self) -> dict[Slot, Any]:
+        return dict([*enumerate(self.args), *self.kwargs.items()])
+
+    def having(self, changes: Mapping[Slot, Any]) -> Self:
+        args = tuple(changes.get(k, x) for k, x in enumerate(self.args))
+        named = {name: x for name, x in changes.items() if isinstance(name, str)}
+        return replace(self, args=args, kwargs=self.kwargs | named)
+
+    def __call__(self) -> Any:
+        is_named = isinstance(self.function, str)
+        function = pkgutil.resolve_name(self.function) if is_named else self.function
+        result = function(*self.args, **self.kwargs)
+        for step in self.then:
+            result = getattr(result, step.function)(*step.args, **step.kwargs)
+        return result
+
+
+def parts_of(result: Any) -> dict[int | str, Any]:
+    """The items of a tuple, and the attributes that SciPy's results have besides."""
+    items = enumerate(result) if isinstance(result, (tuple, list)) else ()
+    is_object = not isinstance(result, np.ndarray) and hasattr(result, "__dict__")
+    return dict([*items, *(vars(result).items() if is_object else ())])
+
+
+def leaves(result: Any, path: Path = ()) -> Iterator[tuple[Path, Any]]:
+    if isinstance(result, (np.ndarray, np.generic, int, float, complex)):
+        yield path, result
+    for key, part in parts_of(result).items():
+        yield from leaves(part, (*path, key))
+
+
+def rebuilt(result: Any, new: Mapping[Path, Any], path: Path = ()) -> Any:
+    """A result of the same type, with other things at some of its paths."""
+    if path in new or not (parts := parts_of(result)):
+        return new.get(path, result)
+    parts = {key: rebuilt(part, new, (*path, key)) for key, part in parts.items()}
+    items = [parts.pop(k) for k in list(parts) if isinstance(k, int)]
+    if isinstance(result, list):
+        return items
+    twin = tuple.__new__(type(result), items) if isinstance(result, tuple) else copy.copy(result)
+    getattr(twin, "__dict__", {}).update(parts)
+    return twin
+
+
+def last(count: int) -> Axes:
+    return tuple(range(-count, 0))
+
+
+@dataclass(frozen=True)
+class OnBlocks:
+    """Blocks come and go with their whole dimensions last. SciPy sees those where it was told that
+    they are, so every other argument keeps its meaning."""
+
+    call: Call
+    operands: tuple[tuple[Slot, Axes], ...]  # and where their whole dimensions belong
+    results: tuple[tuple[Path, Axes], ...]
+
+    @property
+    def __name__(self) -> str:
+        return self.call.__name__
+
+    def __call__(self, *blocks: np.ndarray) -> Any:
+        results = self.results_for(blocks)
+        return tuple(results) if len(results) > 1 else results[0]
+
+    def results_for(self, blocks: Sequence[np.ndarray]) -> list[np.ndarray]:
+        pairs = zip(self.operands, blocks, strict=True)
+        given = {slot: np.moveaxis(x, last(len(axes)), axes) for (slot, axes), x in pairs}
+        with warnings.catch_warnings(action="ignore"):  # The driver has given those of arguments.
+            found = dict(leaves(self.call.having(given)()))
+        results = [(_unmasked(found[path]), own) for path, own in self.results]
+        return [np.moveaxis(x, own, last(len(own))) if x.ndim else x for x, own in results]
+
+
+def _unmasked(x: Any) -> np.ndarray:
+    return np.asarray(x.astype(float).filled(np.nan) if np.ma.is_masked(x) else x)
+
+
+@dataclass(frozen=True)
+class OnSamples(OnBlocks):
+    """For a statistic. SciPy takes lines one by one, a hundred times as slowly, if any of them has
+    a gap. So those that have none go together, and so do those that have as many."""
+
+    wanted: tuple[tuple[tuple[int, ...], np.dtype], ...] = ()  # for one line
+    # With `nan_policy="omit"`, whether a gap in one sample is left out of the others too.
+    omits: Literal["alone", "in pairs"] | None = None
+    # Some tests choose one method for all lines, by whether any has these.
+    elsewhere: Literal["gaps", "ties"] | None = None
+
+    def results_for(self, blocks: Sequence[np.ndarray]) -> list[np.ndarray]:
+        split = blocks[0].ndim - len(self.operands[0][1])
+        batch = np.broadcast_shapes(*(x.shape[:split] for x in blocks))
+        count = math.prod(batch)
+        spread = (np.broadcast_to(x, batch + x.shape[split:]) for x in blocks)
+        samples = [x.reshape(count, *x.shape[split:]) for x in spread]
+        outs = [np.empty((count, *shape), dtype) for shape, dtype in self.wanted]
+        for rows, lines in self._groups(samples):
+            ones = (len(lines[0]), *[1] * (split - 1)) if split else ()
+            found = super().results_for([x.reshape(ones + x.shape[1:]) for x in lines])
+            for out, x in zip(outs, found, strict=True):
+                out[rows] = x.reshape(-1, *out.shape[1:])[: len(rows)]
+        return [out.reshape(batch + out.shape[1:]) for out in outs]
+
+    def _groups(self, samples: list[np.ndarray]) -> Iterator[tuple[np.ndarray, list[np.ndarray]]]:
+        """Rows, and the samples that give their results."""
+        every = np.arange(len(samples[0]))
+        if self.elsewhere:
+            mark = np.nan if self.elsewhere == "gaps" else 1
+            yield every, [np.concatenate([x, np.full_like(x[:1], _held(x, mark))]) for x in samples]
+            return
+        kept = [~np.isnan(x).reshape(len(x), -1) for x in samples]
+        if all(x.all() for x in kept):
+            yield every, samples
+            return
+        whole = np.all([x.all(1) for x in kept], 0)
+        blank = ~np.any([x.any(1) for x in kept], 0)  # such as land
+        rest = ~(whole | blank)
+        if self.omits and samples[0].ndim == 2:
+            yield from _without_gaps(samples, kept, self.omits == "in pairs", rest)
+        for chosen, most in (whole, None), (blank, 1), (rest, None):
+            if len(rows := every[chosen]):
+                yield rows, [x[rows[:most]] for x in samples]
+
+
+def _held(x: np.ndarray, mark: float) -> float:
+    return mark if x.dtype.kind in "fc" else 1
+
+
+_FEWEST = 10  # in a sample. SciPy has its own answers, line by line, for those that are too short
+
+
+def _without_gaps(
+    samples: list[np.ndarray], kept: list[np.ndarray], paired: bool, rest: np.ndarray
+) -> Iterator[tuple[np.ndarray, list[np.ndarray]]]:
+    """Some of the lines marked in `rest`, with their gaps closed. It clears their marks."""
+    if paired:
+        if len({x.shape for x in kept}) > 1:
+            return
+        kept = [np.all(kept, 0)] * len(kept)
+    counts = np.stack([x.sum(1) for x in kept], 1)
+    chosen = np.flatnonzero(rest & (counts.min(1) >= _FEWEST))
+    rest[chosen] = False
+    kinds, kind = np.unique(counts[chosen], axis=0, return_inverse=True)
+    for k in range(len(kinds)):
+        rows = chosen[kind == k]
+        yield rows, [x[rows][keep[rows]].reshape(len(rows), -1) for x, keep in zip(samples, kept)]
+
+
+@dataclass(frozen=True)
+class Filtered(Overlapped):
+    """A stencil whose bits at each place depend on its neighbours alone, so that it can be fused
+    with other steps, and streamed."""
+
+    def indexing(self, operands: Sequence[Spec], result: Spec) -> IndexingMap:
+        count = len(self.depths)
+        reach = tuple(Along((d,), sum(depth)) for d, depth in enumerate(self.depths))
+        arrays = (Operand(x.layout.dims, reach) for x in operands[:-count])
+        places = (Operand(x.layout.dims, (Along((d,)),)) for d, x in enumerate(operands[-count:]))
+        return IndexingMap(result.layout.dims, (*arrays, *places))
+
+
+def evaluated(interpolator: Any, /, *args: Any, **kwargs: Any) -> Any:
+    return interpolator(*args, **kwargs)

@@ -1,0 +1,140 @@
+"""From a table of SciPy's names to a module that has them all, and to a patch for SciPy's own."""
+
+import functools
+import importlib
+import inspect
+import pkgutil
+import sys
+from collections.abc import Callable, Mapping
+from contextvars import ContextVar
+from typing import Any
+
+from skerry.api import tracebacks
+from skerry.api.array import Array
+from skerry.integrations.patching import Function, Patch, declared
+from skerry.integrations.wrapping import array_in
+from skerry.ops.scipy_calls import Call, Slot
+
+Handler = Callable[[Call], Any]
+
+_declined: ContextVar[str | None] = ContextVar("declined", default=None)
+
+
+def each(names: str, handler: Handler) -> dict[str, Handler]:
+    return dict.fromkeys(names.split(), handler)
+
+
+def publish(ours: str, table: Mapping[str, Handler], others: Mapping[str, Function] = {}) -> None:
+    """Give the module called `ours` the names of SciPy's. They are found on first use, so that this
+    need not import SciPy's module, whose patches would be wanted before they had been declared.
+
+    Each of the `others` makes our thing of that name from SciPy's.
+    """
+    module, theirs = sys.modules[ours], ours.removeprefix("skerry.")
+
+    def find(name: str) -> Any:
+        if name.startswith("__") and name != "__all__":
+            raise AttributeError(f"module {ours!r} has no attribute {name!r}")
+        found = getattr(importlib.import_module(theirs), name)
+        if name in table:
+            found = _function(f"{theirs}:{name}", table[name], ours)
+        elif make := others.get(name) or others.get("*"):
+            found = make(found)
+        return vars(module).setdefault(name, found)
+
+    vars(module).update(__getattr__=find, __dir__=lambda: list(find("__all__")))
+    places = tuple(f"{theirs}:{name}" for name in table)
+
+    def patched(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+        place = _place_of(original, places)
+        if _declined.get() == place:
+            return original(*args, **kwargs)
+        return table[place.partition(":")[2]](call_of(place, args, kwargs))
+
+    declare(ours, theirs, patched, *places)
+
+
+@functools.cache
+def _place_of(original: Function, places: tuple[str, ...]) -> str:
+    """By identity, since a function may have a name of its own that is not the public one."""
+    return next(x for x in places if _is_wrapping(x, original))
+
+
+def _is_wrapping(place: str, original: Function) -> bool:
+    module, _, name = place.partition(":")
+    return getattr(getattr(sys.modules[module], name, None), "__wrapped__", None) is original
+
+
+def has_ours(args: Any, kwargs: Any) -> bool:
+    return array_in((*args, *kwargs.values())) is not None
+
+
+def declare(
+    ours: str, name: str, wrapper: Function, *places: str, applies: Function = has_ours
+) -> None:
+    """A patch of the module called `ours`, which `sk.compat.enable()` puts in place."""
+    declared[ours][name] = Patch(tracebacks.shortened(wrapper), places, applies)
+
+
+def _function(place: str, handler: Handler, module: str) -> Function:
+    original = pkgutil.resolve_name(place)
+
+    @functools.wraps(original, updated=())
+    def function(*args: Any, **kwargs: Any) -> Any:
+        if not has_ours(args, kwargs):
+            return original(*args, **kwargs)
+        return handler(call_of(place, args, kwargs))
+
+    function.__module__, function.__qualname__ = module, place.partition(":")[2]
+    return tracebacks.shortened(function)
+
+
+def call_of(function: Any, args: Any, kwargs: Any) -> Call:
+    """SciPy takes only the numbers of xarray's arrays."""
+    return Call(function, tuple(map(_bare, args)), {k: _bare(x) for k, x in kwargs.items()})
+
+
+def _bare(x: Any) -> Any:
+    return x.data if hasattr(type(x), "dims") and isinstance(x.data, Array) else x
+
+
+def by_scipy(call: Call) -> Any:
+    """SciPy's own way with our arrays: by the Array API if that is on, or else by reading them."""
+    token = _declined.set(call.function)
+    try:
+        return call()
+    finally:
+        _declined.reset(token)
+
+
+@functools.cache
+def _parameters(place: str) -> Mapping[str, inspect.Parameter]:
+    return inspect.signature(pkgutil.resolve_name(place)).parameters
+
+
+def takes(call: Call, name: str) -> bool:
+    return name in _parameters(call.function)
+
+
+def slot_of(call: Call, name: str) -> Slot:
+    """Where an argument was given, or else its keyword."""
+    for k, x in enumerate(list(_parameters(call.function).values())[: len(call.args)]):
+        if x.kind is x.VAR_POSITIONAL:
+            break
+        if x.name == name:
+            return k
+    return name
+
+
+def argument(call: Call, name: str, default: Any = None) -> Any:
+    """What was given for a parameter, or SciPy's default, or else `default`."""
+    if (slot := slot_of(call, name)) in call.given:
+        return call.given[slot]
+    parameter = _parameters(call.function).get(name)
+    if parameter and parameter.default is parameter.empty:
+        raise TypeError(f"{call.__name__}() missing required argument: {name!r}")
+    return parameter.default if parameter else default
+
+
+def changed(call: Call, **arguments: Any) -> Call:
+    return call.having({slot_of(call, name): x for name, x in arguments.items()})

@@ -1,0 +1,129 @@
+"""`scipy.ndimage`: filters and morphology with a halo, and labelled objects across shards."""
+
+import functools
+from typing import Any
+
+import numpy as np
+
+from skerry.api.calls import operation
+from skerry.integrations.wrapping import array_in
+from skerry.ops.scipy_calls import Call
+from skerry.scipy._halos import WRAPPING, Halo, Reach, axes_in, checked, for_each, with_output
+from skerry.scipy._lines import Lines, prepared
+from skerry.scipy._tables import Handler, argument, each, publish, slot_of, takes
+
+_WHOLE_LINES = Lines("input", separable=True)
+
+
+def _gaussian(call: Call, count: int) -> list[int]:
+    sigmas, radii = (for_each(argument(call, name), count) for name in ("sigma", "radius"))
+    truncate = argument(call, "truncate", 4.0)
+    return [int(truncate * float(s) + 0.5) if r is None else r for s, r in zip(sigmas, radii)]
+
+
+def _window(call: Call, count: int) -> np.ndarray:
+    """Half of the largest window that was given, and its shift."""
+    arrays = "weights", "footprint", "structure", "structure1", "structure2"
+    sizes = [np.shape(x) for name in arrays if (x := argument(call, name)) is not None]
+    sizes += [size] if (size := argument(call, "size")) is not None else []
+    shifts = [x for name in ("origin", "origin1", "origin2") if (x := argument(call, name)) is not None]
+    reach = np.zeros(count, int)
+    for size in sizes or [3]:
+        for shift in shifts or [0]:
+            reach = np.maximum(reach, _spread(size, count) // 2 + abs(_spread(shift, count)))
+    # SciPy's functions differ on which dimension of a window goes with which of unsorted axes.
+    axes = np.atleast_1d(argument(call, "axes"))
+    is_sorted = len(axes) < 2 or (np.diff(axes % argument(call, "input").ndim) > 0).all()
+    return reach if is_sorted else np.full(count, reach.max())
+
+
+def _spread(lengths: Any, count: int) -> np.ndarray:
+    lengths = np.asarray(lengths, int)
+    return np.broadcast_to(lengths if lengths.size == count else lengths.max(), count)
+
+
+def _repeated(times: int) -> Reach:
+    return lambda call, count: times * argument(call, "iterations", 1) * _window(call, count)
+
+
+def _along_axis(reach: Reach) -> Reach:
+    def along(call: Call, count: int) -> list[int]:
+        axis = argument(call, "axis") % count
+        return [reach(call, 1)[0] * (d == axis) for d in range(count)]
+
+    return along
+
+
+def _binary(times: int) -> Handler:
+    def handler(call: Call) -> Any:
+        if argument(call, "iterations", 1) < 1:
+            raise ValueError(
+                f"on a mesh, {call.__name__} needs a number of iterations. To grow regions until "
+                f"they stop, use binary_propagation"
+            )
+        return Halo(_repeated(times))(call)
+
+    return handler
+
+
+def _term_by_term(call: Call) -> Any:
+    """Each term uses its own axis's mode along every axis, so only some terms might wrap."""
+    ndim = np.ndim(argument(call, "input"))
+    if len({mode in WRAPPING for mode in for_each(argument(call, "mode"), ndim)}) > 1:
+        axes = tuple(sorted(axes_in(call, ndim)))
+        return _WHOLE_LINES.over(call, {slot_of(call, "input"): axes})
+    return Halo(_gaussian)(call)
+
+
+@operation
+def _axis_by_axis(ours: Any, line_filter: str, call: Call) -> Any:
+    """For those whose every result depends on all that came before it in its line. A running sum
+    keeps the rounding of earlier elements, and their NaN."""
+    call = prepared(call, [slot := slot_of(call, "input")])
+    x, dtype = call.given[slot], checked(call, [slot])
+    axes = axes_in(call, x.ndim)
+    names = [name for name in ("size", "origin", "order", "mode", "cval") if takes(call, name)]
+    settings = zip(*(for_each(argument(call, name), len(axes)) for name in names))
+    result = x
+    for axis, own in zip(axes, settings):
+        options = dict(zip(names, own), axis=axis, output=dtype)
+        if options.get("size", 2) > 1:
+            result = _WHOLE_LINES(Call(f"scipy.ndimage:{line_filter}", (result,), options))
+    return x.astype(dtype) if result is x else result
+
+
+def _in_turn(line_filter: str, call: Call) -> Any:
+    return _axis_by_axis(array_in(call.given.values()), line_filter, call)
+
+
+def _vectorized(call: Call) -> Any:
+    if argument(call, "mode") == "valid":
+        raise ValueError('on a mesh, use another mode than "valid", and slice the result')
+    return Halo(_window)(call)
+
+
+_FILTERS: dict[str, Handler] = {
+    **each("convolve correlate generic_filter laplace prewitt sobel", Halo(_window)),
+    **each("convolve1d correlate1d", Halo(_along_axis(_window))),
+    **each("maximum_filter1d minimum_filter1d", Halo(_along_axis(_window), remembers=True)),
+    **each(
+        """grey_dilation grey_erosion maximum_filter median_filter minimum_filter rank_filter
+        morphological_gradient morphological_laplace percentile_filter""",
+        Halo(_window, remembers=True),
+    ),
+    **each(
+        "black_tophat grey_closing grey_opening white_tophat", Halo(_repeated(2), remembers=True)
+    ),
+    **each("binary_dilation binary_erosion binary_hit_or_miss", _binary(1)),
+    **each("binary_closing binary_opening", _binary(2)),
+    **each("gaussian_gradient_magnitude gaussian_laplace", _term_by_term),
+    **each("spline_filter1d uniform_filter1d", _WHOLE_LINES),
+    "gaussian_filter": Halo(_gaussian),
+    "gaussian_filter1d": Halo(_along_axis(_gaussian)),
+    "generic_filter1d": Lines("input"),
+    "spline_filter": functools.partial(_in_turn, "spline_filter1d"),
+    "uniform_filter": functools.partial(_in_turn, "uniform_filter1d"),
+    "vectorized_filter": _vectorized,
+}
+TABLE = {name: with_output(handler) for name, handler in _FILTERS.items()}
+publish(__name__, TABLE)

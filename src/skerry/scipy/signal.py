@@ -1,0 +1,73 @@
+"""`scipy.signal`: filters and spectra along an axis, and small filters over a neighbourhood."""
+
+from typing import Any
+
+import numpy as np
+
+from skerry.errors import PlanError
+from skerry.ops.scipy_calls import Axes, Call, Path
+from skerry.scipy._halos import Halo
+from skerry.scipy._lines import Lines, arrays_among, axes_of, leading, trailing
+from skerry.scipy._tables import Handler, argument, by_scipy, each, publish, slot_of
+
+
+def _sosfilt(call: Call) -> Any:
+    """The state has a dimension for the sections, before all the others."""
+    axes = axes_of(argument(call, "axis"), ndim := np.ndim(argument(call, "x")))
+    operands = {slot_of(call, "x"): axes}
+    if (state := argument(call, "zi")) is not None:
+        if np.ndim(state) != ndim + 1:
+            raise ValueError(f"Invalid zi shape: it needs {ndim + 1} dimensions")
+        operands[slot_of(call, "zi")] = (0, axes[0] + 1)
+    return Lines(form=leading, separable=True).over(call, operands)
+
+
+class _Resampled(Lines):
+    def places(self, path: Path, leaf: Any, axes: Axes, batch: int) -> Axes | None:
+        return None if path == (1,) else super().places(path, leaf, axes, batch)  # the new times
+
+
+def _istft(call: Call) -> Any:
+    slots, ndim = arrays_among(call, ["Zxx"]), np.ndim(argument(call, "Zxx"))
+    (time,), (freq,) = (axes_of(argument(call, x), ndim) for x in ("time_axis", "freq_axis"))
+    row = Lines(fixed=1, form=lambda *_: (time - (freq < time),))
+    return row.over(call, dict.fromkeys(slots, (freq, time)))
+
+
+def _same_size(call: Call) -> Any:
+    if argument(call, "mode") != "same":
+        try:
+            return by_scipy(call)
+        except PlanError as error:
+            raise PlanError(
+                f'on a mesh, {call.__name__} needs mode="same". Pad the array first for "full", or '
+                f'slice the result for "valid"'
+            ) from error
+    reach = [n // 2 for n in np.shape(argument(call, "in2"))]
+    return Halo(lambda *_: reach, "in1", "boundary")(call)
+
+
+def _half_kernel(call: Call, count: int) -> Any:
+    size = argument(call, "kernel_size")
+    return np.broadcast_to(3 if size is None else size, count) // 2
+
+
+TABLE: dict[str, Handler] = {
+    **each("czt decimate filtfilt hilbert resample_poly savgol_filter zoom_fft", Lines()),
+    **each("sosfiltfilt upfirdn", Lines(separable=True)),
+    **each("periodogram welch", Lines(fixed=1)),
+    **each("coherence csd", Lines("x y", fixed=1)),
+    **each("spectrogram stft", Lines(form=trailing, fixed=2)),
+    **each("fftconvolve oaconvolve", Lines("in1 in2", "axes")),
+    **each("convolve2d correlate2d", _same_size),
+    "detrend": Lines("data"),
+    "envelope": Lines("z", form=leading),
+    "hilbert2": Lines(axis="axes"),
+    "istft": _istft,
+    "lfilter": Lines("x zi", separable=True),
+    "medfilt": Halo(_half_kernel, "volume", remembers=True),
+    "medfilt2d": Halo(_half_kernel, "input"),
+    "resample": _Resampled(),
+    "sosfilt": _sosfilt,
+}
+publish(__name__, TABLE)

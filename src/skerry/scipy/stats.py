@@ -1,0 +1,149 @@
+"""`scipy.stats`: statistics and tests along an axis, and distributions element by element."""
+
+import functools
+import sys
+from typing import Any
+
+import numpy as np
+
+from skerry.api.array import Array
+from skerry.integrations.patching import Function
+from skerry.ops.scipy_calls import Axes, Call
+from skerry.scipy._lines import Elementwise, leading
+from skerry.scipy._samples import Samples
+from skerry.scipy._tables import Handler, argument, call_of, declare, each, has_ours, publish
+
+_LONGEST_EXACT = 54  # no test looks for ties to choose its method, if a sample is longer
+_METHODS = "cdf interval isf logcdf logsf mean median ppf sf stats std support var"
+_DENSITIES = {"rv_continuous": "logpdf pdf", "rv_discrete": "logpmf pmf"}
+
+
+def _pooled(call: Call, lines: list[Array]) -> Array | None:
+    if min(x.shape[-1] for x in lines) > _LONGEST_EXACT:
+        return None
+    batch = np.broadcast_shapes(*(x.shape[:-1] for x in lines))
+    pooled: Any = np.concatenate([np.broadcast_to(x, batch + x.shape[-1:]) for x in lines], -1)
+    return pooled
+
+
+def _differences(call: Call, lines: list[Array]) -> Array | None:
+    """A zero counts as a tie, so one more is put beside them."""
+    if lines[0].shape[-1] > _LONGEST_EXACT:
+        return None
+    sizes: Any = abs(functools.reduce(np.subtract, lines))
+    return _pooled(call, [sizes, np.zeros_like(sizes[..., :1])])
+
+
+def _with_orders(operands: str) -> Handler:
+    """Several orders make a first dimension."""
+
+    def handler(call: Call) -> Any:
+        def form(axes: Axes, own: int, ndim: int) -> Axes:
+            return leading(axes if argument(call, "keepdims") else (), own, ndim)
+
+        return Samples(operands, form=form)(call)
+
+    return handler
+
+
+def _drawing_nothing(row: Samples) -> Handler:
+    def handler(call: Call) -> Any:
+        if not isinstance(argument(call, "method"), (str, type(None))):
+            raise ValueError(
+                f"on a mesh, {call.__name__} cannot resample, since each block would draw the same "
+                f"numbers. Leave out method=, or resample with sk.random"
+            )
+        return row(call)
+
+    return handler
+
+
+def _alone(operands: str) -> Samples:
+    return Samples(operands, omits="alone")
+
+
+def _paired(operands: str) -> Samples:
+    return Samples(operands, omits="in pairs")
+
+
+TABLE: dict[str, Handler] = {
+    **each("gstd kurtosis kurtosistest normaltest sem skew skewtest trim_mean", _alone("a")),
+    **each("mode tmax tmean tmin tsem tstd tvar variation", _alone("a")),
+    **each("describe gzscore rankdata trim1 trimboth zscore", Samples("a")),
+    **each("gmean hmean pmean", _paired("a weights")),
+    **each("circmean circstd circvar", _alone("samples")),
+    **each("iqr jarque_bera median_abs_deviation shapiro", _alone("x")),
+    **each("boxcox_llf kstat kstatvar yeojohnson_llf", _alone("data")),
+    **each("alexandergovern bartlett f_oneway fligner kruskal levene", _alone("*")),
+    **each("brunnermunzel epps_singleton_2samp mood ranksums", _alone("x y")),
+    **each("kendalltau linregress pointbiserialr", _paired("x y")),
+    **each("chisquare power_divergence", Samples("f_obs f_exp")),
+    **each("siegelslopes theilslopes", Samples("y x")),
+    **each("chatterjeexi spearmanrho", _drawing_nothing(_paired("x y"))),
+    "ansari": Samples("x y", ranked=_pooled),
+    "combine_pvalues": _paired("pvalues weights"),
+    "cramervonmises": _alone("rvs"),
+    "cramervonmises_2samp": _alone("x y"),
+    "differential_entropy": _alone("values"),
+    "entropy": _paired("pk qk"),
+    "false_discovery_control": Samples("ps"),
+    "friedmanchisquare": _paired("*"),
+    "ks_1samp": _alone("x"),
+    "ks_2samp": _alone("data1 data2"),
+    "kstest": _alone("rvs cdf"),
+    "lmoment": _with_orders("sample"),
+    "mannwhitneyu": _drawing_nothing(Samples("x y", ranked=_pooled)),
+    "moment": _with_orders("a"),
+    "pearsonr": _drawing_nothing(Samples("x y")),
+    "quantile": Samples("x p weights"),
+    "ttest_1samp": Samples("a popmean"),
+    "ttest_ind": _drawing_nothing(_alone("a b")),
+    "ttest_rel": _paired("a b"),
+    "wilcoxon": _drawing_nothing(Samples("x y", ranked=_differences)),
+    "zmap": Samples("scores compare"),
+}
+
+
+def _evaluated(method: Function, /, *args: Any, **kwargs: Any) -> Any:
+    if not has_ours(args, kwargs):
+        return method(*args, **kwargs)
+    return Elementwise()(call_of(method, args, kwargs))
+
+
+class Distribution:
+    """One of SciPy's, whose arguments may be on a mesh. Calling it fixes its parameters."""
+
+    def __init__(self, theirs: Any, /, *args: Any, **kwargs: Any) -> None:
+        self._theirs, self._args, self._kwargs = theirs, args, kwargs
+
+    def __call__(self, *args: Any, **kwargs: Any) -> "Distribution":
+        return Distribution(self._theirs, *args, **kwargs)
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        given, named, theirs = self._args, self._kwargs, self._theirs
+        if name not in " ".join([_METHODS, *_DENSITIES.values()]).split():
+            return getattr(theirs(*given, **named) if given or named else theirs, name)
+        method = getattr(theirs, name)
+        if name == "stats" and (given or named):
+            return lambda moments="mv": _evaluated(method, *given, **named, moments=moments)
+        return lambda *args, **kwargs: _evaluated(method, *args, *given, **named, **kwargs)
+
+
+def _ours(x: Any) -> Any:
+    kinds = tuple(getattr(sys.modules["scipy.stats"], name) for name in _DENSITIES)
+    return Distribution(x) if isinstance(x, kinds) else x
+
+
+def _method(original: Function, theirs: Any, /, *args: Any, **kwargs: Any) -> Any:
+    return _evaluated(getattr(theirs, original.__name__), *args, **kwargs)
+
+
+publish(__name__, TABLE, {"*": _ours})
+declare(
+    __name__,
+    "scipy.stats:distributions",
+    _method,
+    *(f"scipy.stats:{k}.{x}" for k, own in _DENSITIES.items() for x in f"{_METHODS} {own}".split()),
+)
