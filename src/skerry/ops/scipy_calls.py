@@ -52,7 +52,7 @@ class Call:
 def parts_of(result: Any) -> dict[int | str, Any]:
     """The items of a tuple, and the attributes that SciPy's results have besides."""
     items = enumerate(result) if isinstance(result, (tuple, list)) else ()
-    is_object = not isinstance(result, np.ndarray) and hasattr(result, "__dict__")
+    is_object = type(result).__module__.startswith("scipy.") and hasattr(result, "__dict__")
     return dict([*items, *(vars(result).items() if is_object else ())])
 
 
@@ -195,3 +195,10 @@ class Filtered(Overlapped):
 
 def evaluated(interpolator: Any, /, *args: Any, **kwargs: Any) -> Any:
     return interpolator(*args, **kwargs)
+
+
+def interval(kind: type, level: float, /, **attributes: Any) -> Any:
+    """The confidence interval of a test's result, for a block of its attributes."""
+    result: Any = tuple.__new__(kind, (attributes["statistic"], attributes["pvalue"]))
+    vars(result).update(attributes)
+    return result.confidence_interval(level)

@@ -26,14 +26,14 @@ from skerry.scipy._tables import argument, by_scipy, slot_of
 from skerry.shipping.capture import Captured, Guarded
 
 Operands = Mapping[Slot, Axes]  # each one's whole dimensions
-# Where a result has its own dimensions, given the first operand's whole ones, how many it has, and
+# Where a result has its own dimensions, given the main operand's whole ones, how many it has, and
 # how many in all.
 Form = Callable[[Axes, int, int], Axes]
 
 LONGEST = 2**23  # elements in a line, which the driver must try out and a worker must hold
 _WORKSPACE = 96  # bytes for each element of a line: its copies, padded, complex, or ranked
 _SETTINGS = "_alternative", "_n"  # attributes of results that no element can change
-_SAMPLES = "_x", "_y"  # and those that are only the operands again
+_SAMPLES = "_x", "_y"  # and those that hold the made-up operands
 
 
 def in_place(axes: Axes, own: int, ndim: int) -> Axes:
@@ -97,7 +97,12 @@ class Elementwise(Lines):
         return self.over(call, dict.fromkeys(slots, ()))
 
     def tried(self, call: Call, operands: Operands) -> list[Any]:
-        return [trial(call, {k: np.ones_like(x) for k, x in made_up(call, operands).items()})]
+        """Some functions give another dtype for no elements, and others refuse a made-up one."""
+        ones = {k: np.ones_like(x) for k, x in made_up(call, operands).items()}
+        try:
+            return [trial(call, ones)]
+        except ValueError:
+            return [trial(call, {k: x[:0] if x.ndim else x for k, x in ones.items()})]
 
 
 def too_long(call: Call, longest: int) -> Any:
@@ -112,7 +117,7 @@ def too_long(call: Call, longest: int) -> Any:
 
 
 def is_array(x: Any) -> bool:
-    return isinstance(x, (list, tuple)) or getattr(x, "ndim", 0) > 0
+    return isinstance(x, (list, tuple)) or (hasattr(type(x), "__array__") and np.ndim(x) > 0)
 
 
 def arrays_among(call: Call, names: Iterable[str]) -> list[Slot]:
@@ -173,8 +178,10 @@ def shipped(function: OnBlocks, beside: Array, dtypes: Iterable[np.dtype]) -> Gu
 
 
 def _is_users(x: Any) -> bool:
-    module = type(x.__self__).__module__ if hasattr(x, "__self__") else None
-    return callable(x) and not isinstance(x, type) and not str(module).startswith("scipy.")
+    """Any function, but for a method of one of SciPy's own objects, and those that we supply."""
+    owner = type(x.__self__) if hasattr(x, "__self__") else x
+    module = getattr(owner, "__module__", None) or ""
+    return callable(x) and not isinstance(x, type) and not module.startswith(("scipy.", "skerry."))
 
 
 @operation
@@ -182,8 +189,9 @@ def _applied(ours: Any, row: Lines, call: Call, operands: Operands) -> Any:
     call = prepared(call, operands)
     arrays = [moveaxis(call.given[k], axes, last(len(axes))) for k, axes in operands.items()]
     cores = tuple(map(len, operands.values()))
+    rank = {slot: x.ndim - n for slot, x, n in zip(operands, arrays, cores)}
     batch = len(np.broadcast_shapes(*(x.shape[: x.ndim - n] for x, n in zip(arrays, cores))))
-    tried, axes = row.tried(call, operands), next(iter(operands.values()))
+    tried, axes = row.tried(call, operands), operands[max(operands, key=rank.__getitem__)]
     firsts, paths, results, wanted = dict[int, Path](), {}, {}, []
     for path, leaf in leaves(tried[-1]):
         if (own := row.places(path, leaf, axes, batch)) is None:
@@ -192,7 +200,7 @@ def _applied(ours: Any, row: Lines, call: Call, operands: Operands) -> Any:
         paths[path] = firsts.setdefault(id(leaf), path) if np.ndim(leaf) else path
         if paths[path] == path:
             results[path], shape = own, np.shape(leaf)
-            if any(n != 1 for d, n in enumerate(shape) if d not in own):
+            if any(n > 1 for d, n in enumerate(shape) if d not in own):
                 raise ValueError(
                     f"on a mesh, {call.__name__} takes the same settings for every line. Give one "
                     f"number where you gave an array, or apply it with sk.apply_gufunc"
@@ -206,5 +214,5 @@ def _applied(ours: Any, row: Lines, call: Call, operands: Operands) -> Any:
     made = batched(guarded, arrays, cores, tuple(wanted), False, separable, _WORKSPACE)
     placed = {k: moveaxis(x, last(len(own)), own) for (k, own), x in zip(results.items(), made)}
     new: dict[Path, Any] = {path: placed[first] for path, first in paths.items()}
-    new |= {(name,): x for name, x in zip(_SAMPLES, arrays)}
+    new |= {(name,): None for name in _SAMPLES}
     return rebuilt(tried[0], new)

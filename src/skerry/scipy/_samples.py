@@ -8,9 +8,9 @@ from typing import Any, Literal
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.ops.scipy_calls import Call, OnBlocks, OnSamples, leaves
+from skerry.ops.scipy_calls import Call, OnBlocks, OnSamples, interval, leaves
 from skerry.plan.kernel import ShapeDtype
-from skerry.scipy._lines import Lines, Operands, arrays_among, axes_of, made_up, trial
+from skerry.scipy._lines import Elementwise, Lines, Operands, arrays_among, axes_of, made_up, trial
 from skerry.scipy._tables import argument, takes
 
 
@@ -28,7 +28,11 @@ class Samples(Lines):
         given = {slot: _as_some_array(call.given[slot]) for slot in slots}
         ndim = max((x.ndim for x in given.values()), default=1)
         call = call.having({slot: x[(None,) * (ndim - x.ndim)] for slot, x in given.items()})
-        return self.over(call, dict.fromkeys(slots, axes_of(argument(call, self.axis), ndim)))
+        result = self.over(call, dict.fromkeys(slots, axes_of(argument(call, self.axis), ndim)))
+        if hasattr(result, "confidence_interval") and isinstance(result.statistic, Array):
+            bound = functools.partial(_confidence_interval, type(result), dict(vars(result)))
+            vars(result)["confidence_interval"] = bound
+        return result
 
     def tried(self, call: Call, operands: Operands) -> list[Any]:
         """Gaps can change a result's dtype. Only then must we wait to learn if there are any."""
@@ -64,6 +68,10 @@ class Samples(Lines):
         if (ranked := self.ranked(call, lines)) is None or ranked.mesh.dry_run:
             return None
         return "ties" if (np.diff(np.sort(ranked)) == 0).any() else None
+
+
+def _confidence_interval(kind: type, parts: dict[str, Any], confidence_level: float = 0.95) -> Any:
+    return Elementwise()(Call(interval, (kind, confidence_level), parts))
 
 
 def has_gaps(arrays: Sequence[Array], in_dry_run: bool = True) -> bool:

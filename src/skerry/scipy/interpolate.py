@@ -15,6 +15,7 @@ from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call, evaluated
 from skerry.scipy._lines import (
     LONGEST,
+    Elementwise,
     Lines,
     arrays_among,
     axes_of,
@@ -98,7 +99,7 @@ def _at_points(table: Any, x: Any, /, *args: Any, **kwargs: Any) -> Any:
     def form(axes: Any, own: int, ndim: int) -> tuple[int, ...]:
         return (*range(axis), *range(ndim - own + axis, ndim))
 
-    return Lines(form=form, separable=True).over(call, {1: ()})
+    return Elementwise(form=form).over(call, {1: ()})
 
 
 def _initialised(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> None:

@@ -7,7 +7,7 @@ import numpy as np
 from skerry.errors import PlanError
 from skerry.ops.scipy_calls import Axes, Call, Path
 from skerry.scipy._halos import Halo
-from skerry.scipy._lines import Lines, arrays_among, axes_of, leading, trailing
+from skerry.scipy._lines import Lines, axes_of, leading, trailing
 from skerry.scipy._tables import Handler, argument, by_scipy, each, publish, slot_of
 
 
@@ -25,13 +25,6 @@ def _sosfilt(call: Call) -> Any:
 class _Resampled(Lines):
     def places(self, path: Path, leaf: Any, axes: Axes, batch: int) -> Axes | None:
         return None if path == (1,) else super().places(path, leaf, axes, batch)  # the new times
-
-
-def _istft(call: Call) -> Any:
-    slots, ndim = arrays_among(call, ["Zxx"]), np.ndim(argument(call, "Zxx"))
-    (time,), (freq,) = (axes_of(argument(call, x), ndim) for x in ("time_axis", "freq_axis"))
-    row = Lines(fixed=1, form=lambda *_: (time - (freq < time),))
-    return row.over(call, dict.fromkeys(slots, (freq, time)))
 
 
 def _same_size(call: Call) -> Any:
@@ -63,7 +56,6 @@ TABLE: dict[str, Handler] = {
     "detrend": Lines("data"),
     "envelope": Lines("z", form=leading),
     "hilbert2": Lines(axis="axes"),
-    "istft": _istft,
     "lfilter": Lines("x zi", separable=True),
     "medfilt": Halo(_half_kernel, "volume", remembers=True),
     "medfilt2d": Halo(_half_kernel, "input"),

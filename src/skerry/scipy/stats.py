@@ -75,7 +75,7 @@ TABLE: dict[str, Handler] = {
     **each("iqr jarque_bera median_abs_deviation shapiro", _alone("x")),
     **each("boxcox_llf kstat kstatvar yeojohnson_llf", _alone("data")),
     **each("alexandergovern bartlett f_oneway fligner kruskal levene", _alone("*")),
-    **each("brunnermunzel epps_singleton_2samp mood ranksums", _alone("x y")),
+    **each("brunnermunzel mood ranksums", _alone("x y")),
     **each("kendalltau linregress pointbiserialr", _paired("x y")),
     **each("chisquare power_divergence", Samples("f_obs f_exp")),
     **each("siegelslopes theilslopes", Samples("y x")),

@@ -1,0 +1,69 @@
+"""`skerry.scipy.interpolate`, beside SciPy."""
+
+import numpy as np
+import pytest
+from scipy import interpolate
+
+import skerry as sk
+from skerry.scipy import interpolate as our_interpolate
+from tests.scipy.comparing import On, compare, field, ours, same, theirs
+
+KNOTS, POINTS = np.geomspace(1, 50, 9), np.linspace(0.5, 49, 6)
+MAKERS = [
+    ("Akima1DInterpolator", {"method": "makima"}),
+    ("CubicSpline", {"bc_type": "natural"}),
+    ("PchipInterpolator", {"extrapolate": False}),
+    ("interp1d", {"fill_value": "extrapolate"}),
+    ("interp1d", {"kind": "cubic", "bounds_error": False, "fill_value": (0, 1)}),
+    ("make_interp_spline", {"k": 2}),
+    ("make_smoothing_spline", {"lam": 0.5}),
+]
+
+
+@pytest.mark.parametrize(("name", "options"), MAKERS)
+def test_along_an_axis(mesh, name, options):
+    for y, axis in (field(2, 9, 5), 1), (field(4, 9, dtype="f4"), -1), (field(9, dtype="i4"), 0):
+        given = f"interpolate.{name}", KNOTS, On(y)
+        found, right = (make(*given, axis=axis, **options) for make in (ours, theirs))
+        for points in POINTS, POINTS.reshape(2, 3), 7.5, POINTS[:1]:
+            same(found(points), right(points))
+        if name != "interp1d":
+            same(found(POINTS, 1), right(POINTS, 1))
+            same(found.antiderivative().derivative(2)(POINTS), right.derivative()(POINTS))
+            same(found.integrate(2, 9), right.integrate(2, 9))
+
+
+def test_functions_and_two_operands(mesh):
+    y, slopes = field(2, 3, 9, 5)
+    compare("interpolate.pchip_interpolate", KNOTS, On(y), POINTS, 1, axis=1)
+    given = "interpolate.CubicHermiteSpline", KNOTS, On(y), On(slopes), 1
+    same(ours(*given)(POINTS), theirs(*given)(POINTS))
+
+
+@pytest.mark.parametrize("name", ["CubicSpline", "interp1d"])
+def test_a_table_in_the_script_at_points_on_the_mesh(mesh, name):
+    points = field(4, 7) * 9 + 1
+    for y, axis in (field(9), 0), (field(2, 9, 3), 1):
+        found = getattr(our_interpolate, name)(KNOTS, y, axis=axis)
+        assert isinstance(found, getattr(interpolate, name))
+        same(found(sk.asarray(points)), found(points))
+
+
+def test_later_writes_change_nothing(mesh):
+    knots, y = KNOTS.copy(), sk.asarray(values := field(4, 9))
+    made = our_interpolate.interp1d(knots, y)
+    knots += 1
+    y += 1
+    same(made(POINTS[1:]), interpolate.interp1d(KNOTS, values)(POINTS[1:]))
+
+
+def test_errors_and_advice(mesh):
+    y = sk.asarray(field(9, 4))
+    with pytest.raises(ValueError, match="strictly increasing"):
+        our_interpolate.CubicSpline(KNOTS[::-1], y)
+    with pytest.raises(ValueError, match="below the interpolation range"):
+        our_interpolate.interp1d(KNOTS, y, axis=0)(POINTS)
+    assert (our_interpolate.CubicSpline(KNOTS, y).x == KNOTS).all()
+    with pytest.raises(AttributeError, match=r"y.to_numpy\(\)"):
+        our_interpolate.CubicSpline(KNOTS, y).roots()
+    assert our_interpolate.CubicSpline(KNOTS, y.to_numpy()).roots().shape == (4,)
