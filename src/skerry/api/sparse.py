@@ -1,24 +1,27 @@
 """Products with a sparse matrix, of SciPy's or of the `sparse` package, as in regridding.
 
-The matrix is a constant that every worker gets. Each worker multiplies its own part of the array,
-which has the contracted dimensions whole.
+Each of them is a matrix in compressed rows times the array's last dimension. The matrix is placed
+once, to suit the array, which stays where it is.
 """
 
+import functools
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api import wrappers
-from skerry.api.array import Array
-from skerry.api.functions.applying import apply_gufunc
+from skerry.api.array import Array, batch_result
+from skerry.api.calls import operation
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.manipulation import broadcast_to, moveaxis
 from skerry.api.functions.products import dot, einsum, matmul, parsed, tensordot
 from skerry.api.ufuncs import array_ufunc
+from skerry.driver import operations
+from skerry.driver.data import matrices
+from skerry.driver.data.matrices import Placed
 
 _Term = tuple[str, ...]  # an operand's subscripts
 
@@ -34,7 +37,7 @@ def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
         raise TypeError("with a sparse operand, einsum needs its subscripts as a string")
     terms, output = parsed(subscripts.replace(" ", ""), [x.ndim for x in operands])
     pairs = list(zip(terms, operands, strict=True))
-    matrices = [pair for pair in pairs if wrappers.is_sparse(type(pair[1]))]
+    sparse = [pair for pair in pairs if wrappers.is_sparse(type(pair[1]))]
     dense = [pair for pair in pairs if not wrappers.is_sparse(type(pair[1]))]
     if (dtype := options.get("dtype")) is not None:  # a narrower product could overflow
         dense = [
@@ -43,11 +46,11 @@ def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
     # Each matrix is taken by the operands that it meets. It is never made dense, since a missing
     # entry skips a NaN, such as land, and a zero would not.
     dense.sort(key=lambda pair: -pair[1].size)
-    while matrices:
-        (theirs, matrix), *matrices = matrices
+    while sparse:
+        (theirs, matrix), *sparse = sparse
         meeting = [k for k, (term, _) in enumerate(dense) if set(term) & set(theirs)] or [0]
         others = [pair for k, pair in enumerate(dense) if k not in meeting]
-        later = set(output).union(*(term for term, _ in others + matrices))
+        later = set(output).union(*(term for term, _ in others + sparse))
         ours, x = dense[meeting[0]]
         if len(meeting) > 1 or len(set(ours)) < len(ours):
             letters = dict.fromkeys(letter for k in meeting for letter in dense[k][0])
@@ -68,12 +71,9 @@ def _times_matrix(
 ) -> tuple[_Term, Array]:
     """The product, summed over the matrix's subscripts that are not needed `later`. One that both
     have and that is needed, such as a depth with weights of its own, makes it block-diagonal."""
-    entries = _entries_of(matrix)
-    places, sizes = dict(zip(theirs, entries.coords)), dict(zip(theirs, entries.shape))
-    if any(sizes[letter] != size for letter, size in zip(theirs, entries.shape)):
-        raise ValueError(f"the lengths for a repeated subscript differ: {entries.shape}")
-    on_diagonals = np.all([places[k] == own for k, own in zip(theirs, entries.coords)], axis=0)
-    lengths = dict(zip(ours, x.shape, strict=True))
+    sizes, lengths = dict(zip(theirs, matrix.shape)), dict(zip(ours, x.shape, strict=True))
+    if any(sizes[letter] != size for letter, size in zip(theirs, matrix.shape)):
+        raise ValueError(f"the lengths for a repeated subscript differ: {matrix.shape}")
     for letter in lengths.keys() & sizes.keys():
         if sizes[letter] == 1 != lengths[letter]:
             del sizes[letter]  # it broadcasts
@@ -82,75 +82,74 @@ def _times_matrix(
     if tuple(lengths.values()) != x.shape:
         x = broadcast_to(x, tuple(lengths.values()))
     shared, kept = [k for k in ours if k in sizes], [k for k in sizes if k in later]
-    coords = [places[letter][on_diagonals] for letter in shared + kept]
-    blocks = _Entries(entries.data[on_diagonals], coords, tuple(sizes[k] for k in shared + kept))
-    product = _contracted(x, blocks, list(map(ours.index, shared)), range(len(shared)))
+    use = Use(*(tuple(map(theirs.index, letters)) for letters in (theirs, shared, kept)))
+    product = contracted(x, matrix, tuple(map(ours.index, shared)), use)
     return (*(letter for letter in ours if letter not in shared), *kept), product
 
 
-class _Entries(NamedTuple):
-    """A sparse array, as its values and their coordinates along each dimension."""
+class Use(NamedTuple):
+    """How a sparse array is seen as a matrix. Each field has some of its dimensions."""
 
-    data: np.ndarray
-    coords: Sequence[np.ndarray]
-    shape: tuple[int, ...]
+    equal_to: tuple[int, ...]  # for each, the one whose index it must have: a diagonal, or itself
+    columns: tuple[int, ...]
+    rows: tuple[int, ...]
+
+    def of(self, matrix: Any, dtype: np.dtype) -> Any:
+        """In compressed rows."""
+        import scipy.sparse
+
+        if scipy.sparse.issparse(matrix) and self in (PLAIN, TRANSPOSED):
+            rows = scipy.sparse.csr_array(matrix if self == PLAIN else matrix.T, dtype=dtype)
+            rows.check_format()  # A bad index would crash a worker.
+            return rows
+        listed = matrix.asformat("coo")
+        coords = listed.coords
+        kept = np.all([coords[d] == coords[other] for d, other in enumerate(self.equal_to)], axis=0)
+
+        def flat(dims: tuple[int, ...]) -> Any:
+            places, shape = [coords[d][kept] for d in dims], [matrix.shape[d] for d in dims]
+            return np.ravel_multi_index(places, shape) if dims else np.zeros(kept.sum(), int)
+
+        shape = tuple(math.prod(matrix.shape[d] for d in x) for x in (self.rows, self.columns))
+        entries = listed.data[kept].astype(dtype), (flat(self.rows), flat(self.columns))
+        return scipy.sparse.csr_array(entries, shape)
 
 
-def _entries_of(matrix: Any) -> _Entries:
+PLAIN, TRANSPOSED = Use((0, 1), (1,), (0,)), Use((0, 1), (0,), (1,))
+
+
+@wrappers.passing_on
+@operation
+def contracted(
+    x: Any, matrix: Any, ours: tuple[int, ...], use: Use, placed: Placed | None = None
+) -> Array:
+    """Sum over `ours`, and put the rows last. With `placed`, the matrix is taken to be unchanged."""
     if getattr(matrix, "fill_value", 0) != 0:
         raise ValueError("a sparse operand's fill_value must be zero")
-    listed = matrix.asformat("coo")
-    return _Entries(listed.data, listed.coords, matrix.shape)
-
-
-@dataclass
-class _Product:
-    matrix: Any  # compressed rows, one for each element of the result
-    contracted: int  # how many of a block's last dimensions are
-    shape: tuple[int, ...]
-    __name__ = "sparse product"
-
-    def __call__(self, block: np.ndarray) -> np.ndarray:
-        batch = block.shape[: block.ndim - self.contracted]
-        lines = block.reshape(math.prod(batch), -1)
-        return (self.matrix @ lines.T).T.reshape(batch + self.shape)
-
-
-def _contracted(x: Any, matrix: _Entries, ours: Sequence[int], theirs: Sequence[int]) -> Array:
-    """As `tensordot(x, matrix, (ours, theirs))`."""
-    import scipy.sparse
-
-    inner = tuple(matrix.shape[d] for d in theirs)
+    inner, outer = (tuple(matrix.shape[d] for d in dims) for dims in (use.columns, use.rows))
     if inner != tuple(x.shape[d] for d in ours):
         raise ValueError(f"shapes {x.shape} and {matrix.shape} do not match where they are summed")
-    kept = [d for d in range(len(matrix.shape)) if d not in theirs]
-    outer = tuple(matrix.shape[d] for d in kept)
-
-    def flat(dims: Sequence[int], shape: tuple[int, ...]) -> Any:
-        places = [matrix.coords[d] for d in dims]
-        return np.ravel_multi_index(places, shape) if dims else np.zeros(len(matrix.data), int)
-
-    dtype = np.result_type(x.dtype, matrix.data.dtype)
-    rows = scipy.sparse.csr_array(
-        (matrix.data.astype(dtype), (flat(kept, outer), flat(theirs, inner))),
-        (math.prod(outer), math.prod(inner)),
-    )
-    sizes = {f"n{k}": n for k, n in enumerate(outer)}
-    signature = f"({','.join(f'k{d}' for d in ours)})->({','.join(sizes)})"
-    x = moveaxis(asarray(x), ours, range(-len(ours), 0))
-    product = _Product(rows, len(ours), outer)
-    return apply_gufunc(
-        product, signature, x, output_dtypes=dtype, output_sizes=sizes, is_ours=True
-    )
+    x = asarray(x).astype(np.result_type(x.dtype, matrix.dtype), copy=False)
+    x = moveaxis(x, ours, range(-len(ours), 0))
+    batch = x.shape[: x.ndim - len(ours)]
+    lines = operations.reshape(x._get(), (*batch, math.prod(inner)))
+    placed = placed or matrices.placed(matrix)
+    product = placed.times(lines, use, math.prod(outer), functools.partial(use.of, matrix))
+    return batch_result(operations.reshape(product, batch + outer), [x], [len(ours)], len(outer))
 
 
 def _tensordot(a: Any, b: Any, /, axes: Any = 2) -> Array:
     left, right = axes if np.iterable(axes) else (range(-axes, 0), range(axes))
     left, right = normalize_axis_tuple(left, a.ndim), normalize_axis_tuple(right, b.ndim)
+
+    def over(matrix: Any, columns: tuple[int, ...]) -> Use:
+        dims = tuple(range(matrix.ndim))
+        return Use(dims, columns, tuple(d for d in dims if d not in columns))
+
     if wrappers.is_sparse(type(b)):
-        return _contracted(a, _entries_of(b), left, right)
+        return contracted(a, b, left, over(b, right))
     kept = a.ndim - len(left)
-    return moveaxis(_contracted(b, _entries_of(a), right, left), range(-kept, 0), range(kept))
+    return moveaxis(contracted(b, a, right, over(a, left)), range(-kept, 0), range(kept))
 
 
 def _dot(a: Any, b: Any, /) -> Array:
@@ -158,6 +157,8 @@ def _dot(a: Any, b: Any, /) -> Array:
 
 
 def _matmul(a: Any, b: Any, /) -> Array:
+    if 0 < a.ndim <= 2 and 0 < b.ndim <= 2:
+        return _dot(a, b)
     rows, columns = "i" * (a.ndim > 1), "k" * (b.ndim > 1)
     return _einsum(f"...{rows}j,...j{columns}->...{rows}{columns}", a, b)
 

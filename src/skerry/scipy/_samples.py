@@ -30,7 +30,8 @@ class Samples(Lines):
         call = call.having({slot: x[(None,) * (ndim - x.ndim)] for slot, x in given.items()})
         result = self.over(call, dict.fromkeys(slots, axes_of(argument(call, self.axis), ndim)))
         if hasattr(result, "confidence_interval") and isinstance(result.statistic, Array):
-            bound = functools.partial(_confidence_interval, type(result), dict(vars(result)))
+            parts = dict(zip(result._fields, result)) | vars(result)
+            bound = functools.partial(_confidence_interval, type(result), parts)
             vars(result)["confidence_interval"] = bound
         return result
 

@@ -27,7 +27,7 @@ from skerry.errors import MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, extent, inside, tiles
 from skerry.net.mailbox import Mailbox
-from skerry.ops import indexing, placing, views
+from skerry.ops import indexing, placing, points, views
 from skerry.ops.creation import pick, stretches
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import ShapeDtype
@@ -81,6 +81,12 @@ def take(
     """See `indexing.gather`. An index from NumPy has been checked, and counts from the front."""
     if (runs := _few_runs(x, dims, indices)) and place == dims[0]:
         return operations.copy(operations.apply(views.picking, [x], place, runs)[0])
+    known = [index for index in indices if isinstance(index, np.ndarray)]
+    if len(known) == len(indices) and points.are_few(x.spec, dims, known, x.program.policy):
+        places, layout, which = points.by_owner(x.spec, dims, known)
+        operands = [x, upload(x.program, places, layout)]
+        (picked,) = operations.apply(points.points, operands, dims, place)
+        return take(picked, (place,), [which], place)
     cuts = indexing.ascending_cuts(x.spec, dims, indices)
     once = indexing.is_permutation(x.spec, dims, indices)
     return apply_to_data(indexing.gather, [x, *indices], dims, place, cuts, once)

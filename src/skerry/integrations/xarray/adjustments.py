@@ -186,8 +186,7 @@ def _select(original: Function, indexable: Any, indexer: Any) -> Any:
     if isinstance(x := getattr(indexable, "array", None), Array):
         if not isinstance(indexer, indexing.VectorizedIndexer):
             return original(indexable, indexer)
-        x, key = _arrays_first(x, indexer.tuple)
-        return x[key]
+        return _at_points(x, indexer.tuple)
     ours = [side for side in indexer.tuple if isinstance(side, Array)]
     if not ours or mesh_of(indexable):
         return original(indexable, indexer)
@@ -196,6 +195,16 @@ def _select(original: Function, indexable: Any, indexer: Any) -> Any:
         return _select(original, indexing.as_indexable(table), indexer)
     sides = (np.asarray(side)[()] if isinstance(side, Array) else side for side in indexer.tuple)
     return original(indexable, type(indexer)(tuple(sides)))
+
+
+def _at_points(x: Array, key: tuple[Any, ...]) -> Array:
+    """The points' dimensions come first. `x` is not transposed, so a file is read in its order."""
+    chosen = [d for d, side in enumerate(key) if not isinstance(side, slice)]
+    result = x[key]
+    if not chosen or chosen[-1] - chosen[0] >= len(chosen):  # NumPy too has put them first.
+        return result
+    count = result.ndim - x.ndim + len(chosen)
+    return sk.moveaxis(result, range(chosen[0], chosen[0] + count), range(count))
 
 
 @wraps("xarray.core.indexing:set_with_indexer")

@@ -19,11 +19,13 @@ from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
 from skerry.errors import MeshError, PlanError
+from skerry.integrations import points
 from skerry.integrations.wrapping import Function, sk
 from skerry.ops.arguments import OnCopies, OnPythonNumbers
 from skerry.shipping.capture import Guarded, Restored, WithConstants
-from skerry.units import format_bytes
+from skerry.units import MiB, format_bytes
 
+_MOST_READ = 64 * MiB
 _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
 
@@ -31,6 +33,8 @@ _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
     if _is_interpolation(func) and args[0].dtype.kind in "fc" and not options.get("vectorize"):
         options["output_dtypes"] = [_interpolated_dtype(func, *args)]
+    if not options.get("vectorize") and _is_at_points(func, *args):
+        return _at_points(func, *args, dtype=options["output_dtypes"][0])
     if _is_linear_interpolation(func, *args):
         return _interpolated(*args, *options["output_dtypes"])
     if options.get("vectorize") and not re.search(r"\w", signature):  # no core dimensions
@@ -133,6 +137,39 @@ def _interpolated_dtype(func: Any, x: Any, *coordinates: Any) -> np.dtype:
     with contextlib.suppress(Exception):  # the real call will then say what is wrong
         return np.dtype(trial(np.zeros(shape, x.dtype), *known, *wanted).dtype)
     return np.dtype(x.dtype)
+
+
+def _is_at_points(func: Any, x: Any, *coordinates: Any) -> bool:
+    """Whether this is `interp` along several dimensions at once, and needs only cells' corners."""
+    if not (_is_interpolation(func) and isinstance(x, Array) and len(coordinates) > 2):
+        return False
+    options, count = unwrap(func).keywords["interp_kwargs"], len(coordinates) // 2
+    is_usual = options.keys() <= {"method", "bounds_error", "fill_value"}
+    is_usual &= options.get("method") in points.METHODS and not options.get("bounds_error")
+    # The points on a mesh that are too many to read are better served by whole maps.
+    are_few = all(c.size and (c.nbytes <= _MOST_READ or type(c) is np.ndarray) for c in coordinates)
+    are_numbers = all(c.dtype.kind in "iufmM" for c in coordinates) and x.dtype.kind in "biufc"
+    if not (is_usual and are_few and are_numbers and np.ndim(options.get("fill_value")) == 0):
+        return False
+    if x.mesh.dry_run and not all(type(c) is np.ndarray for c in coordinates):
+        return False
+    return all(points.is_grid(np.asarray(nodes)) for nodes in coordinates[:count])
+
+
+def _at_points(func: Any, x: Array, *coordinates: Any, dtype: Any) -> Array:
+    keywords, count = unwrap(func).keywords, len(coordinates) // 2
+    pairs = zip(keywords["result_coord_core_dims"], coordinates[count:], strict=True)
+    new = [xarray.Variable(dims, np.asarray(c).reshape(c.shape[c.ndim - len(dims) :])) for dims, c in pairs]
+    grid, places = [], []
+    for nodes, at in zip(coordinates, xarray.core.variable.broadcast_variables(*new)):
+        pair = [np.asarray(nodes), at.values]
+        if pair[0].dtype.kind in "mM":
+            pair = [(times - pair[0].min()) / np.timedelta64(1, "s") for times in pair]
+        grid.append(pair[0].astype(float))
+        places.append(pair[1].astype(float))
+    options = keywords["interp_kwargs"]
+    method, fill = options["method"], options.get("fill_value", np.nan)
+    return points.interpolated(x, x.ndim - count, grid, places, method, fill, np.dtype(dtype))
 
 
 def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
