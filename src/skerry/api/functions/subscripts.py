@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.api import catching, chunks, memory_order
+from skerry.api import catching, chunks, columns, memory_order
 from skerry.api.array import Array, as_array, by_element, refuse_overflow
 from skerry.api.calls import operation, operation_with, value_of
 from skerry.api.functions.keys import Selection, fitted, put_back, rearranged, select
@@ -224,7 +224,9 @@ def index_by_arrays(x: Array, key: Key) -> Array:
     part = operations.resolve(key.selection.take(x._get()))
     if key.is_counted:
         return Array(selected(part, key.dims, key.count(part), key.place))
-    return Array(_take(part, key.dims, key.integers()[0], key.place))
+    where = key.dims, key.integers()[0], key.place
+    levels = columns.by_levels(part, *where)
+    return Array(_take(part, *where)) if levels is None else levels
 
 
 def set_by_arrays(x: Array, items: Any, new: Any) -> None:

@@ -1,5 +1,6 @@
 """Indexing by integers, as functions, and repeating elements."""
 
+import functools
 import operator
 from collections.abc import Sequence
 from typing import Any
@@ -7,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api import catching, chunks, memory_order
+from skerry.api import catching, chunks, columns, memory_order
 from skerry.api.arguments import integers
 from skerry.api.array import Array, as_array, by_element, by_rule
 from skerry.api.calls import operation, operation_with, publish, value_of
@@ -45,6 +46,9 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
 def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array:
     (x, axis), indices = along(x, axis), asarray(indices)
     _check_match(x, indices, axis)
+    if indices.shape[axis] == 1 < x.shape[axis] and columns.is_streamed(x._get()):
+        checked = functools.partial(subscripts.in_bounds, indices._get(), axis, x.shape[axis])
+        return columns.level_of(x, catching.checked(IndexError, lambda: Array(checked())), axis)
     if not takes_whole_lines(x._get().spec, indices._get().spec, x._program.policy, axis):
         return subscripts.get_by_arrays(x, _key_along(x, indices, axis))
     function = WithOptions(np.take_along_axis, (("axis", axis),))

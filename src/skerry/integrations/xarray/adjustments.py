@@ -184,6 +184,8 @@ def _select(original: Function, indexable: Any, indexer: Any) -> Any:
     Names cannot go to the mesh, and a result of one dimension may have to become a pandas index.
     """
     if isinstance(x := getattr(indexable, "array", None), Array):
+        if isinstance(indexer, indexing.OuterIndexer):
+            return _without_counting(original, x, indexer.tuple)
         if not isinstance(indexer, indexing.VectorizedIndexer):
             return original(indexable, indexer)
         return _at_points(x, indexer.tuple)
@@ -195,6 +197,17 @@ def _select(original: Function, indexable: Any, indexer: Any) -> Any:
         return _select(original, indexing.as_indexable(table), indexer)
     sides = (np.asarray(side)[()] if isinstance(side, Array) else side for side in indexer.tuple)
     return original(indexable, type(indexer)(tuple(sides)))
+
+
+def _without_counting(select: Function, x: Array, key: tuple[Any, ...]) -> Any:
+    """`interp` begins with `sortby`, whose indices would copy an array that is sorted already."""
+    counts = [
+        isinstance(side, np.ndarray) and np.array_equal(side, np.arange(n))
+        for side, n in zip(key, x.shape)
+    ]
+    key = tuple(slice(None) if counted else side for side, counted in zip(key, counts))
+    result = select(indexing.as_indexable(x), indexing.OuterIndexer(key))
+    return result.copy() if any(counts) else result
 
 
 def _at_points(x: Array, key: tuple[Any, ...]) -> Array:
