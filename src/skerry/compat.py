@@ -35,7 +35,15 @@ _for_scipy = Switch(
     "skerry.scipy",
     {
         f"scipy.{name}": (name,)
-        for name in ("interpolate", "ndimage", "signal", "special", "stats")
+        for name in (
+            "interpolate",
+            "linalg",
+            "ndimage",
+            "signal",
+            "sparse.linalg",
+            "special",
+            "stats",
+        )
     },
     suit_any_version=True,
 )

@@ -23,6 +23,11 @@ def installed():
             for name, patch in switch.patches(library).items():
                 functions = list(map(pkgutil.resolve_name, patch.places))
                 fingerprints[name] = patching.fingerprint(functions)
+    # Of all that `skerry.scipy` takes over, only the solvers depend on SciPy's source.
+    (solvers,) = compat._for_scipy.patches("scipy.sparse.linalg").values()
+    fingerprints["skerry.scipy"] = patching.fingerprint(
+        [*map(pkgutil.resolve_name, solvers.places)]
+    )
     return fingerprints
 
 

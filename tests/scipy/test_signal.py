@@ -46,7 +46,9 @@ def test_along_an_axis(mesh, name, args, kwargs):
     for shape, axis, dtype in ((53, 2, 5), 0, "f8"), ((4, 53, 1), -2, "f4"), ((53,), -1, "i2"):
         if dtype == "i2" and name == "envelope":
             continue
-        given = [On(field(*shape, dtype=dtype, seed=k)) if x is X else x for k, x in enumerate(args)]
+        given = [
+            On(field(*shape, dtype=dtype, seed=k)) if x is X else x for k, x in enumerate(args)
+        ]
         compare(f"signal.{name}", *given, axis=axis, **kwargs)
 
 

@@ -123,7 +123,7 @@ PLAIN, TRANSPOSED = Use((0, 1), (1,), (0,)), Use((0, 1), (0,), (1,))
 def contracted(
     x: Any, matrix: Any, ours: tuple[int, ...], use: Use, placed: Placed | None = None
 ) -> Array:
-    """Sum over `ours`, and put the rows last. With `placed`, the matrix is taken to be unchanged."""
+    """Sum over `ours`, and put the rows last. A matrix that is `placed` is not compared."""
     if getattr(matrix, "fill_value", 0) != 0:
         raise ValueError("a sparse operand's fill_value must be zero")
     inner, outer = (tuple(matrix.shape[d] for d in dims) for dims in (use.columns, use.rows))

@@ -40,7 +40,8 @@ def interpolated(
     corners = list(itertools.product(*cells))
     key = [np.stack([corner[d][0] for corner in corners]) for d in range(len(grid))]
     before, column = (slice(None),) * axis, (-1, *[1] * (x.ndim - axis - len(grid)))
-    values, total = x[(*before, *key)], 0
+    values = x[(*before, *key)]
+    total: Any = 0
     for k, corner in enumerate(corners):
         weight = np.prod([weight for _, weight in corner], axis=0).reshape(column)
         term = values[(*before, k)]

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.layout import Dim, Layout, Spec
-from skerry.layout.tiles import TILE, tiles
+from skerry.layout.tiles import TILE, inside, tiles
 from skerry.ops.filling import Filling
 from skerry.ops.group import Group
 from skerry.plan import Draft, Operands, Plan, Policy, rule
@@ -48,7 +48,9 @@ def sparse_product(operands: Operands, policy: Policy, split: Split) -> Plan:
         return plan.returning(plan.compute(kernel, range(4), result))
     moved = split.moved * x.all_bytes // max(1, columns.size)
     task = SplitLines(columns.axes, split.rows, lines)
-    return plan.returning(plan.task(task, range(len(operands)), result, moved=moved, scratch=scratch))
+    return plan.returning(
+        plan.task(task, range(len(operands)), result, moved=moved, scratch=scratch)
+    )
 
 
 def rows_for(x: Spec, count: int, policy: Policy) -> Dim:
@@ -135,7 +137,7 @@ class WholeLines(Filling):
         x, *tables = operands
         matrix = _matrix(tables, length := x.shape[-1])
         for box in tiles(out.shape[:-1], self.lines):
-            block, into = read(x, (*box, slice(0, length))), out[(*box, ...)]
+            block, into = read(x, (*box, slice(0, length))), inside(out, box)
             lines = block.reshape(math.prod(block.shape[:-1]), length)
             into[...] = (matrix @ lines.T).T.reshape(into.shape)
 
@@ -154,7 +156,7 @@ class SplitLines:
         out = memory.empty((*x.shape[:-1], self.rows.lengths[group.member]), x.dtype)
         for box in tiles(x.shape[:-1], self.lines):
             spill.trim()
-            block, into = x[(*box, ...)], out[(*box, ...)]
+            block, into = inside(x, box), inside(out, box)
             wide = np.empty((own + lacking, count := math.prod(block.shape[:-1])), x.dtype)
             wide[:own] = block.reshape(count, own).T
             group.transfer(_messages(wide[picks], sending), _messages(wide[own:], arriving))

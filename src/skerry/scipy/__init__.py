@@ -12,7 +12,9 @@ import skerry.integrations  # No array may be made without them.
 try:
     import scipy.special  # before our module for it, which a patch to it would import
 except ModuleNotFoundError as error:
-    raise ModuleNotFoundError("skerry.scipy needs SciPy: pip install scipy", name="scipy") from error
+    raise ModuleNotFoundError(
+        "skerry.scipy needs SciPy: pip install scipy", name="scipy"
+    ) from error
 
 __all__ = ["interpolate", "linalg", "ndimage", "signal", "sparse", "special", "stats"]
 

@@ -79,7 +79,9 @@ def _filtered(ours: Any, row: Halo, call: Call, slots: Sequence[Slot]) -> Array:
             far = far if wraps else min(far, shape[axis])  # which already gives it the whole axis
             depths[axis], ends[axis] = (far, far), 0 if wraps else shape[axis]
             arrays = [pad(x, {axis: far}, "wrap" if wraps else "constant") for x in arrays]
-    function = OnBlocks(call.having(dict.fromkeys(slots)), tuple((k, ()) for k in slots), (((), ()),))
+    function = OnBlocks(
+        call.having(dict.fromkeys(slots)), tuple((k, ()) for k in slots), (((), ()),)
+    )
     guarded = shipped(function, ours, [dtype])
     is_fixed = guarded.function.kind != "ours" or (row.remembers and arrays[0].dtype.kind == "f")
     kernel = (Overlapped if is_fixed else Filtered)(tuple(depths), tuple(ends))

@@ -59,6 +59,7 @@ class Lines:
     form: Form = in_place
     fixed: int = 0  # so many of its first results, such as frequencies, do not depend on the data
     separable: bool = False  # a line gets the same bits in any block, so it can be streamed
+    longest: int = LONGEST
 
     def __call__(self, call: Call) -> Any:
         axis, slots = argument(call, self.axis), arrays_among(call, self.operands.split())
@@ -67,8 +68,8 @@ class Lines:
     def over(self, call: Call, operands: Operands) -> Any:
         if not operands or any(not np.size(call.given[slot]) for slot in operands):
             return by_scipy(call)
-        if (longest := max(map(math.prod, _lines(call, operands)))) > LONGEST:
-            return too_long(call, longest)
+        if (longest := max(map(math.prod, _lines(call, operands)))) > self.longest:
+            return _too_long(call, longest, self.longest)
         return _applied(array_in(call.given.values()), self, call, operands)
 
     def tried(self, call: Call, operands: Operands) -> list[Any]:
@@ -105,13 +106,13 @@ class Elementwise(Lines):
             return [trial(call, {k: x[:0] if x.ndim else x for k, x in ones.items()})]
 
 
-def too_long(call: Call, longest: int) -> Any:
+def _too_long(call: Call, longest: int, most: int) -> Any:
     try:
         return by_scipy(call)
     except PlanError as error:
         raise PlanError(
             f"{call.__name__} needs each line whole on one worker, and takes lines of up to "
-            f"{LONGEST} elements; these have {longest}. Apply it along a shorter axis, such as "
+            f"{most} elements; these have {longest}. Apply it along a shorter axis, such as "
             f"that of x.reshape(segments, -1), or pass x.to_numpy() to run it in the script"
         ) from error
 
@@ -148,9 +149,11 @@ def made_up(call: Call, operands: Operands) -> dict[Slot, np.ndarray]:
 
 def trial(call: Call, samples: Mapping[Slot, Any]) -> Any:
     try:
-        with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
-            with np.errstate(all="ignore"):
-                return foreign.watched(call.having(samples), running().look)
+        with (
+            warnings.catch_warnings(action="ignore", category=RuntimeWarning),
+            np.errstate(all="ignore"),
+        ):
+            return foreign.watched(call.having(samples), running().look)
     except MeshError:
         raise
     except Exception as error:

@@ -112,6 +112,12 @@ def _parameters(place: str) -> Mapping[str, inspect.Parameter]:
     return inspect.signature(pkgutil.resolve_name(place)).parameters
 
 
+def bound(call: Call) -> dict[str, Any]:
+    """The arguments that were given, by name. It raises if they do not fit SciPy's signature."""
+    signature = inspect.Signature(list(_parameters(call.function).values()))
+    return dict(signature.bind(*call.args, **call.kwargs).arguments)
+
+
 def takes(call: Call, name: str) -> bool:
     return name in _parameters(call.function)
 

@@ -2,6 +2,7 @@
 own for a block of lines, and evaluates it at once."""
 
 import functools
+import operator
 import pkgutil
 from dataclasses import replace
 from typing import Any
@@ -105,7 +106,7 @@ def _at_points(table: Any, x: Any, /, *args: Any, **kwargs: Any) -> Any:
 def _initialised(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> None:
     """The object stays an instance of SciPy's class, but has our methods."""
     recipe = _made(call_of(f"scipy.interpolate:{type(self).__name__}", args, kwargs))._recipe
-    self.__class__ = _on_mesh(type(self))
+    self.__class__ = _on_mesh(self.__class__)
     Interpolator.__init__(self, recipe)
 
 
@@ -113,7 +114,7 @@ def _initialised(original: Function, self: Any, /, *args: Any, **kwargs: Any) ->
 def _on_mesh(kind: type) -> type:
     methods = {name: x for name, x in vars(Interpolator).items() if callable(x)}
     # Its slots and properties have nothing behind them, and so would not reach `__getattr__`.
-    hidden = {x: property(functools.partial(Interpolator.__getattr__, name=x)) for x in _OF_ANY_LINE}
+    hidden = {name: property(operator.methodcaller("__getattr__", name)) for name in _OF_ANY_LINE}
     return type(kind.__name__, (kind,), methods | hidden)
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from skerry.api.calls import operation
 from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call
+from skerry.scipy import _objects
 from skerry.scipy._halos import WRAPPING, Halo, Reach, axes_in, checked, for_each, with_output
 from skerry.scipy._lines import Lines, prepared
 from skerry.scipy._tables import Handler, argument, each, publish, slot_of, takes
@@ -26,7 +27,9 @@ def _window(call: Call, count: int) -> np.ndarray:
     arrays = "weights", "footprint", "structure", "structure1", "structure2"
     sizes = [np.shape(x) for name in arrays if (x := argument(call, name)) is not None]
     sizes += [size] if (size := argument(call, "size")) is not None else []
-    shifts = [x for name in ("origin", "origin1", "origin2") if (x := argument(call, name)) is not None]
+    shifts = [
+        x for name in ("origin", "origin1", "origin2") if (x := argument(call, name)) is not None
+    ]
     reach = np.zeros(count, int)
     for size in sizes or [3]:
         for shift in shifts or [0]:
@@ -86,7 +89,7 @@ def _axis_by_axis(ours: Any, line_filter: str, call: Call) -> Any:
     settings = zip(*(for_each(argument(call, name), len(axes)) for name in names))
     result = x
     for axis, own in zip(axes, settings):
-        options = dict(zip(names, own), axis=axis, output=dtype)
+        options: dict[str, Any] = dict(zip(names, own), axis=axis, output=dtype)
         if options.get("size", 2) > 1:
             result = _WHOLE_LINES(Call(f"scipy.ndimage:{line_filter}", (result,), options))
     return x.astype(dtype) if result is x else result
@@ -118,6 +121,8 @@ _FILTERS: dict[str, Handler] = {
     **each("binary_closing binary_opening", _binary(2)),
     **each("gaussian_gradient_magnitude gaussian_laplace", _term_by_term),
     **each("spline_filter1d uniform_filter1d", _WHOLE_LINES),
+    "binary_fill_holes": _objects.fill_holes,
+    "binary_propagation": _objects.propagation,
     "gaussian_filter": Halo(_gaussian),
     "gaussian_filter1d": Halo(_along_axis(_gaussian)),
     "generic_filter1d": Lines("input"),
@@ -126,4 +131,5 @@ _FILTERS: dict[str, Handler] = {
     "vectorized_filter": _vectorized,
 }
 TABLE = {name: with_output(handler) for name, handler in _FILTERS.items()}
+TABLE |= {"find_objects": _objects.find_objects, "label": _objects.label, **_objects.MEASURES}
 publish(__name__, TABLE)

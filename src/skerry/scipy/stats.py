@@ -1,6 +1,5 @@
 """`scipy.stats`: statistics and tests along an axis, and distributions element by element."""
 
-import functools
 import sys
 from typing import Any
 
@@ -30,7 +29,7 @@ def _differences(call: Call, lines: list[Array]) -> Array | None:
     """A zero counts as a tie, so one more is put beside them."""
     if lines[0].shape[-1] > _LONGEST_EXACT:
         return None
-    sizes: Any = abs(functools.reduce(np.subtract, lines))
+    sizes: Any = abs(lines[0] - lines[1] if len(lines) > 1 else lines[0])
     return _pooled(call, [sizes, np.zeros_like(sizes[..., :1])])
 
 

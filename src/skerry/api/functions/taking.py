@@ -47,7 +47,7 @@ def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array
     (x, axis), indices = along(x, axis), asarray(indices)
     _check_match(x, indices, axis)
     if indices.shape[axis] == 1 < x.shape[axis] and columns.is_streamed(x._get()):
-        checked = functools.partial(subscripts.in_bounds, indices._get(), axis, x.shape[axis])
+        checked: Any = functools.partial(subscripts.in_bounds, indices._get(), axis, x.shape[axis])
         return columns.level_of(x, catching.checked(IndexError, lambda: Array(checked())), axis)
     if not takes_whole_lines(x._get().spec, indices._get().spec, x._program.policy, axis):
         return subscripts.get_by_arrays(x, _key_along(x, indices, axis))

@@ -159,7 +159,10 @@ def _is_at_points(func: Any, x: Any, *coordinates: Any) -> bool:
 def _at_points(func: Any, x: Array, *coordinates: Any, dtype: Any) -> Array:
     keywords, count = unwrap(func).keywords, len(coordinates) // 2
     pairs = zip(keywords["result_coord_core_dims"], coordinates[count:], strict=True)
-    new = [xarray.Variable(dims, np.asarray(c).reshape(c.shape[c.ndim - len(dims) :])) for dims, c in pairs]
+    new = [
+        xarray.Variable(dims, np.asarray(c).reshape(c.shape[c.ndim - len(dims) :]))
+        for dims, c in pairs
+    ]
     grid, places = [], []
     for nodes, at in zip(coordinates, xarray.core.variable.broadcast_variables(*new)):
         pair = [np.asarray(nodes), at.values]
