@@ -25,7 +25,7 @@ CALLS = [
     lambda x: interpolate.CubicSpline(KNOTS, KNOTS**2)(x),
     lambda x: interpolate.make_interp_spline(KNOTS, x)(2.5),
     lambda x: linalg.svdvals(x),
-    lambda x: scipy.sparse.linalg.lsqr(x, x[:, 0]),
+    lambda x: scipy.sparse.linalg.lsqr(x, x[:, 0] ** 2, iter_lim=3),
 ]
 
 

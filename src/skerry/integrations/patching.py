@@ -114,14 +114,15 @@ class Switch:
             self._patched.add(library)  # now, since a wrapper's module may import the library
             for name, patch in self.patches(library).items():
                 originals = [self._install(patch, place) for place in patch.places]
-                sources = listed().get(name, {}).get("sources", ())
-                if not self._suit_any_version and fingerprint(originals) not in sources:
+                if self._suit_any_version and name not in listed():
+                    continue  # It is one of many that share an entry, and sources are slow to read.
+                if fingerprint(originals) not in listed().get(name, {}).get("sources", ()):
                     untested.append(name)
         except BaseException:
             self._patched = patched
             self._restore(kept)
             raise
-        if untested:
+        if untested and not self._suit_any_version:
             warnings.warn(
                 f"Skerry has not been tested with this version of {library}, which has changed "
                 f"{', '.join(untested)}. Check your results, or install the version that is listed "

@@ -66,12 +66,12 @@ def _operator(a: Any, mesh: Any) -> _Operator:
 def _products(a: Any, mesh: Any) -> tuple[Product, Product]:
     """An operator that SciPy has made from others has them as its `args`."""
     kind = type(a).__name__.strip("_").removesuffix("LinearOperator")
-    kinds = "Matrix", "Sum", "Product", "Scaled", "Adjoint", "Transposed"
+    kinds = "Matrix", "AdjointMatrixOperator", "Sum", "Product", "Scaled", "Adjoint", "Transposed"
     if kind not in kinds or not type(a).__module__.startswith("scipy."):
         return a._matvec, a._rmatvec  # which SciPy documents for subclasses
-    first, *rest = a.args
+    first, *rest = [a.A] if "Matrix" in kind else a.args
     p = _operator(first, mesh)
-    if kind == "Matrix":
+    if "Matrix" in kind:
         return p.matvec, p.rmatvec
     if kind == "Adjoint":
         return p.rmatvec, p.matvec
