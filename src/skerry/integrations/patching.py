@@ -114,6 +114,8 @@ class Switch:
             self._patched.add(library)  # now, since a wrapper's module may import the library
             for name, patch in self.patches(library).items():
                 originals = [self._install(patch, place) for place in patch.places]
+                if self._suit_any_version and name not in listed():
+                    continue  # It is one of many that share an entry, and sources are slow to read.
                 if fingerprint(originals) not in listed().get(name, {}).get("sources", ()):
                     untested.append(name)
         except BaseException:
