@@ -4,9 +4,10 @@ import contextlib
 import os
 import select
 import socket
+import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 import numpy as np
@@ -14,6 +15,7 @@ import numpy as np
 from skerry.net import seal
 from skerry.net.connections import DROPPED, Acceptor, Connector
 from skerry.net.link import Backlog, Link, LocalLink, RemoteLink
+from skerry.net.streams import Flow, Part
 from skerry.net.transport import DOUBT, LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
 from skerry.system.threads import in_background
 from skerry.system.watchdog import (
@@ -50,10 +52,13 @@ class SocketTransport:
         on_wait: OnWait,
         on_cut: OnCut = lambda cut, doubted: None,
         awaits_links: bool = False,
+        neighbours: Iterable[int] = (),
     ) -> None:
         self._peers, self._on_wait, self._on_cut = peers, on_wait, on_cut
         self._awaits_links = awaits_links
-        self._links: dict[int, Link] = {}
+        self._links: dict[tuple[int, int], Link] = {}  # by peer and stream
+        far = [peer for peer in neighbours if not peers.is_near(peer)]
+        self._outward, self._inward = ({peer: Flow() for peer in far} for _ in range(2))
         self._turned_away: set[int] = set()  # ranks to which a call has failed, as at a firewall
         self._backlog = Backlog()
         self._arrivals, self._bell = deque[seal.Opened](), os.eventfd(0)
@@ -62,25 +67,40 @@ class SocketTransport:
             in_background(self._retry_in_time)
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
-        busy: dict[int, Link] = {}
+        busy: dict[Link, None] = {}
         for peer, data in sends:
-            busy[peer] = link = self._link(peer)
-            link.will_send(tag, data.reshape(-1).view(np.uint8))
+            flat = data.reshape(-1).view(np.uint8)
+            for stream, part, after in _queued(self._outward.get(peer), flat):
+                busy[link := self._link(peer, stream)] = None
+                link.will_send(tag, part, after)
         for peer, data in receives:
-            busy[peer] = link = self._link(peer)
-            link.will_receive(data.reshape(-1, copy=False).view(np.uint8))
-        for link in busy.values():
+            flat = data.reshape(-1, copy=False).view(np.uint8)
+            for stream, part, after in _queued(self._inward.get(peer), flat):
+                busy[link := self._link(peer, stream)] = None
+                link.will_receive(part, after)
+        for link in busy:
             self._advance(link, tag, receive=False)
-        self._wait(tag, [link for link in busy.values() if link.events])
+        self._wait(tag, [link for link in busy if link.events])
 
     def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
-        return self._link(peer).offer(tag, data)
+        if self._peers.is_near(peer):
+            return False
+        flat = np.ascontiguousarray(data).reshape(-1).view(np.uint8)
+        flow = self._outward.get(peer) or Flow()
+        for stream, part, after in flow.parts(flat):
+            if not self._link(peer, stream).offer(tag, part, after):
+                return False
+            flow.ahead += 1
+        flow.advance(len(flat))
+        return True
 
     def _wait(self, tag: Tag, links: list[Link]) -> None:
         """Only the links that are ready are looked at, since there may be one for every rank."""
         ticker, poller, watchdogs = Ticker(), select.poll(), dict[Link, Watchdog]()
         left, by_fd = dict.fromkeys(links), dict[int, Link]()
-        probes, sleep_at = Probes(self._peers), time.monotonic() + _POLLING * self.polls
+        # Any other thread would take the core from the main one's arithmetic.
+        polls = self.polls and threading.current_thread() is threading.main_thread()
+        probes, sleep_at = Probes(self._peers), time.monotonic() + _POLLING * polls
 
         def watch(link: Link) -> None:
             if not link.events:
@@ -108,8 +128,9 @@ class SocketTransport:
                     os.eventfd_read(self._bell)
                     while self._arrivals:
                         opened = self._arrivals.popleft()
-                        self._link(opened.peer).open(opened)
-                        watch(self._link(opened.peer))
+                        stream, peer = divmod(opened.peer, len(self._peers.endpoints))
+                        (link := self._link(peer, stream)).open(opened)
+                        watch(link)
             if ticker.tick():
                 for link in [link for link in left if not _socket_of(link)]:
                     self._advance(link, tag)  # a call that failed is made again
@@ -159,7 +180,8 @@ class SocketTransport:
             connector.sock.close()
         peers, theirs = self._peers, self._peers.endpoints[link.peer]
         address = theirs.unix if peers.is_near(link.peer) else theirs.tcp
-        link.connector = Connector(address, partial(seal.call, peers.secret, peers.rank, link.peer))
+        caller = peers.rank + link.stream * len(peers.endpoints)
+        link.connector = Connector(address, partial(seal.call, peers.secret, caller, link.peer))
 
     def _check(self, links: list[Link], watchdogs: dict[Link, Watchdog], probes: Probes) -> None:
         peers, cut, doubted = self._peers, None, list[int]()
@@ -185,14 +207,23 @@ class SocketTransport:
             raise cut from None
         self._on_cut(cut.peer if cut else None, doubted[0] if doubted else None)
 
-    def _link(self, peer: int) -> Link:
-        if peer not in self._links:
+    def _link(self, peer: int, stream: int) -> Link:
+        if (link := self._links.get((peer, stream))) is None:
             peers, theirs = self._peers, self._peers.endpoints[peer]
             if peers.is_near(peer):
-                self._links[peer] = LocalLink(peer, theirs.pid if theirs.direct else None)
+                link = LocalLink(peer, theirs.pid if theirs.direct else None)
             else:
-                self._links[peer] = RemoteLink(peers.rank, peer, peers.encrypt, self._backlog)
-        return self._links[peer]
+                link = RemoteLink(peers.rank, peer, peers.encrypt, self._backlog)
+            self._links[peer, stream], link.stream = link, stream
+        return link
+
+
+def _queued(flow: Flow | None, data: np.ndarray) -> list[Part]:
+    if flow is None:
+        return [(0, data, 0)]
+    parts = flow.parts(data)
+    flow.advance(len(data))
+    return parts
 
 
 def _is_connected(sock: socket.socket) -> bool:
