@@ -1,4 +1,4 @@
-"""Large messages to a neighbour go on several streams, which nobody above the transport can tell."""
+"""Large messages to a neighbour go on several streams, which only the transport can tell."""
 
 import itertools
 import math

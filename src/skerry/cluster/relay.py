@@ -75,8 +75,6 @@ class Relay:
     def connect(self, start: Start) -> Failed | None:
         """Adopt the agents directly below, or name one that cannot be reached."""
         below = agents_below(self._place, start)
-        if below and not isinstance(below[0].address, str):
-            tls.issue(self._secret, link_name(self._place))  # once, and not by each thread
         for agent, outcome in zip(below, in_parallel(self._dial, below, waiting=self._on_tick)):
             if isinstance(outcome, OSError):
                 reason = f"{describe(agent)} could not be reached at start-up: {outcome}"

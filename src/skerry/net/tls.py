@@ -14,12 +14,15 @@ import hmac
 import os
 import socket
 import ssl
-from collections.abc import Generator
-from typing import Any, NamedTuple
+import threading
+from collections.abc import Callable, Generator
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote, unquote
 
 from skerry.net.records import Records
 from skerry.net.wire import Garbled
+
+_T = TypeVar("_T")
 
 _GREETING = b"skerry/3"  # it also tells a caller, who polls only for input, that it is connected
 _KEY = 32  # bytes
@@ -35,7 +38,24 @@ class Credentials(NamedTuple):
         return "Credentials(...)"
 
 
-@functools.lru_cache(maxsize=16)
+def _made_once(make: Callable[..., _T]) -> Callable[..., _T]:
+    """A hundred threads may call at the same moment, and each would make its own."""
+    cached, lock = functools.lru_cache(maxsize=16)(make), threading.RLock()
+
+    @functools.wraps(make)
+    def get(*arguments: Any) -> _T:
+        with lock:
+            return cached(*arguments)
+
+    def forget_holder() -> None:
+        nonlocal lock
+        lock = threading.RLock()
+
+    os.register_at_fork(after_in_child=forget_holder)
+    return get
+
+
+@_made_once
 def issue(secret: bytes, name: str) -> Credentials:
     """Credentials that prove `name` to all who trust this secret.
 
@@ -75,7 +95,7 @@ def certify(root: Any, member: Any, names: list[Any], digest: Any = None) -> tup
     return certificate(root, "authority", 1), private, signed
 
 
-@functools.lru_cache(maxsize=16)
+@_made_once
 def _context(credentials: Credentials, is_server: bool) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
