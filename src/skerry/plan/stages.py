@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from fractions import Fraction
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from skerry.layout.overlap import within
 from skerry.plan.exchange import Exchange
 from skerry.plan.maps import WHOLE, IndexingMap, Operand
 from skerry.plan.rounds import in_pairs
+from skerry.plan.slabs import Slabs
 from skerry.plan.steps import Compute, Reading, Step
 
 _SHORTEST_STACK = 8
@@ -44,10 +46,13 @@ class Stage(Step):
     lazy: bool = False  # its one result is not stored, but computed as the next step reads it
     any_tiles: bool = False  # then that step's own blocks would do as tiles
     released: tuple[int, ...] = ()  # inputs whose pages are given back as the tiles pass them
+    fetches: tuple[Slabs, ...] = ()  # halos among the inputs that it trades as its tiles run
+    sends: Slabs | None = None  # or the start of a result's own halo, into one more operand
 
-    may_fault = alone = True
+    may_fault = True
 
     def __post_init__(self) -> None:
+        self.alone = not (self.fetches or self.sends)
         self.decoded = sum(member.step.decoded for member in self.members)
         self.results = tuple(self.specs[sink.slot] for sink in self.sinks[: len(self.over)])
         if self.lazy:  # a reader runs one tile for each box, so no loop may cut a reduction
@@ -103,6 +108,9 @@ class Halo(Step):
     """Fetches only those pieces of an exchange's result that lie elsewhere, end to end."""
 
     exchange: Exchange
+    # If it is hidden it only makes room, which stages fill. It counts a `share` of what they move.
+    hidden: bool = False
+    share: Fraction = Fraction(1)
 
     may_forget = trims = True
 
@@ -112,6 +120,8 @@ class Halo(Step):
         self.results = (Spec(layout.replicated(layout.mesh, (length,)), dtype),)
         self.reading = Reading.EDGES if exchange.reads_boxes else Reading.SHARDS
         self.moved, self.scratch = exchange.moved, min(exchange.scratch, 2 * exchange.most_received)
+        if self.hidden:
+            self.moved, self.scratch = int(self.moved * self.share), 0
 
     @property
     def name(self) -> str:

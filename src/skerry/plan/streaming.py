@@ -5,19 +5,19 @@ differently placed arrays within the memory bound. A panel takes the same fracti
 of the label, so that all workers send and compute in every panel.
 """
 
-import itertools
-from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+import numpy as np
+
 from skerry.layout import Dim, DimMap, Spec
-from skerry.layout.defaults import scattered
+from skerry.layout.defaults import scattered, spread_over
 from skerry.layout.folding import must_fold
 from skerry.layout.overlap import can_overlap
 from skerry.plan.choices import Choice
 from skerry.plan.exchange import Exchange, Maps, Source
-from skerry.plan.movement import route
+from skerry.plan.movement import copied_axes, route
 from skerry.plan.operation import Label, Labels, Operation
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -36,9 +36,15 @@ class Stream(NamedTuple):
 
 
 def find_stream(
-    operation: Operation, operands: Sequence[Spec], choice: Choice, fold: bool, policy: Policy
+    operation: Operation,
+    operands: Sequence[Spec],
+    choice: Choice,
+    fold: bool,
+    too_large: Collection[int],
+    policy: Policy,
 ) -> Stream | None:
-    """The label that fits in the fewest panels. With `fold`, partial results are reduced too."""
+    """The label that fits in the fewest panels. With `fold`, partial results are reduced too.
+    The operands that are `too_large` to be whole must be cut, whether or not there is room."""
     results = choice.gives
     if fold:
         results = tuple(x._replace(layout=scattered(x.layout, x.layout.partial)) for x in results)
@@ -54,17 +60,25 @@ def find_stream(
         sliced, whole, per_panel = _copies(operation, operands, choice, label, policy)
         if label in operation.mapped:
             per_panel += sum(x.shard_bytes for x in choice.gives)
-        if dim.plain and whole < room and sliced and all(x.layout.plain for x in results if fold):
+        is_plain = dim.plain and all(x.layout.plain for x in results if fold)
+        if is_plain and whole < room and sliced and {*too_large} <= {*sliced}:
             panels = int(per_panel // (room - whole)) + 1
-            # A product's bits depend on its panels, and its blocks are best long.
-            is_free = label in operation.mapped or operation.kernel.moves_any
-            if is_free and panels > 1 and per_panel > policy.large:
-                # Each adds to all of a total, which may be on disk, so none is far smaller.
-                totals = 1 if label in operation.mapped else choice.gives[0].shard_bytes
-                panels = max(panels, min(_FINE, dim.longest, 2 * per_panel // max(1, totals)))
+            if panels > 1 and per_panel > policy.large:
+                panels = max(panels, min(dim.longest, _finest(operation, choice, label, per_panel)))
+            panels = max(panels, 2 if fold or too_large else 1)
             if 1 < panels <= dim.longest:
                 found.append(Stream(label, dim, panels, tuple(sliced), results))
     return min(found, key=lambda stream: stream.panels, default=None)
+
+
+def _finest(operation: Operation, choice: Choice, label: Label, per_panel: int) -> int:
+    """How many panels a large operand is cut into, if fewer would fit."""
+    if label in operation.mapped:
+        return _FINE
+    if not operation.kernel.moves_any:
+        return 1  # a product's bits depend on its panels, and its blocks are best long
+    # Each adds to all of a total, which may be on disk, so none is far smaller.
+    return min(_FINE, 2 * per_panel // max(1, choice.gives[0].shard_bytes))
 
 
 def _copies(
@@ -97,14 +111,16 @@ def streamed(
     others = [x.layout.dims[labels.index(label)] for labels, x in ends if label in labels]
     # A group-by's source is mostly a file, of which every worker should decode some for each panel.
     others = others if stream.dim.parts == 1 or operation.kernel.moves_any else []
-    for dim, gather in _panels(stream.dim, others, stream.panels):
+    for (dim,), gather in panels_of([stream.dim], others, stream.panels):
         panel = list(slots)
         for index, (labels, need) in enumerate(zip(operation.inputs, choice.needs, strict=True)):
             if label in labels:
                 wanted = _narrowed(need, labels, label, dim)
                 turn = not mapped and labels[1:] == (label,)
                 maps = _maps(labels, label, gather)
-                panel[index] = _add_panel(plan, slots[index], maps, wanted, turn, policy)
+                stop = _panel_stop(plan.specs[slots[index]], need, wanted, policy)
+                slot = _add_panel(plan, slots[index], maps, stop, turn and stop == wanted, policy)
+                panel[index] = plan.chain(route(stop, wanted.layout, policy), slot)
         if not mapped:
             first = plan.add(
                 Compute(operation.kernel, choice.gives, adds=bool(results)), *panel, *results
@@ -115,10 +131,22 @@ def streamed(
         first = plan.add(Compute(operation.kernel, tuple(gives)), *panel)
         scatter = DimMap((segment.target, segment.source) for segment in gather.segments)
         for index, (x, labels) in enumerate(zip(gives, operation.outputs, strict=True)):
-            source = Source(x.layout, _maps(labels, label, scatter))
-            step = Exchange((source,), (stream.results[index],), policy.floor, onto=True)
-            results[index] = plan.add(step, first + index, results[index])
+            result, slot = stream.results[index], first + index
+            if len(steps := route(choice.gives[index], result.layout, policy)) > 1:
+                folded = {*x.layout.partial} - {*steps[-2].results[0].layout.partial}
+                slot = plan.chain(route(x, scattered(x.layout, folded), policy), slot)
+            source = Source(plan.specs[slot].layout, _maps(labels, label, scatter))
+            step = Exchange((source,), (result,), policy.floor, onto=True)
+            results[index] = plan.add(step, slot, results[index])
     return plan.returning(*results)
+
+
+def _panel_stop(x: Spec, need: Spec, wanted: Spec, policy: Policy) -> Spec:
+    """If the whole operand would be copied in several steps, so is a panel, once it is spread."""
+    if x.layout.partial or len(route(x, need.layout, policy)) < 2:
+        return wanted
+    axes = copied_axes(x.layout, need.layout)
+    return wanted._replace(layout=spread_over(wanted.layout, range(len(x.shape)), axes))
 
 
 def _add_panel(plan: Plan, slot: int, maps: Maps, wanted: Spec, turn: bool, policy: Policy) -> int:
@@ -151,24 +179,22 @@ def _is_direct(x: Spec, need: Spec, policy: Policy) -> bool:
     return all(can_overlap(old, new, None) for old, new in dims)
 
 
-def _panels(dim: Dim, others: Sequence[Dim], count: int) -> list[tuple[Dim, DimMap]]:
-    """Each panel as a compact dimension, and the map that fills it."""
-    ordered = sorted({*dim.cuts, *(cut for other in others if other.plain for cut in other.cuts)})
-    panels = []
+def panels_of(
+    dims: Sequence[Dim], others: Sequence[Dim], count: int
+) -> Iterator[tuple[list[Dim], DimMap]]:
+    """Each panel of `dims` as compact dimensions, and the map that fills them."""
+    ordered = np.unique(np.concatenate([x.cut_array for x in (*dims, *others) if x.plain]))
+    starts, lengths = ordered[:-1], np.diff(ordered)
+    places = [ordered.searchsorted(dim.cut_array) for dim in dims]
+    # Staggering spreads the remainders of short stretches over the panels.
+    stagger = np.arange(len(starts)) % count
     for k in range(count):
-        # Staggering by `i` spreads the remainders of short stretches over the panels.
-        taken = [
-            range(
-                a + ((b - a) * k + i % count) // count, a + ((b - a) * (k + 1) + i % count) // count
-            )
-            for i, (a, b) in enumerate(itertools.pairwise(ordered))
-        ]
-        ends = list(itertools.accumulate(map(len, taken), initial=0))
+        first, last = (starts + (lengths * n + stagger) // count for n in (k, k + 1))
+        ends, kept = np.append(0, np.cumsum(last - first)), last > first
         if ends[-1]:
-            compact = Dim.cut(dim.axes, (ends[bisect_left(ordered, cut)] for cut in dim.cuts))
-            places = itertools.starmap(range, itertools.pairwise(ends))
-            panels.append((compact, DimMap(zip(taken, places, strict=True))))
-    return panels
+            sides = (x[kept].tolist() for x in (first, last, ends[:-1], ends[1:]))
+            gather = DimMap((range(a, b), range(c, d)) for a, b, c, d in zip(*sides))
+            yield [Dim.cut(x.axes, ends[at].tolist()) for x, at in zip(dims, places)], gather
 
 
 def _narrowed(x: Spec, labels: Labels, label: Label, dim: Dim) -> Spec:

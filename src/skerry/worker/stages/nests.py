@@ -7,6 +7,7 @@ They give the same bits, and a tile leaves nothing in scratch, so either can tak
 import ctypes
 import itertools
 import math
+import operator
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple, cast
@@ -20,7 +21,7 @@ from skerry.worker.loops.nest import Entry, Header, Loops, Tiles
 from skerry.worker.stages import sweeps
 from skerry.worker.stages.calls import Frames, KernelCall, has_elements
 from skerry.worker.stages.lowering import Lowered
-from skerry.worker.stages.passes import Pass
+from skerry.worker.stages.passes import Map, Pass, Product
 from skerry.worker.stages.patches import Patch
 from skerry.worker.stages.sweeps import Sweep, Track
 
@@ -30,6 +31,7 @@ _LINE = 64  # bytes
 _AHEAD = 2 * KiB  # how far along its rows a pass prefetches, unless it is swept
 _CACHED = 512 * KiB  # an array no larger than this is not worth prefetching
 _NEAR = 64 * KiB  # nor is an operand this close to one that is prefetched
+_MOST_ERRANDS = 3  # operands of other passes that a product prefetches
 
 
 class Interpreted(NamedTuple):
@@ -55,11 +57,10 @@ class Nest:
         for k, call in enumerate(lowered.calls):
             for patch in (*(read.patch for read in call.reads), *call.writes):
                 self._users.get(patch.block.number, set()).add(k)
-        # A reader or a guard takes these once the calls have ended.
-        for taken in filter(None, (lowered.tile, *lowered.buffered_cells.values())):
-            self._users.get(taken.patch.block.number, set()).add(len(lowered.calls))
+        for block in lowered.taken:
+            self._users.get(block, set()).add(len(lowered.calls))
         self._sizes = dict(lowered.storage.buffers)
-        self._lives = {k: (min(x, default=0), max(x, default=0)) for k, x in self._users.items()}
+        self._lives = {k: (min(x), max(x)) for k, x in self._users.items() if x}
         self.calls = self._arranged()
         self.offsets, self.scratch = self._placed()
         count = math.prod(self.frames.grid)
@@ -84,16 +85,17 @@ class Nest:
     def _placed(self) -> tuple[dict[int, int], int]:
         """Buffers take the places of those that no later call reads, which are still in cache."""
         places: dict[int, tuple[int, int]] = {}
-        live: list[int] = []
+        live, phases = list[int](), self._lowered.storage.phases
         for block in sorted(self._lives, key=self._lives.__getitem__):
             live = [other for other in live if self._lives[other][1] >= self._lives[block][0]]
-            start, size = 0, -(-self._sizes[block] // _LINE) * _LINE
+            start, size = 0, -(-(self._sizes[block] + phases.get(block, 0)) // _LINE) * _LINE
             for begin, end in sorted(places[other] for other in live):
                 start = end if begin < start + size else start
             places[block] = start, start + size
             live.append(block)
         end = max((stop for _, stop in places.values()), default=0)
-        return {block: start for block, (start, _) in places.items()}, end
+        starts = {k: start + phases.get(k, 0) for k, (start, _) in places.items()}
+        return dict.fromkeys(self._users, 0) | starts, end
 
 
 class CompiledNest(Nest):
@@ -152,16 +154,18 @@ class CompiledNest(Nest):
             if born <= last and first <= dies and not (fold and fold.is_strip):
                 self._lives[block] = min(born, first), max(dies, last)
         boxes = list(map(self._box, sweep.tracks))
-        fetched: list[Patch] = []
+        fetches, errands = self._prefetching(sweep)
         for number, track in enumerate(sweep.tracks):
-            call, loops = track.call, track.loops
-            fetches = tuple(k for k in range(len(call.operands)) if self._fetches(call, k, fetched))
+            call, loops, more = track.call, track.loops, errands[number]
             folded = tuple(
                 k
                 for k, used in enumerate(call.used)
                 if any(x.block.number in sweep.folds for x in used)
             )
-            nest = Loops(call.walks(loops[-1]), len(loops), track.swept, folded, fetches)
+            walks = call.walks(loops[-1]) + "u" * len(more)
+            fetched = (*fetches[number], *range(len(call.operands), len(walks)))
+            once = next((k for k, x in enumerate(loops) if x.longest > 1), len(loops))
+            nest = Loops(walks, len(loops), track.swept, folded, fetched, once)
             self.requests.append(call.request(nest, loops))
             entries = [
                 [self._entry(sweep, number, boxes, patch) for patch in patches]
@@ -173,6 +177,7 @@ class CompiledNest(Nest):
                     table += loop.side(box)
                 for words, k in zip(entries, holders):
                     table += words[k]
+                table += itertools.chain(*more)
             self._tables.append(np.array(table, np.int64))
 
     def _box(self, track: Track) -> int:
@@ -196,9 +201,38 @@ class CompiledNest(Nest):
             )
         return [*entry, *(loop.stride(patch) for loop in track.loops)]
 
-    def _fetches(self, call: Pass, k: int, fetched: list[Patch]) -> bool:
+    def _prefetching(self, sweep: Sweep) -> tuple[list[list[int]], list[list[list[int]]]]:
+        """For each pass, the operands that it prefetches, and the entries of those that it fetches
+        for others. A product has work to do meanwhile, where a light pass would only wait."""
+        tracks, fetched = sweep.tracks, list[Patch]()
+        own = [
+            [k for k in range(len(x.call.operands)) if self._fetches(x, k, fetched)] for x in tracks
+        ]
+        errands: list[list[list[int]]] = [[] for _ in tracks]
+        for helper, entries in zip(tracks, errands):
+            for track, operands in zip(tracks, own) if type(helper.call) is Product else ():
+                for k in list(operands) if type(track.call) is not Product else ():
+                    patch = track.call.main(k)
+                    strides = _strides_as_factor(track, patch, helper)
+                    if strides and len(entries) < _MOST_ERRANDS:
+                        operands.remove(k)
+                        shift = self.frames.columns[patch.block.shift] + track.start(patch)
+                        column = self.frames.add(
+                            shift - sum(map(operator.mul, helper.starts, strides))
+                        )
+                        ahead = (sweep.step + helper.lag - track.lag) * strides[-1]
+                        entries.append(
+                            [*Entry(patch.block.number, column, patch.offset, ahead), *strides]
+                        )
+        return own, errands
+
+    def _fetches(self, track: Track, k: int, fetched: list[Patch]) -> bool:
         """Whether an operand is the first in its sweep to bring some of a large array."""
-        patch, aliases = call.operands[k][call.regions[0][1][k]], self._lowered.aliases
+        call, patch, aliases = track.call, track.call.main(k), self._lowered.aliases
+        # One that is broadcast will come from a cache, and the processor sees its rows coming.
+        is_broadcast = any(n > 1 and not step for n, step in zip(call.shape, patch.strides))
+        if is_broadcast and type(call) is Map and not track.has_strips:
+            return False
         block = aliases.get(patch.block.number, patch.block.number)
         if self._lowered.storage.arrays.get(block, 0) <= _CACHED or call.dtypes[k].itemsize < 4:
             return False
@@ -208,3 +242,14 @@ class CompiledNest(Nest):
                 return False
         fetched.append(patch)
         return True
+
+
+def _strides_as_factor(track: Track, patch: Patch, product: Track) -> list[int] | None:
+    """Along each of a product's loops, if an operand's strips are shaped like its long factor's."""
+    *outer, terms, columns = product.loops
+    down = [x for x in track.loops[:-1] if x.longest > 1 and x.stride(patch)]
+    size = columns.stride(product.call.writes[0])
+    is_alike = track.loop.stride(patch) == size and [x.longest for x in down] == [terms.longest]
+    if not (is_alike and track.has_strips and product.has_strips):
+        return None
+    return [*(0 for _ in outer), down[0].stride(patch), size]
