@@ -175,3 +175,18 @@ def test_a_dry_run_of_terabytes_is_bounded_and_flagged():
         assert mesh.stats().peak_bytes < 4 * line.nbytes / 512
         with pytest.raises(sk.PlanError, match="minlength"):
             sk.bincount(line.astype(int))
+
+
+@pytest.mark.parametrize("shape", [(47, 301), (1, 500), (3, 7, 100)], ids=str)
+def test_a_flattened_array_is_scanned_where_it_lies(mesh, shape):
+    data = np.random.default_rng(0).integers(-99, 99, shape)
+    x = sk.asarray(data, placements=(S0, sk.Shard(len(shape) - 1)))
+    assert moved_by(mesh, lambda: sk.cumsum(x)) < data.nbytes // 10
+    assert_matches(sk.cumsum(x), np.cumsum(data))
+    assert np.signbit(sk.cumsum(x * 0 * -1.0).to_numpy()).all()
+
+
+def test_flattened_integers_are_sorted_from_where_they_lie():
+    with sk.Mesh((4, 8), dry_run=True) as mesh:
+        x = sk.empty((2**14, 2**14), dtype="i4", placements=(S0, S1))
+        assert moved_by(mesh, lambda: sk.sort(x, axis=None)) <= x.nbytes

@@ -52,7 +52,9 @@ def sort(
     layout = plan.layout(slot := plan.resolve(0))
     dim = layout.dims[axis]
     even = layout.with_dim(axis, Dim.balanced(size, dim.axes, layout.mesh))
-    slot = slot if dim.plain else plan.align(slot, even)
+    # A merged dimension's parts are not in order, which shows only if equal elements can differ.
+    is_ready = dim.plain or (dtype.kind in "biu" and not positions)
+    slot = slot if is_ready else plan.align(slot, even)
     result, itemsize = Spec(even, dtype), operands[0].dtype.itemsize
     sent = itemsize + _INTP.itemsize * positions
     most = _ARGSORT_ROUNDS if positions else _SORT_ROUNDS
@@ -112,7 +114,7 @@ def _rounds_within_limit(rounds: int, nbytes: int) -> int:
 
 @dataclass(frozen=True)
 class SortLines:
-    """Along a plain dimension. The result's is cut evenly, by the same mesh axes."""
+    """The result's dimension is cut evenly, by the same mesh axes as the source's."""
 
     source: Layout
     result: Layout

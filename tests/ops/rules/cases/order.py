@@ -2,6 +2,8 @@
 
 from functools import partial
 
+import numpy as np
+
 from skerry.tools.checking import checker
 
 Case = partial(checker.Case, costly=True)
@@ -39,6 +41,9 @@ CASES = [
         exact=True,
     ),
     Case("sort everything", lambda xp, x: xp.argsort(x, axis=None, stable=True), [T], ["f4"]),
+    Case("sort all values", lambda xp, x: xp.sort(x, axis=None, stable=True), [T], ["i1", "f8"]),
+    Case("scan everything", lambda xp, x: (xp.cumsum(x), np.maximum.accumulate(x.ravel())), [M]),
+    Case("scan of merged axes", lambda xp, x: xp.cumsum(x.reshape(2, -1), axis=1), [T]),
     Case("unique", unique, [M], REAL),
     Case("searchsorted", search, [(12,), M]),
     Case("isin", lambda xp, x, y: xp.isin(x, y), [M, (6,)], REAL),
