@@ -255,7 +255,7 @@ def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch
 
 
 @pytest.mark.parametrize("shape", [(16, 32), (512,)], ids=str)
-@pytest.mark.parametrize("side", [512 * 16, 512 * 45, 512 * 200])
+@pytest.mark.parametrize("side", [512 * 24, 512 * 45, 512 * 200])
 def test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a_time(shape, side):
     with sk.Mesh(shape, dry_run=True) as mesh:
         x = sk.random.default_rng(0).random((side, side), placements=[S0] * len(shape)).persist()
