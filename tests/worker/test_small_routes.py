@@ -53,3 +53,22 @@ def test_a_wide_tree_keeps_the_brackets():
     assert [part.fan_in for part in parts(seen)] == [64]
     assert (everywhere == sum(terms[:8]) + sum(terms[8:])).all()
     assert (everywhere != sum(terms)).any()
+
+
+@pytest.mark.parametrize("shape", [(301, 1203), (37, 41, 53)], ids=str)
+@pytest.mark.parametrize("in_phases", [False, True])
+def test_an_exchange_of_several_rounds_is_forwarded_round_by_round(
+    mesh, monkeypatch, shape, in_phases
+):
+    policy = mesh._program.policy._replace(long_axis=2, floor=4096 + in_phases, tiny=2**20)
+    monkeypatch.setattr(mesh._program, "policy", policy)
+    monkeypatch.setattr("skerry.plan.bundles._A_GREAT_MANY", 1)
+    monkeypatch.setattr("skerry.plan.rounds._STRETCH", 0 if in_phases else 2**60)
+    data = np.random.default_rng(3).normal(size=shape)
+    x = sk.asarray(data, placements=(S(0), S(0)))
+    before = mesh.stats().bytes_moved - mesh._program.ledger.moved
+    with watching(mesh) as seen:
+        x = x.redistribute((S(1), S(1)), donate=True)
+        assert mesh.stats().bytes_moved - mesh._program.ledger.moved == before
+    assert [(x.in_rounds, x.step.rounds.phases > 1) for x in parts(seen)] == [(True, in_phases)]
+    assert x.to_numpy().tobytes() == data.tobytes()

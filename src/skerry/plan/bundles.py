@@ -1,11 +1,15 @@
 """Small collectives cost their rounds and their links, and hardly their bytes. A bundle is how some
 of them travel: together, and by routes that spare both. It changes no bit of any result."""
 
+import copy
 import itertools
+import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
 
+from skerry.layout import Spec
 from skerry.layout.folding import FAN_IN
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.forwarding import Forwarding, forwarding_for
@@ -13,6 +17,8 @@ from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
 _WIDE = FAN_IN**2  # One rank can then do two levels' folding, with the same brackets.
+_A_GREAT_MANY = 8  # links, in the longest axes
+_UNEVEN = 1.25  # times its own share, that may pass through a rank
 
 
 class Part(NamedTuple):
@@ -20,6 +26,7 @@ class Part(NamedTuple):
     scratch: int
     fan_in: int = FAN_IN  # of its tree
     forwarding: Forwarding | None = None
+    in_rounds: bool = False  # the exchange keeps its own, and so must be alone in its bundle
 
     @property
     def arity(self) -> int:
@@ -61,9 +68,12 @@ class Bundle(Step):
     def name(self) -> str:
         return " + ".join(dict.fromkeys(part.name for part in self.parts))
 
+    def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
+        return self.parts[0].step.reuses(operands, donated) if self.parts[0].in_rounds else 0
+
 
 def most_forwarded(policy: Policy) -> int:
-    """The bytes that one rank may hold of a forwarded exchange, which is never cut into slices."""
+    """The bytes that one rank may hold of an exchange that is forwarded all at once."""
     return 2 * policy.floor
 
 
@@ -84,7 +94,36 @@ def _as_part(step: Step, policy: Policy) -> Part | None:
         return None
     if any(source.embedded(step.results[0].layout) for source in step.sources):
         return None
-    if forwarding := forwarding_for(step, policy.long_axis, most_forwarded(policy)):
-        return Part(step, 2 * forwarding.most_held, forwarding=forwarding)
+    if part := _forwarded(step, policy):
+        return part
     is_small = step.rounds.total == 1 and step.scratch + step.results[0].shard_bytes <= policy.floor
     return Part(step, step.scratch) if is_small else None
+
+
+def _forwarded(step: Exchange, policy: Policy) -> Part | None:
+    """Forwarding about doubles the bytes. So what does not go at once is forwarded only where its
+    pieces are short and its links would be a great many."""
+    (result,), longest = step.results, policy.long_axis
+    ranks = math.prod(result.layout.mesh)
+    share = max(result.shard_bytes, step.moved // ranks)
+    if share <= most_forwarded(policy):
+        found = forwarding_for(step, longest, longest)
+        if not found or found.most_held <= most_forwarded(policy):
+            return Part(step, 2 * found.most_held, forwarding=found) if found else None
+    if share > ranks * policy.tiny or step.rounds.total == 1:
+        return None
+    found = forwarding_for(step, _A_GREAT_MANY * longest, longest)
+    if not found or found.most_held > _UNEVEN * share:
+        return None
+    step = _in_fewer_phases(step, policy.floor)
+    scratch = step.scratch + 2 * -(-found.most_held // step.rounds.total)
+    return Part(step, scratch, forwarding=found, in_rounds=True)
+
+
+def _in_fewer_phases(step: Exchange, floor: int) -> Exchange:
+    """Its buffers were kept under their floor to leave room for links, which it will not have."""
+    step = copy.copy(step)
+    while step.scratch <= floor // 2 and (rounds := step.rounds).phases > 2:
+        step.rounds = rounds._replace(phases=-(-rounds.phases // 2), block=2 * rounds.block)
+        step.scratch *= 2
+    return step

@@ -11,7 +11,6 @@ driver can add up all pairs of ranks by contracting the tables, without visiting
 import itertools
 import math
 from collections.abc import Collection, Iterable, Sequence
-from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -90,22 +89,17 @@ class Forwarding:
         return [k for axis in axes for k, owner in enumerate(self._owners) if owner == axis]
 
 
-@lru_cache(maxsize=1024)
-def forwarding_for(exchange: Exchange, most_peers: int, most_held: int) -> Forwarding | None:
-    """None unless some rank would have more than `most_peers`, and none need hold more bytes than
-    `most_held`. Messages that are larger are worth links of their own."""
-    (result,), sources = exchange.results, exchange.sources
-    target, ranks = result.layout, math.prod(result.layout.mesh)
-    if result.shard_bytes > most_held or exchange.moved > ranks * most_held:
-        return None
+def forwarding_for(exchange: Exchange, most_peers: int, longest: int) -> Forwarding | None:
+    """None unless some rank would have more than `most_peers`. No axis is to pass `longest`."""
+    target, sources = exchange.results[0].layout, exchange.sources
+    ranks = math.prod(target.mesh)
     if all(ranks // target.ways(_uncrossed(x, target)) <= most_peers + 1 for x in sources):
         return None
     dims = (pair for x in sources for pair in zip(x.layout.dims, target.dims, strict=True))
     if any(_entries(old, new) > _MOST_ENTRIES * ranks for old, new in dims):
         return None
-    found = Forwarding(exchange, most_peers)
-    pays = found.most_peers > most_peers and len(found.hops) > 1
-    return found if pays and found.most_held <= most_held else None
+    found = Forwarding(exchange, longest)
+    return found if found.most_peers > most_peers and len(found.hops) > 1 else None
 
 
 def _uncrossed(source: Source, target: Layout) -> set[int]:

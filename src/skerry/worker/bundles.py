@@ -1,31 +1,41 @@
 """Running a bundle of small collectives."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
-
-import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.plan.bundles import Bundle, Part
-from skerry.plan.exchange import AllReduce, TreeGather
+from skerry.plan.exchange import AllReduce, Exchange, TreeGather
+from skerry.plan.forwarding import Forwarding
+from skerry.worker import pieces
 from skerry.worker.context import Worker
+from skerry.worker.forwarding import ForwardingExchanger
 from skerry.worker.lockstep import Rounds, together
 from skerry.worker.parcels import SmallExchange, forwarded
+from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
 
 
-class BundleRunner:
-    def __init__(self, step: Bundle, worker: Worker) -> None:
-        self._worker, self._operands = worker, step.operands
-        self._parts = [_prepared(part, worker) for part in step.parts]
+def runner(step: Bundle, worker: Worker) -> Handler:
+    exchange, _, _, forwarding, in_rounds = step.parts[0]
+    if in_rounds and forwarding and isinstance(exchange, Exchange):
+        return partial(_in_rounds, exchange, forwarding, worker)
+    parts = [(_prepared(part, worker), own) for part, own in zip(step.parts, step.operands)]
+    return lambda shards, _: together(worker, [rounds(shards[own]) for rounds, own in parts])
 
-    def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[np.ndarray]:
-        parts = zip(self._parts, self._operands, strict=True)
-        return together(self._worker, [rounds(shards[own]) for rounds, own in parts])
+
+def _in_rounds(
+    step: Exchange, forwarding: Forwarding, worker: Worker, shards: list[Any], _: tuple[Any, ...]
+) -> list[Any]:
+    """Its lists of pieces are too long to keep."""
+    exchanger = ForwardingExchanger(step, forwarding, worker)
+    pieces.forget()
+    return exchanger.run(shards, ())
 
 
 def _prepared(part: Part, worker: Worker) -> Callable[[list[Any]], Rounds]:
-    step, _, fan_in, forwarding = part
+    step, _, fan_in, forwarding, _ = part
     if isinstance(step, AllReduce):
         return Tree(worker, step.axes, MONOIDS[step.monoid].combine, step.to_all, fan_in).rounds
     if isinstance(step, TreeGather):

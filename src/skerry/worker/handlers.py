@@ -16,8 +16,7 @@ from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.stages import CombiningExchange, Halo, SlabExchange
-from skerry.worker import memory, pieces
-from skerry.worker.bundles import BundleRunner
+from skerry.worker import bundles, memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
@@ -165,4 +164,4 @@ def _tree_gather(step: TreeGather, worker: Worker) -> Handler:
 
 @prepare.register
 def _bundle(step: Bundle, worker: Worker) -> Handler:
-    return BundleRunner(step, worker).run
+    return bundles.runner(step, worker)

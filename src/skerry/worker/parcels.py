@@ -1,28 +1,17 @@
 """A small exchange, in which all that one rank has for another is one flat parcel."""
 
-import itertools
-import math
-from collections.abc import Generator, Iterator, Sequence
 from functools import lru_cache
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from skerry.layout import MONOIDS
-from skerry.net.transport import Message
 from skerry.plan.exchange import Exchange
 from skerry.plan.forwarding import Forwarding
 from skerry.worker import memory, pieces
+from skerry.worker.forwarding import Parcels, hops, joined, rooms
 from skerry.worker.lockstep import Rounds
 from skerry.worker.loops import trees
-
-Parcels = dict[int, np.ndarray]
-_Lot = tuple[int, list[int], list[int]]  # a peer, and the places and sizes of its parcels
-
-
-class _Hop(NamedTuple):
-    sent: list[_Lot]
-    received: list[_Lot]
 
 
 class SmallExchange:
@@ -40,41 +29,24 @@ class SmallExchange:
         self._outgoing: dict[tuple[int, ...], list[pieces.Window]] = {}
         for operand, window, peers in pieces.outgoing(step.sources, layout, rank):
             self._outgoing.setdefault((operand, *peers), []).append(window)
-        self._hops = list(_hops(forwarding, rank)) if forwarding else []
+        self._hops = hops(forwarding, rank) if forwarding else []
 
     def rounds(self, shards: list[Any]) -> Rounds:
         parcels = self._wrapped(shards)
         for hop in self._hops:
-            yield from self._forward(hop, parcels)
+            yield from hop.cross(parcels, self._dtype)
         if not self._hops:
-            sends, parcels = (
-                list(parcels.items()),
-                self._rooms([*self._sizes], self._sizes.values()),
-            )
+            sends, parcels = list(parcels.items()), rooms(self._sizes, self._dtype)
             yield sends, list(parcels.items())
         return self._unwrapped(parcels, shards)
 
     def _wrapped(self, shards: list[Any]) -> Parcels:
         by_peer: dict[int, list[np.ndarray]] = {}
         for (operand, *peers), windows in self._outgoing.items():
-            parcel = _joined([window.of(shards[operand]).ravel() for window in windows])
+            parcel = joined([window.of(shards[operand]).ravel() for window in windows])
             for peer in peers:
                 by_peer.setdefault(peer, []).append(parcel)
-        return {peer: _joined(own) for peer, own in by_peer.items()}
-
-    def _forward(
-        self, hop: _Hop, parcels: Parcels
-    ) -> Generator[tuple[Sequence[Message], Sequence[Message]], None, None]:
-        sends = [(peer, np.concatenate([*map(parcels.pop, own)])) for peer, own, _ in hop.sent]
-        parcels.update({k: x.copy() for k, x in parcels.items()})  # so the last hop's room is freed
-        rooms = self._rooms([x[0] for x in hop.received], [sum(x[2]) for x in hop.received])
-        yield sends, list(rooms.items())
-        for peer, places, sizes in hop.received:
-            parcels.update(zip(places, _split(rooms[peer], sizes), strict=True))
-
-    def _rooms(self, peers: list[int], sizes: Any) -> Parcels:
-        room = memory.usage.count(np.empty(sum(sizes), self._dtype))
-        return dict(zip(peers, _split(room, sizes), strict=True))
+        return {peer: joined(own) for peer, own in by_peer.items()}
 
     def _unwrapped(self, parcels: Parcels, shards: list[Any]) -> np.ndarray:
         out, terms = memory.poisoned(np.empty(self._shape, self._dtype)), []
@@ -101,30 +73,3 @@ def forwarded(step: Exchange, forwarding: Forwarding, rank: int) -> SmallExchang
     exchange = SmallExchange(step, forwarding, rank)
     pieces.forget()
     return exchange
-
-
-def _hops(forwarding: Forwarding, rank: int) -> Iterator[_Hop]:
-    """A parcel's place is its index in `Forwarding.parcels`: at first its receiver, and in the end
-    its sender. Those whose place is level with this rank on a hop's axis stay where they are."""
-    grid, axes = forwarding.grid, forwarding.hops
-    places = np.arange(math.prod(grid)).reshape(grid)
-    held = [forwarding.parcels(rank, axes[:k]) for k in range(len(axes) + 1)]
-
-    def lots(sizes: np.ndarray, axis: int) -> Iterator[_Lot]:
-        own = int(np.unravel_index(rank, grid)[axis])
-        for k in (*range(own + 1, grid[axis]), *range(own)):
-            here, there = sizes.take(k, axis), places.take(k, axis)
-            if here.any():
-                peer = rank + (k - own) * math.prod(grid[axis + 1 :])
-                yield peer, there[here > 0].tolist(), here[here > 0].tolist()
-
-    for axis, (before, after) in zip(axes, itertools.pairwise(held), strict=True):
-        yield _Hop(list(lots(before, axis)), list(lots(after, axis)))
-
-
-def _joined(parcels: list[np.ndarray]) -> np.ndarray:
-    return parcels[0] if len(parcels) == 1 else np.concatenate(parcels)
-
-
-def _split(data: np.ndarray, sizes: Any) -> list[np.ndarray]:
-    return [data[a:b] for a, b in itertools.pairwise(itertools.accumulate(sizes, initial=0))]

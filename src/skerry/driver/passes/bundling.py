@@ -44,7 +44,7 @@ def bundled(units: Sequence[Unit], batch: Batch) -> list[Unit]:
     queue, floor = _Queue(), batch.policy.floor
     for unit in units:
         part = _part(unit, batch)
-        if (part or queue.holds_up(unit)) and _may_wait(unit, batch):
+        if (part or queue.holds_up(unit)) and _may_wait(unit, part, batch):
             queue.add(unit, part)
             while len(queue.waiting) > _MOST_WAITING or queue.nbytes > _MOST_BYTES * floor:
                 queue.advance()
@@ -99,14 +99,14 @@ def _alone(unit: Unit, part: Part | None) -> Unit:
     return Bundled({unit: part}) if part and part.is_rerouted else unit
 
 
-def _may_wait(unit: Unit, batch: Batch) -> bool:
+def _may_wait(unit: Unit, part: Part | None, batch: Batch) -> bool:
     """An operand on disk may turn out to be damaged, which must not spoil the other results."""
     if unit.lazy or _has_effects(unit) or any(x.step.foreign for x in unit.members):
         return False
     if any(x.kind is Kind.HELD and x.call in batch.on_disk for x in unit.inputs):
         return False
-    specs = (spec for x in (*unit.inputs, *unit.members) for spec in x.results)
-    return all(spec.shard_bytes <= batch.policy.floor for spec in specs)
+    sizes = (spec.shard_bytes for x in (*unit.inputs, *unit.members) for spec in x.results)
+    return max(sizes) <= batch.policy.floor and not (part and part.in_rounds)
 
 
 def _has_effects(unit: Unit) -> bool:

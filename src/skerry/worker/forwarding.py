@@ -1,0 +1,129 @@
+"""One rank's part in passing parcels along a grid's axes; see `plan.forwarding`.
+
+A parcel's *place* is its index in `Forwarding.parcels`: at first its receiver, and in the end its
+sender. Those whose place is level with this rank on a hop's axis stay where they are.
+"""
+
+import itertools
+import math
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.net.transport import Message
+from skerry.plan.exchange import Exchange
+from skerry.plan.forwarding import Forwarding
+from skerry.worker import memory
+from skerry.worker.context import Worker
+from skerry.worker.exchange import Exchanger
+
+Parcels = dict[int, np.ndarray]  # by place
+_Lot = tuple[int, list[int], list[int]]  # a peer, and the places and sizes of its parcels
+
+
+class Hop(NamedTuple):
+    sent: list[_Lot]
+    received: list[_Lot]
+
+    @classmethod
+    def between(cls, before: np.ndarray, after: np.ndarray, axis: int, rank: int) -> "Hop":
+        """Given the sizes that the rank holds on either side of it."""
+        return cls(list(_lots(before, axis, rank)), list(_lots(after, axis, rank)))
+
+    def cross(
+        self, parcels: Parcels, dtype: np.dtype
+    ) -> Generator[tuple[Sequence[Message], Sequence[Message]], None, None]:
+        sends = [(peer, np.concatenate([*map(parcels.pop, own)])) for peer, own, _ in self.sent]
+        parcels.update({k: x.copy() for k, x in parcels.items()})  # so the last hop's room is freed
+        arrivals = rooms({peer: sum(sizes) for peer, _, sizes in self.received}, dtype)
+        yield sends, list(arrivals.items())
+        for peer, places, sizes in self.received:
+            parcels.update(zip(places, _split(arrivals[peer], sizes), strict=True))
+
+
+def hops(forwarding: Forwarding, rank: int) -> list[Hop]:
+    """Those of an exchange that goes all at once."""
+    axes = forwarding.hops
+    held = [forwarding.parcels(rank, axes[:k]) for k in range(len(axes) + 1)]
+    return [Hop.between(held[k], held[k + 1], axis, rank) for k, axis in enumerate(axes)]
+
+
+def rooms(sizes: dict[int, int], dtype: np.dtype) -> dict[int, np.ndarray]:
+    room = memory.usage.count(np.empty(sum(sizes.values()), dtype))
+    return dict(zip(sizes, _split(room, sizes.values()), strict=True))
+
+
+def joined(parts: list[np.ndarray]) -> np.ndarray:
+    return parts[0] if len(parts) == 1 else np.concatenate(parts)
+
+
+class ForwardingExchanger(Exchanger):
+    """For an exchange of several rounds. It bounds its buffers and releases its source as any does,
+    but each of its transfers is forwarded."""
+
+    def __init__(self, step: Exchange, forwarding: Forwarding, worker: Worker) -> None:
+        super().__init__(step, _Forwarder(worker, forwarding, step.results[0].dtype))
+        self._send_ahead = None
+
+
+class _Forwarder(Worker):
+    """Stands in for a worker. Every rank must make each transfer, even if it has no messages.
+
+    Only a parcel's two ends know how large it is in this round, so the others are told first.
+    """
+
+    def __init__(self, worker: Worker, forwarding: Forwarding, dtype: np.dtype) -> None:
+        super().__init__(worker.rank, worker.mesh, worker.board)
+        self._worker, self._forwarding, self._dtype = worker, forwarding, dtype
+
+    def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:
+        by_peer: dict[int, list[np.ndarray]] = {}
+        for peer, data in sends:
+            by_peer.setdefault(peer, []).append(data.ravel())
+        parcels = {peer: joined(own) for peer, own in by_peer.items()}
+        before, axes = self._sizes(sends), self._forwarding.hops
+        for axis in axes:
+            after = self._sizes(receives) if axis == axes[-1] else self._told(before, axis)
+            for messages in Hop.between(before, after, axis, self.rank).cross(parcels, self._dtype):
+                self._worker.transfer(*messages)
+            before, messages = after, ((), ())
+        for peer, into in receives:
+            parcel = parcels[peer]
+            into.reshape(-1)[:], parcels[peer] = parcel[: into.size], parcel[into.size :]
+
+    def _sizes(self, messages: Sequence[Message]) -> np.ndarray:
+        sizes = np.zeros(self._forwarding.grid, np.int64)
+        for peer, data in messages:
+            sizes.flat[peer] += data.size
+        return sizes
+
+    def _told(self, before: np.ndarray, axis: int) -> np.ndarray:
+        """The sizes after a hop."""
+        told = np.ascontiguousarray(np.moveaxis(before, axis, 0))
+        heard, line = told.copy(), list(_line(before.shape, axis, self.rank))
+        with self._worker.uncounted():
+            self._worker.transfer(*([(peer, x[k]) for k, peer in line] for x in (told, heard)))
+        return np.moveaxis(heard, 0, axis)
+
+
+def _line(grid: tuple[int, ...], axis: int, rank: int) -> Iterator[tuple[int, int]]:
+    """The others along an axis, with their coordinates, starting just after this rank."""
+    stride = math.prod(grid[axis + 1 :])
+    own = rank // stride % grid[axis]
+    return ((k, rank + (k - own) * stride) for k in (*range(own + 1, grid[axis]), *range(own)))
+
+
+def _lots(sizes: np.ndarray, axis: int, rank: int) -> Iterator[_Lot]:
+    places = np.flatnonzero(sizes)
+    ways = np.unravel_index(places, sizes.shape)[axis]
+    found: dict[int, tuple[list[int], list[int]]] = {}
+    for k, place, size in zip(ways.tolist(), places.tolist(), sizes.flat[places].tolist()):
+        own_places, own_sizes = found.setdefault(k, ([], []))
+        own_places.append(place)
+        own_sizes.append(size)
+    return ((peer, *found[k]) for k, peer in _line(sizes.shape, axis, rank) if k in found)
+
+
+def _split(data: np.ndarray, sizes: Iterable[int]) -> list[np.ndarray]:
+    return [data[a:b] for a, b in itertools.pairwise(itertools.accumulate(sizes, initial=0))]
