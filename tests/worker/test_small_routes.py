@@ -62,7 +62,6 @@ def test_an_exchange_of_several_rounds_is_forwarded_round_by_round(
 ):
     policy = mesh._program.policy._replace(long_axis=2, floor=4096 + in_phases, tiny=2**20)
     monkeypatch.setattr(mesh._program, "policy", policy)
-    monkeypatch.setattr("skerry.plan.bundles._A_GREAT_MANY", 1)
     monkeypatch.setattr("skerry.plan.rounds._STRETCH", 0 if in_phases else 2**60)
     data = np.random.default_rng(3).normal(size=shape)
     x = sk.asarray(data, placements=(S(0), S(0)))

@@ -1,7 +1,6 @@
 """Small collectives cost their rounds and their links, and hardly their bytes. A bundle is how some
 of them travel: together, and by routes that spare both. It changes no bit of any result."""
 
-import copy
 import itertools
 import math
 from collections.abc import Mapping, Sequence
@@ -17,7 +16,7 @@ from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
 _WIDE = FAN_IN**2  # One rank can then do two levels' folding, with the same brackets.
-_A_GREAT_MANY = 8  # links, in the longest axes
+_FEW_ENOUGH = 8  # links to this fraction of the largest square of short axes, which is to 512 ranks
 _UNEVEN = 1.25  # times its own share, that may pass through a rank
 
 
@@ -112,18 +111,8 @@ def _forwarded(step: Exchange, policy: Policy) -> Part | None:
             return Part(step, 2 * found.most_held, forwarding=found) if found else None
     if share > ranks * policy.tiny or step.rounds.total == 1:
         return None
-    found = forwarding_for(step, _A_GREAT_MANY * longest, longest)
+    found = forwarding_for(step, longest**2 // _FEW_ENOUGH, longest)
     if not found or found.most_held > _UNEVEN * share:
         return None
-    step = _in_fewer_phases(step, policy.floor)
     scratch = step.scratch + 2 * -(-found.most_held // step.rounds.total)
     return Part(step, scratch, forwarding=found, in_rounds=True)
-
-
-def _in_fewer_phases(step: Exchange, floor: int) -> Exchange:
-    """Its buffers were kept under their floor to leave room for links, which it will not have."""
-    step = copy.copy(step)
-    while step.scratch <= floor // 2 and (rounds := step.rounds).phases > 2:
-        step.rounds = rounds._replace(phases=-(-rounds.phases // 2), block=2 * rounds.block)
-        step.scratch *= 2
-    return step
