@@ -5,6 +5,7 @@
 The job is planned by a dry run. Each small step is then run for every rank by the workers' own
 code, on zeros and with no network, and its messages are noted. A large exchange is read from its
 pieces. A step's rounds are its longest chain of messages of which each waits for the one before.
+A halo that is hidden behind the arithmetic is counted as if it were not.
 """
 
 import argparse
@@ -113,7 +114,8 @@ def watching(mesh: sk.Mesh) -> Iterator[Callable[[], list[Moving]]]:
         for step, calls, operands, results, *_ in planned.instructions:
             step = nodes[calls[0]].step if type(step) is Placeholder else step
             specs.update(zip(results, step.results, strict=True))
-            steps.extend([(step, [specs[k] for k in operands])] * bool(step.moved))
+            if step.moved:
+                steps.append((step, [specs[k] for k in operands]))
 
     def take() -> list[Moving]:
         mesh.wait()

@@ -78,9 +78,10 @@ def test_no_large_value_waits_for_a_bundle(dry):
 
 def test_explain_gives_each_line_its_own_collective():
     with sk.Mesh((2, 3), dry_run=True, shard_above=0):
-        report = sk.explain(lambda x: (sk.sqrt(x.sum()), sk.exp(x.max(axis=0))), sk.asarray(DATA))
+        x = sk.asarray(DATA, placements=[sk.Shard(0), sk.Shard(1)])
+        report = sk.explain(lambda x: (sk.sqrt(x.sum()), sk.exp(x.max(axis=0))), x)
     moved = [entry.collectives for entry in report.operations if entry.collectives]
-    assert moved == [{"all-reduce": 2 * 5 * 8}, {"all-reduce": 2 * 2 * 29 * 8}]
+    assert moved == [{"all-reduce": 2 * 5 * 8}, {"all-reduce": 2 * 29 * 8}]
 
 
 def counted(shape, work):
