@@ -93,7 +93,7 @@ def test_a_disk_does_not_acknowledge_a_chunk_that_fails_its_own_checksum(served)
     with contextlib.closing(address.open()) as link:
         link.call("begin", {f"{VERSION}/x/zarr.json": "{}"})
         link.call("put", key, shards.crc(sound), sound)
-        for request in ("put", key), ("repair", key), ("append", key, "0" * 8, "", 0, True):
+        for request in ("put", key), ("repair", key), ("append", key, ("0" * 8, "", 0, 1, 1)):
             with pytest.raises(OSError, match="damaged"):
                 link.call(*request, shards.crc(sound), sound[2:4] + sound[6:8] + sound[4:])
         assert link.call("get", key) == sound

@@ -301,7 +301,7 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("get", path, version.ticket, -9, 9),
             ("put", path, crc(chunk), chunk),
             ("repair", path, crc(chunk), chunk),
-            ("append", path, "0" * 8, "", 0, True, crc(chunk), chunk),
+            ("append", path, ("0" * 8, "", 0, True, True), crc(chunk), chunk),
             ("abandon", path, "0" * 8),
             ("fetch", path, len(chunk), "", 1, {"machine-0": ["127.0.0.1", servers.ports[0]]}),
             ("is_sound", path, len(chunk), ""),

@@ -29,6 +29,11 @@ DATA[7:] //= 2**40
 VERSION = f"{'a' * 32}-{'0' * 16}-{'0' * 8}"
 
 
+@pytest.fixture(autouse=True)
+def as_if_large(monkeypatch):
+    monkeypatch.setattr(direct, "_CACHED_SHARE", math.inf)
+
+
 def save(store, data=DATA):
     def write(_, order):
         chunks.write(rank := worker(), [data], *order)
@@ -63,7 +68,7 @@ def test_a_disk_that_drops_out_of_a_stream_costs_no_copy(tmp_path, monkeypatch, 
     def call(self, method, *arguments, real=Disk.call, **more):
         name = self._volume._root.name
         if method == "append" and (name == "A") == (disk == "own"):
-            key, _, _, start, is_last, *_ = arguments
+            key, (_, _, start, is_last, _), *_ = arguments
             now = "last" if is_last else "middle" if start else "first"
             if now == when and victims.setdefault("only", name) == name:
                 if fate == "silent":
@@ -137,6 +142,7 @@ def test_a_file_system_may_refuse_direct_io(tmp_path, monkeypatch):
 
         return call
 
+    monkeypatch.setattr(direct, "is_cached", lambda *_: False)
     for name in "preadv", "pwritev":
         monkeypatch.setattr(os, name, refusing(getattr(os, name)))
     save(store := store_at(tmp_path, "AB"))
@@ -147,8 +153,8 @@ def test_a_file_system_may_refuse_direct_io(tmp_path, monkeypatch):
 def test_a_draft_is_added_to_only_as_it_was_left(tmp_path, change):
     disk, key, page = Disk(str(tmp_path)), f"{VERSION}/x/c.0", bytes(shards.PAGE)
     disk.call("begin", {f"{VERSION}/x/zarr.json": "{}"})
-    token = disk.call("append", key, "0" * 8, "", 0, False, 0, page)
-    token = disk.call("append", key, "0" * 8, token, len(page), False, 0, page)
+    token = disk.call("append", key, ("0" * 8, "", 0, False, True), 0, page)
+    token = disk.call("append", key, ("0" * 8, token, len(page), False, True), 0, page)
     (theirs := tmp_path / "theirs").write_bytes(2 * page)
     warm._files.clear()
     if change == "replaced":
@@ -158,7 +164,7 @@ def test_a_draft_is_added_to_only_as_it_was_left(tmp_path, change):
     disk = Disk(str(tmp_path)) if change == "restarted" else disk
     start = len(page) * {"skipped": 3, "repeated": 1}.get(change, 2)
     with pytest.raises(OSError, match="lost or changed"):
-        disk.call("append", key, "0" * 8, token, start, True, 0, page)
+        disk.call("append", key, ("0" * 8, token, start, True, True), 0, page)
     assert not chunk_files(tmp_path) and theirs.read_bytes() == 2 * page
 
 

@@ -13,6 +13,7 @@ import numpy as np
 
 from skerry.errors import Cancelled, MeshError, StoreError
 from skerry.io.store.disks.courier import courier_for
+from skerry.io.store.disks.direct import is_worth_caching
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format.codec import Encoder
 from skerry.io.store.format.grids import Pace, Slab, edges, pace_for
@@ -119,7 +120,8 @@ def write(
             box, saved = target.layout.box(worker.rank), target.saved
             box = slab.of(box) if slab else box
             most = piece if target.appends else Encoder.least_room(saved) * saved.chunks_in_file
-            how = courier, disks.operation, Pace(streams, most), cores, look
+            is_cached = is_worth_caching(target.layout.largest * saved.itemsize, worker.cores)
+            how = courier, disks.operation, Pace(streams, most), is_cached, cores, look
             job = Job(saved, partial(read, shard, box), partial(prepare, target), *how)
             tasks += [(job, index) for index in saved.indices(box)]
     try:

@@ -32,6 +32,7 @@ class Job(NamedTuple):
     courier: Courier
     operation: str
     pace: Pace
+    is_cached: bool  # whether the copy that a load here would read stays in the page cache
     cores: threading.Semaphore  # More threads than these would only fight over Python's lock.
     check: Callable[[], None]  # may raise, to end the work
 
@@ -113,13 +114,16 @@ class FileWriter:
     ) -> Callable[[str], None]:
         def request(disk: str) -> None:
             if disk not in uploads:
-                uploads[disk] = Upload(links[disk].call, job.saved.key(self._index))
+                is_direct = disk in job.courier.served or not job.is_cached
+                uploads[disk] = Upload(
+                    links[disk].call, job.saved.key(self._index), False, is_direct
+                )
                 if disk not in self.homes:
                     job.prepare(disk)
             uploads[disk].send(piece, checksum, is_last)
 
         job, links = self._job, self._job.courier.links
-        checksum = shards.crc(piece) if job.courier.has_servers else 0
+        checksum = shards.crc(piece) if job.courier.served else 0
         return request
 
     def _note(

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
+from skerry.io.store.disks.volume import Append
 from skerry.io.store.format import shards
 from skerry.io.store.format.shards import Bytes, File
 
@@ -17,17 +18,17 @@ class Upload:
     """One copy of a file, as it is written. It has the file's name only once it is whole and
     synced, so a request that was given up for lost can spoil nothing by arriving late."""
 
-    def __init__(self, call: Call, key: str, is_read: bool = False) -> None:
+    def __init__(self, call: Call, key: str, is_read: bool = False, is_direct: bool = True) -> None:
         """`is_read` says that others may be reading its version."""
-        self._call, self._key, self._is_read = call, key, is_read
+        self._call, self._key, self._is_read, self._is_direct = call, key, is_read, is_direct
         self.nonce, self._token, self._size = secrets.token_hex(4), "", 0
 
     def send(self, piece: Bytes, checksum: int, is_last: bool) -> None:
         if is_last and not self._size:
             self._call("repair" if self._is_read else "put", self._key, checksum, piece)
         else:
-            where = self._key, self.nonce, self._token, self._size, is_last
-            self._token = self._call("append", *where, checksum, piece)
+            where = Append(self.nonce, self._token, self._size, is_last, self._is_direct)
+            self._token = self._call("append", self._key, where, checksum, piece)
         self._size += len(piece)
 
     def abandon(self) -> None:

@@ -61,7 +61,7 @@ class Courier:
             x.name: x.open(own=x.name == own, crowd=crowd, patience=patience) for x in addresses
         }
         self.own, self._lock = own, threading.Lock()
-        self.has_servers = any(isinstance(link, rpc.Client) for link in self.links.values())
+        self.served = {disk for disk, link in self.links.items() if isinstance(link, rpc.Client)}
         self._overdue, self._most_slack = set[_Request](), slack
         self._slack = dict.fromkeys(self.links, slack)
         self._seconds: dict[str, float] = {}  # that a request to each disk has taken of late

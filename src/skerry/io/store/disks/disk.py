@@ -297,16 +297,14 @@ class Disk:
         self._need_room(data)
         self._volume.replace(_path(key), data)
 
-    def append(
-        self, key: str, nonce: str, token: str, start: int, is_last: bool, _: int, data: Bytes
-    ) -> str:
+    def append(self, key: str, where: Sequence[Any], _checksum: int, data: Bytes) -> str:
         """One piece of a larger file; see `Upload`."""
         try:
             self._need_room(data)
         except OSError:
-            self.abandon(key, nonce)
+            self.abandon(key, Append(*where).nonce)
             raise
-        return self._volume.append(_path(key), Append(nonce, token, start, is_last), data)
+        return self._volume.append(_path(key), Append(*where), data)
 
     def abandon(self, key: str, nonce: str) -> None:
         self._volume.remove(_path(draft_of(key, nonce)))

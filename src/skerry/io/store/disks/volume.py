@@ -62,6 +62,7 @@ class Append(NamedTuple):
     token: str  # what the piece before it returned
     start: int
     is_last: bool
+    is_direct: bool  # whether to pass the page cache by
 
 
 class Volume(Protocol):
@@ -133,9 +134,12 @@ class Folder:
     def read_part(
         self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
     ) -> Bytes:
+        """If `is_direct`, it is one of many, and what is not in the page cache stays out of it."""
         opened = partial(self._opened, key, os.O_RDONLY)
         if is_direct and start >= 0:
-            file = warm.file((self._run, key), opened)
+            file = warm.file((self._run, key, False), opened)
+            if is_direct := not direct.is_cached(file, start, length):
+                file = warm.file((self._run, key, True), opened)
         else:
             with opened() as fd:
                 file = warm.OpenFile(fd)
@@ -146,7 +150,7 @@ class Folder:
         """The token shows that the draft is still the file that we made, and that this process has
         not been restarted, as by a power cut that took some of what it had not yet synced."""
         draft = draft_of(key, where.nonce)
-        name = self._run, draft, os.O_WRONLY
+        name = self._run, draft
         try:
             if where.start:
                 file = warm.file(name, partial(self._opened, draft, os.O_WRONLY))
@@ -157,7 +161,7 @@ class Folder:
             is_same = (token, status.st_size) == (where.token, where.start) and status.st_nlink
             if where.start and not is_same:
                 raise OSError(errno.ESTALE, "a file was lost or changed as it was written")
-            direct.write(file, where.start, data)
+            direct.write(file, where.start, data, where.is_direct)
             # An error in writing the cache back may be told only to those who have the file open.
             if where.is_last or not file.is_direct:
                 os.fsync(file.fd)
@@ -176,7 +180,8 @@ class Folder:
     def _rename(self, key: str, new_key: str) -> None:
         with self._place(key) as (source, old), self._place(new_key) as (target, new):
             os.rename(old, new, src_dir_fd=source, dst_dir_fd=target)
-        warm.forget((self._run, new_key))
+        for is_direct in False, True:
+            warm.forget((self._run, new_key, is_direct))
 
     def create(self, key: str, data: Bytes) -> None:
         began, rest = time.monotonic(), memoryview(data)
