@@ -517,8 +517,11 @@ def own_names_under_slurm():
     assert "not shared with you" in bob("sk.load('~alice/thesis')")
 
 
-def test_a_save_whose_record_the_servers_would_refuse_is_refused_before_it_writes(servers):
-    """As a dict of many large arrays from 512 workers would be."""
+def test_a_save_whose_record_the_servers_would_refuse_is_refused_before_it_writes(
+    servers, monkeypatch
+):
+    """The limit is lowered, since it takes a petabyte to reach the real one."""
+    monkeypatch.setattr("skerry.io.store.saving.LONGEST_MANIFEST", 130 * 3350)
     servers.start(0, 1, 2)
     servers.become("ann")
     spec = Spec(Layout.replicated((1,), (2**34,)), np.dtype(float))

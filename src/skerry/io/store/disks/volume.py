@@ -11,6 +11,7 @@ import secrets
 import stat
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, partial
 from pathlib import Path
@@ -591,6 +592,12 @@ class Folders(Folder):
     A further one may be given to another disk, so it has an empty list that names its first.
     """
 
+    def __init__(self, root: str | Path, is_private: bool = False) -> None:
+        super().__init__(root, is_private)
+        # Each process begins its turns at another drive.
+        self._credits = defaultdict[Folder, float](lambda: random.random() / 2)
+        self._choosing = threading.Lock()
+
     def add(self, others: Sequence[Path], claim: Callable[[Path], bool]) -> list[str]:
         """They are remembered, since chunks in a folder that was left out would count as lost.
 
@@ -771,12 +778,19 @@ class Folders(Folder):
         return next(iter(owners), None), [line for line in listed if not line.startswith(_OWNER)]
 
     def _choose(self, key: str, size: int) -> Folder:
-        """At random by their room, so that the drives work at once and fill up together."""
+        """In turns that go by their room, so that the drives work at once and fill up together."""
         if len(parts := self._parts(key)) == 1:
             return parts[0]
         parts = [part for part in parts if (part._root / key).parent.is_dir()] or parts[:1]
         rooms = [min(room, 2**60) * (room >= size) for room in map(Folder.room, parts)]
-        return random.choices(parts, rooms)[0] if any(rooms) else parts[0]
+        if not any(rooms):
+            return parts[0]
+        with self._choosing:
+            for part, room in zip(parts, rooms):
+                self._credits[part] += room / sum(rooms)
+            chosen = max(itertools.compress(parts, rooms), key=self._credits.__getitem__)
+            self._credits[chosen] -= 1
+        return chosen
 
     def _on_any(self, action: Callable[[Folder, str], None], key: str) -> None:
         """One drive that is full or has failed must not stop the rest."""
