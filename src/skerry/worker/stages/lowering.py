@@ -17,7 +17,7 @@ from skerry.plan.views import Reshape, Transpose
 from skerry.units import MiB
 from skerry.worker.loops import reductions
 from skerry.worker.loops.ir import Expression
-from skerry.worker.stages import calls, passes, patches, slices, writeback
+from skerry.worker.stages import calls, inlining, passes, patches, slices, writeback
 from skerry.worker.stages.boxes import Boxes, Spans
 from skerry.worker.stages.calls import Frames, KernelCall
 from skerry.worker.stages.passes import Pass
@@ -54,6 +54,16 @@ class _Loop:
         if (key := (dtype, *view)) not in self.streams:
             self.streams[key], self.edges = self.leaf(view, dtype), self.edges_with(view)
         return self.streams[key]
+
+    def centre(self) -> Patch | None:
+        """If it is a stencil along its rows, the leaf that it reads around."""
+        dtypes = [np.dtype(x.dtype) for x in self.expression.lines if x.name == "leaf"]
+        largest = [
+            max(view, key=lambda x: math.prod(b - a for a, b in x.box)) for view in self.leaves
+        ]
+        row = passes.Loop((len(self.shape) - 1,), 1, self.spans[-1].longest if self.shape else 0)
+        found = passes.neighbours(row, largest, dtypes)
+        return largest[found[0].centre] if found else None
 
     def edges_with(self, view: list[Patch]) -> list[set[int]]:
         return [ends.union(*[patch.box[d] for patch in view]) for d, ends in enumerate(self.edges)]
@@ -118,6 +128,12 @@ class Lowered:
             self.view = self._views[slot]
             if self.calls or self.storage.buffers:
                 self.tile = self._operand(slot, self._cells(slot))
+        taken = filter(None, (self.tile, *self.buffered_cells.values()))
+        self.taken = {
+            x.patch.block.number for x in taken
+        }  # by a reader or a guard, after the calls
+        private = self.storage.buffers.keys() - self.taken
+        self.calls = inlining.inlined(self.calls, private, self.aliases)
 
     def written_once(self) -> dict[int, Spans]:
         """By their places, the results of which each tile writes a box that no other writes."""
@@ -372,7 +388,7 @@ class Lowered:
             del self._waiting[slot]
             if slot in self._boxes.cells or not self._readers[slot] <= inside:
                 results.append(loop.expression.tidy(loop.lines[slot, ()]))
-                self._views[slot] = self._room_for(slot)
+                self._views[slot] = self._room_for(slot, loop.centre())
                 outs.append(self._views[slot])
         if results:
             lines, operands = tuple(loop.expression.lines), [*loop.leaves, *outs]
@@ -401,11 +417,19 @@ class Lowered:
         self._copy(view, room, slot, spans)
         return room
 
-    def _room_for(self, slot: int) -> list[Patch]:
+    def _room_for(self, slot: int, centre: Patch | None = None) -> list[Patch]:
+        """A stencil gives the `centre` that it reads around."""
         shape, needed, _ = self._domain(slot)
         if slot in self._outs and self._cells(slot) == needed:
             return self._target(slot)
+        if centre and self._is_stencil_read(slot):
+            return self.storage.aligned_buffer(shape, self._kind(slot)[1], needed, centre)
         return self.storage.buffer(shape, self._boxes.specs[slot].dtype, needed)
+
+    def _is_stencil_read(self, slot: int) -> bool:
+        """Other readers, such as a reshape, may need its rows to lie end to end."""
+        steps = (self._stage.members[k - len(self._stage.inputs)].step for k in self._readers[slot])
+        return any(type(step) is Patches for step in steps)
 
     def _turned_room(self, slot: int) -> list[Patch]:
         """A product can be made in any order, so it takes that of a transpose that reads it."""
@@ -428,12 +452,17 @@ class Lowered:
         return self._boxes.cells[slot][: len(self._boxes.shapes[slot])]
 
 
-def lower(stage: Stage, rank: int, boxes: Boxes, parts: int, buffered: frozenset[int]) -> Lowered:
-    delayed = {
+def overlapping(stage: Stage, boxes: Boxes) -> set[int]:
+    """The results that are written over an input of which tiles read each other's cells."""
+    return {
         slot
         for (slot, _), given in zip(stage.sinks, stage.over)
         if given is not None and not _keeps_to_its_cell(boxes, slot, given)
     }
+
+
+def lower(stage: Stage, rank: int, boxes: Boxes, parts: int, buffered: frozenset[int]) -> Lowered:
+    delayed = overlapping(stage, boxes)
     while True:
         lowered = Lowered(stage, rank, boxes, parts, delayed, buffered)
         if not (hazards := lowered.hazards() - delayed):
