@@ -23,7 +23,7 @@ from skerry.layout import Layout, Spec
 from tests.io.store.support import chunk_files, same_bits
 from tests.io.store.test_crashes import PowerCuts, plant, store_at, worker
 
-# One half compresses and the other does not. It makes two files, of several pieces each.
+# One half compresses and the other does not. It makes four files, of several pieces each.
 DATA = np.random.default_rng(0).integers(-(2**63), 2**63 - 1, (14, 400, 381))
 DATA[7:] //= 2**40
 VERSION = f"{'a' * 32}-{'0' * 16}-{'0' * 8}"
@@ -176,9 +176,9 @@ def test_repair_clears_away_only_drafts_that_were_left_long_ago(tmp_path):
 
 
 def test_a_disk_reads_only_so_much_at_once(tmp_path):
-    saved = save(store_at(tmp_path, "A"), DATA[:9])
-    disk, key = Disk(f"{tmp_path}/A"), saved.key((0, 0, 0))
-    assert len(disk.call("get", key)) == shards.LONGEST_READ < saved.sizes[0]
+    disk, key = Disk(str(tmp_path)), f"{VERSION}/x/c.0"
+    disk.call("begin", {key: " " * (shards.LONGEST_READ + 1)})
+    assert len(disk.call("get", key)) == shards.LONGEST_READ
     with pytest.raises(OSError, match="too much"):
         disk.call("get", key, "", 0, shards.LONGEST_READ + 1)
 

@@ -16,7 +16,7 @@ from skerry.io.store.disks.courier import courier_for
 from skerry.io.store.disks.direct import is_worth_caching
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format.codec import Encoder
-from skerry.io.store.format.grids import Pace, Slab, edges, pace_for
+from skerry.io.store.format.grids import STREAMS, Pace, Slab, edges, pace_for
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.reading import Disks, Piece, Reader, Source, Unanswered
 from skerry.io.store.writing import FileWriter, Job
@@ -51,10 +51,20 @@ class Written(NamedTuple):
 
 
 def scratch_for(saved: Saved, layout: Layout) -> int:
-    """The most that a save holds, with as many requests left behind as are running."""
-    streams, piece = pace_for(layout.largest * saved.itemsize)
-    piece = min(piece, Encoder.least_room(saved) * saved.chunks_in_file)
-    return streams * (2 * piece + (1 + bool(saved.codec)) * saved.grain_bytes)
+    """What a save needs."""
+    return STREAMS * _for_a_stream(saved, pace_for(layout.largest * saved.itemsize))
+
+
+def _for_a_stream(saved: Saved, pace: Pace) -> int:
+    """It may have left one request behind."""
+    least = Encoder.least_room(saved)
+    piece = min(max(pace.piece, least), least * saved.chunks_in_file)
+    return 2 * piece + (1 + bool(saved.codec)) * saved.grain_bytes
+
+
+def _afforded(pace: Pace, nbytes: int) -> Pace:
+    """`nbytes` is what each stream takes."""
+    return pace._replace(streams=STREAMS + memory.spare_for(nbytes, pace.streams - STREAMS))
 
 
 def write(
@@ -114,7 +124,8 @@ def write(
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(list), [])
     tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
     cores, ended = threading.Semaphore(worker.cores), threading.Event()
-    streams, piece = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
+    pace = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
+    streams, piece = _afforded(pace, max(_for_a_stream(x.saved, pace) for x in targets))
     for shard, target in zip(shards, targets, strict=True):
         if target.layout.is_first_copy(worker.rank):
             box, saved = target.layout.box(worker.rank), target.saved
@@ -259,11 +270,12 @@ def _scatter(
     later, counts = list[list[Piece]](), list[int]()
     try:
         reader.operation = _backlog(worker)
+        streams = reader.hedges = _afforded(reader.pace, reader.for_a_stream).streams
         with worker.timing(Slot.READ):
-            _for_each(worker, plan, list(reader.saved.indices(wanted)), reader.pace.streams)
+            _for_each(worker, plan, list(reader.saved.indices(wanted)), streams)
             # The files take turns, since each may be on another disk.
             turns = itertools.chain.from_iterable(itertools.zip_longest(*later))
-            _for_each(worker, get, list(filter(None, turns)), reader.pace.streams)
+            _for_each(worker, get, list(filter(None, turns)), streams)
     except (StoreError, MeshError, MemoryError):
         raise
     except Exception as error:

@@ -15,7 +15,7 @@ from skerry.io.store.disks.courier import Courier, courier_for
 from skerry.io.store.disks.disk import may_pass
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format import codec, shards
-from skerry.io.store.format.grids import Pace, pace_for
+from skerry.io.store.format.grids import PEERS, STREAMS, Pace, pace_for
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.format.shards import Bytes, Entry
 from skerry.io.store.protocol.voter import is_blank
@@ -93,6 +93,7 @@ class Reader:
         self.pace, self._is_shared = pace_for(size), is_shared
         self.operation, self._turns = source.disks.operation, itertools.count(rank or 0)
         self._known: dict[Index, _Known] = {}
+        self.for_a_stream, self.hedges = _for_a_stream(self.saved, self.pace), STREAMS
         self._cores = threading.Semaphore(cores)
         self._is_small = _largest_file(self.saved) <= self.pace.piece or self.saved.inner is None
 
@@ -189,7 +190,7 @@ class Reader:
             self._order(courier, index, known),
             lambda disk: request(courier.links[disk]),
             *(1, self.operation, self._source.disks.absent),
-            hedges=self.pace.streams,
+            hedges=self.hedges,
         )
         damaged = [disk for disk, error in errors.items() if isinstance(error, ValueError)]
         known.lacking.update(damaged, (x for x in errors if type(errors[x]) is FileNotFoundError))
@@ -207,7 +208,7 @@ class Reader:
         and each of its peers only some, so it is asked first only as often as each of them."""
         rest = self.saved.preference(index, courier.links)
         best = list(itertools.islice(rest, 2))
-        if len(best) > 1 and next(self._turns) % (self.pace.streams + 1):
+        if len(best) > 1 and next(self._turns) % (PEERS + 1):
             best.reverse()
         homes = self.saved.homes[self.saved.block_of(index)]
         best = list(dict.fromkeys([*best, *[known.found] * (known.found in courier.links)]))
@@ -230,10 +231,14 @@ class Reader:
 
 
 def scratch_for(saved: Saved, pace: Pace) -> int:
-    """The most that a reader holds, with as many requests left behind as are running."""
-    largest = _largest_file(saved)
-    piece = min(max(pace.piece, codec.largest_chunk(saved)), largest)
-    return pace.streams * (2 * piece + saved.grain_bytes * bool(saved.codec))
+    """What a reader needs."""
+    return STREAMS * _for_a_stream(saved, pace)
+
+
+def _for_a_stream(saved: Saved, pace: Pace) -> int:
+    """It may have left one request behind."""
+    piece = min(max(pace.piece, codec.largest_chunk(saved)), _largest_file(saved))
+    return 2 * piece + saved.grain_bytes * bool(saved.codec)
 
 
 def _largest_file(saved: Saved) -> int:

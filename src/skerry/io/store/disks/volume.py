@@ -162,10 +162,7 @@ class Folder:
             is_same = (token, status.st_size) == (where.token, where.start) and status.st_nlink
             if where.start and not is_same:
                 raise OSError(errno.ESTALE, "a file was lost or changed as it was written")
-            direct.write(file, where.start, data, where.is_direct)
-            # An error in writing the cache back may be told only to those who have the file open.
-            if where.is_last or not file.is_direct:
-                os.fsync(file.fd)
+            self._write_piece(file, where, memoryview(data))
             if where.is_last:
                 warm.forget(name)
                 self._rename(draft, key)
@@ -177,6 +174,17 @@ class Folder:
                 raise OSError(errno.ESTALE, "a file was removed as it was written") from None
             raise
         return token
+
+    def _write_piece(self, file: warm.OpenFile, where: Append, data: memoryview) -> None:
+        began, step = time.monotonic(), _PIECE if self._is_slow else max(1, len(data))
+        for start in range(0, len(data), step):
+            direct.write(file, where.start + start, data[start : start + step], where.is_direct)
+            # An error in writing the cache back may be told only to those who have the file open.
+            if not file.is_direct:
+                os.fsync(file.fd)
+        if where.is_last and file.is_direct:
+            os.fsync(file.fd)
+        self._is_slow = time.monotonic() - began > _SLOW_WRITE
 
     def _rename(self, key: str, new_key: str) -> None:
         with self._place(key) as (source, old), self._place(new_key) as (target, new):

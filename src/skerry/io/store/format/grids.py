@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.io.store.format.manifest import BLOSC, Saved
-from skerry.io.store.format.shards import PIECE
+from skerry.io.store.format.shards import PAGE, PIECE
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread
 from skerry.layout.layout import parts_by_rank
@@ -17,9 +17,10 @@ from skerry.units import GiB, KiB, MiB
 
 _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its bytes
 _CHUNK = 1 * MiB  # at most
-_SMALLEST_FILE, _LARGEST_FILE = 8 * MiB, 1 * GiB  # if a block has more than one
+_SMALLEST_FILE, _LARGEST_FILE = 4 * MiB, 1 * GiB  # if a block has more than one
 _SHORT_ROW = 512  # bytes, below which copying a chunk costs more for its rows than for its elements
 _MISFIT = 200  # how much worse a cut is, for each share of a shard that it moves or pads
+STREAMS = 2  # that a plan has room for, so that a worker works while a disk does
 PEERS = 8  # disks that one worker sends to at once, each of which needs a file of its own
 _MOST_SOURCES = 32  # shards that are gathered to make up one block, however small they are
 _PRIMES = 2, 3, 5, 7, 11, 13
@@ -55,13 +56,13 @@ class Slab(NamedTuple):
 class Pace(NamedTuple):
     """How much of a shard is on its way to or from the disks at a time."""
 
-    streams: int
+    streams: int  # Those beyond `STREAMS` run only if there is memory to spare.
     piece: int  # bytes
 
 
 def pace_for(nbytes: int) -> Pace:
-    piece = min(max(nbytes // 16 // _CHUNK * _CHUNK, _CHUNK + 32 * KiB), PIECE)
-    return Pace(min(max(nbytes // (16 * PIECE), 2), PEERS), piece)
+    piece = min(max(nbytes // 24, 768 * KiB) + 32 * KiB, PIECE) // PAGE * PAGE
+    return Pace(min(max(nbytes // (16 * PIECE), STREAMS), PEERS), piece)
 
 
 @lru_cache(maxsize=256)
@@ -142,7 +143,8 @@ def _cuts(span: Sequence[int], parts: Sequence[int], itemsize: int) -> list[_Cut
 
     cuts, counts, size = list[_Cut](), [1] * len(span), math.prod(span) * itemsize
     thickest = max(1 * MiB, min(size // 16, 4 * MiB), min(size // 64, 128 * MiB))
-    while (needed := math.prod(map(side, range(len(span)))) * itemsize / _CHUNK) > 1:
+    largest = _CHUNK if size <= _CHUNK else min(max(size // 48, 384 * KiB), _CHUNK)
+    while (needed := math.prod(map(side, range(len(span)))) * itemsize / largest) > 1:
         is_thick = side(0) > 1 and side(0) * size // span[0] > thickest
         dims = [0] if is_thick else [d for d in range(len(span)) if side(d) > 1]
         options = [(d, ways) for d in dims for ways in (*_PRIMES, side(d)) if ways <= side(d)]
