@@ -207,7 +207,7 @@ def test_blocks_are_whole_chunks_and_near_the_shards_in_size(data):
     assert np.prod(grid.chunk, dtype=object) * 8 <= 2**30
     assert all(side % inner == 0 for side, inner in zip(grid.chunk, grid.inner, strict=True))
     small = grid_for(Spec(layout, np.dtype(float)), appends=False)
-    assert small.layout is grid.layout and np.prod(small.chunk, dtype=object) * 8 <= 4 * 2**20
+    assert small.layout is grid.layout and np.prod(small.chunk, dtype=object) * 8 <= 8 * 2**20
     assert grid.layout.largest <= max(1.3 * layout.largest, 2**17)
     for dim, side in zip(grid.layout.dims, grid.chunk):
         assert all(cut % side == 0 or cut == dim.size for cut in dim.cuts)

@@ -258,13 +258,14 @@ def _holders(
 
 
 def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fix: bool) -> bool:
-    """Whether damaged copies have all of a file between them. `fix` puts that on the first."""
+    """Whether damaged copies have all a file's chunks between them. `fix` puts that on the first."""
     file, calls = saved.file(index), [partial(catalog.fleet.call, disk) for disk in disks]
     with contextlib.suppress(OSError, ValueError):
         if fix:
-            copy_file(file, calls, calls[0])
+            copy_file(file, calls, calls[0], most=1)
         else:
-            for _ in shards.sound_pieces(file, [partial(x, "get", file.key, "") for x in calls]):
+            gets = [partial(call, "get", file.key, "") for call in calls]
+            for _ in shards.sound_pieces(file, gets, most=1):
                 catalog.fleet.check()
         return True
     return False
