@@ -23,7 +23,7 @@ from skerry.layout import Layout, Spec
 from tests.io.store.support import chunk_files, same_bits
 from tests.io.store.test_crashes import PowerCuts, plant, store_at, worker
 
-# One half compresses and the other does not. It makes four files, of several pieces each.
+# One half compresses and the other does not. It makes two files, of several pieces each.
 DATA = np.random.default_rng(0).integers(-(2**63), 2**63 - 1, (14, 400, 381))
 DATA[7:] //= 2**40
 VERSION = f"{'a' * 32}-{'0' * 16}-{'0' * 8}"

@@ -258,7 +258,7 @@ def _holders(
 
 
 def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fix: bool) -> bool:
-    """Whether damaged copies have all a file's chunks between them. `fix` puts that on the first."""
+    """Whether damaged copies have a whole file between them. `fix` puts that on the first."""
     file, calls = saved.file(index), [partial(catalog.fleet.call, disk) for disk in disks]
     with contextlib.suppress(OSError, ValueError):
         if fix:

@@ -17,7 +17,7 @@ from skerry.units import GiB, KiB, MiB
 
 _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its bytes
 _CHUNK = 1 * MiB  # at most
-_SMALLEST_FILE, _LARGEST_FILE = 4 * MiB, 1 * GiB  # if a block has more than one
+_SMALLEST_FILE, _LARGEST_FILE = 8 * MiB, 1 * GiB  # if a block has more than one
 _SHORT_ROW = 512  # bytes, below which copying a chunk costs more for its rows than for its elements
 _MISFIT = 200  # how much worse a cut is, for each share of a shard that it moves or pads
 STREAMS = 2  # that a plan has room for, so that a worker works while a disk does
