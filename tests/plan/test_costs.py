@@ -13,6 +13,7 @@ from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.overlap import overlap, tally
 from skerry.ops.products import product
 from skerry.ops.reductions import reduction
+from skerry.plan import streaming
 from skerry.plan.costs import busiest_link
 from skerry.plan.engine import plan_for
 from skerry.plan.exchange import Exchange, Source
@@ -146,3 +147,29 @@ def test_the_advice_for_a_larger_matrix_works_when_it_is_followed():
         assert "shard it" not in str(refusal.value)
         limit = re.findall(r"at least (\d+ MiB)", str(refusal.value))[0]
     attempt(limit, (R, R))
+
+
+def test_explain_shows_the_busiest_link():
+    with sk.Mesh((4, 8), dry_run=True):
+        x = sk.random.random((32, 1024, 1024), placements=(S0, S0)).persist()
+        found = sk.explain(lambda x: x - x[:1], x, show=False)
+    assert 8 * MiB < found.link_bytes < 16 * MiB < found.bytes_moved
+    assert re.search(r"moved +link +peak", str(found)) and "15.5 MiB" in str(found)
+
+
+@pytest.mark.parametrize("shape", [(64, 64), (512,)], ids=str)
+def test_the_panels_of_a_product_on_many_workers_are_few_runs(shape):
+    """Planning takes as long as there are runs, and so does sending."""
+    a = spec(shape, (320_000, 320_000), 0, 0)
+    plan = plan_for(product, (a, a), Policy(), ("i", "k"), ("k", "j"), ("i", "j"))
+    steps = [call.step for call in plan.calls if type(call.step) is Exchange]
+    maps = {m for step in steps for source in step.sources for m in source.maps if m}
+    assert sum(len(m.segments) for m in maps) < 5000
+
+
+def test_panels_that_take_indices_at_even_steps_give_the_product(mesh, monkeypatch):
+    monkeypatch.setattr(streaming, "_MOST_RUNS", 0)
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, tiny=0, floor=24))
+    a, b = np.arange(37.0 * 41).reshape(37, 41), np.arange(41.0 * 43).reshape(41, 43) % 7
+    x, y = (sk.asarray(own, placements=(S0, S1)) for own in (a, b))
+    np.testing.assert_array_equal(((x + 1) @ y).to_numpy(), (a + 1) @ b)

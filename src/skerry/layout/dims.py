@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import operator
 from collections.abc import Iterable
 from functools import cached_property, lru_cache
 from typing import NamedTuple, Self
@@ -90,6 +91,8 @@ class Dim(Interned):
 
     @cached_property
     def lengths(self) -> tuple[int, ...]:
+        if self.plain:
+            return tuple(map(operator.sub, self.cuts[1:], self.cuts))
         return tuple(math.prod(stop - start for start, stop in span) for span in self.spans)
 
     @cached_property

@@ -38,6 +38,14 @@ class DimMap(Interned):
         return all(s.source.step == s.target.step == 1 for s in self.segments)
 
     @cached_property
+    def fills_boxes(self) -> bool:
+        return all(s.target.step == 1 for s in self.segments)
+
+    @cached_property
+    def reads_boxes(self) -> bool:
+        return all(abs(s.source.step) == 1 for s in self.segments)
+
+    @cached_property
     def table(self) -> np.ndarray:
         """Five rows: the segments' lengths, their sources' starts and steps, and their targets'."""
         rows = [(len(a), a.start, a.step, b.start, b.step) for a, b in self.segments]

@@ -145,8 +145,7 @@ class Exchange(Step):
     @property
     def reads_boxes(self) -> bool:
         """Whether every piece is a box of its source, with no gaps."""
-        runs = (run for _, maps in self.sources for m in maps if m for run in m.segments)
-        return self._is_boxes() and all(abs(run.source.step) == 1 for run in runs)
+        return self._is_boxes() and all(m.reads_boxes for x in self.sources for m in x.maps if m)
 
     def _lands_in_place(self) -> bool:
         """Whether every piece is whole rows of the result, and so needs no buffer on arrival."""
@@ -161,7 +160,7 @@ class Exchange(Step):
         target = self.results[0].layout
         return all(
             layout.partial == target.partial
-            and all(run.target.step == 1 for m in maps if m for run in m.segments)
+            and all(m.fills_boxes for m in maps if m)
             and all(
                 (old is new and not m) or (old.plain and new.plain)
                 for old, new, m in zip(layout.dims, target.dims, maps, strict=True)

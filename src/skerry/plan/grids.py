@@ -69,7 +69,7 @@ class Grid:
         plan, total = Plan(operation.name, self.operands), list[int]()
         blocks, sources = self._blocks(operation.outputs[0], self.result.shape, True)
         dims = [x.layout.dims[labels.index(label)] for labels, x in self._arrays[:-1]]
-        for compact, gather in panels_of(dims, [], self._panels):
+        for compact, gather in panels_of(dims, [], self._panels, True):
             slots = [self._add_panel(plan, k, dim, gather) for k, dim in enumerate(compact)]
             step = Compute(operation.kernel, (Spec(blocks, self.result.dtype),), adds=bool(total))
             total = [plan.add(step, *slots, *total)]

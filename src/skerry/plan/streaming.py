@@ -25,6 +25,7 @@ from skerry.plan.steps import Allocate, Compute
 from skerry.plan.views import Transpose
 
 _FINE = 16  # panels of a large operand, so that one fits in memory even if the operand is on disk
+_MOST_RUNS = 2**15  # in all panels together
 
 
 class Stream(NamedTuple):
@@ -111,7 +112,8 @@ def streamed(
     others = [x.layout.dims[labels.index(label)] for labels, x in ends if label in labels]
     # A group-by's source is mostly a file, of which every worker should decode some for each panel.
     others = others if stream.dim.parts == 1 or operation.kernel.moves_any else []
-    for (dim,), gather in panels_of([stream.dim], others, stream.panels):
+    may_stride = not (mapped or operation.kernel.moves_any)  # which would have a file stored first
+    for (dim,), gather in panels_of([stream.dim], others, stream.panels, may_stride):
         panel = list(slots)
         for index, (labels, need) in enumerate(zip(operation.inputs, choice.needs, strict=True)):
             if label in labels:
@@ -180,11 +182,17 @@ def _is_direct(x: Spec, need: Spec, policy: Policy) -> bool:
 
 
 def panels_of(
-    dims: Sequence[Dim], others: Sequence[Dim], count: int
+    dims: Sequence[Dim], others: Sequence[Dim], count: int, may_stride: bool
 ) -> Iterator[tuple[list[Dim], DimMap]]:
-    """Each panel of `dims` as compact dimensions, and the map that fills them."""
+    """Each panel of `dims` as compact dimensions, and the map that fills them. If its runs would be
+    very many, and it `may_stride`, it takes indices at even steps instead."""
     ordered = np.unique(np.concatenate([x.cut_array for x in (*dims, *others) if x.plain]))
     starts, lengths = ordered[:-1], np.diff(ordered)
+    if may_stride and np.minimum(lengths, count).sum() > _MOST_RUNS:
+        for k in range(count):
+            compact = [Dim.cut(x.axes, (-((k - x.cut_array) // count)).tolist()) for x in dims]
+            yield compact, DimMap([(range(k, dims[0].size, count), range(compact[0].size))])
+        return
     places = [ordered.searchsorted(dim.cut_array) for dim in dims]
     # Staggering spreads the remainders of short stretches over the panels.
     stagger = np.arange(len(starts)) % count

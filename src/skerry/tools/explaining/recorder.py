@@ -13,6 +13,7 @@ from skerry.driver.program.graph import Node, Value
 from skerry.driver.program.program import Program, Replies
 from skerry.layout import Spec
 from skerry.plan.bundles import Bundle, Part
+from skerry.plan.costs import busiest_link
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage
@@ -31,6 +32,7 @@ class Entry:
     results: list[Spec] = field(default_factory=list)
     site: int = 0
     collectives: dict[str, int] = field(default_factory=dict)  # the bytes that each moves
+    link_bytes: int = 0  # the most that one worker sends or receives in each, added up
     peak_bytes: int = 0  # on one worker, with everything else that is alive
     fused: bool = False  # its result is worked out within later operations, and never stored
     upper_bound: bool = False
@@ -95,6 +97,9 @@ class Recorder(Program):
             for part, entry in zip(parts, entries, strict=False):
                 if part.moved and entry:
                     entry.collectives[part.name] = entry.collectives.get(part.name, 0) + part.moved
+                    inner = part.step if isinstance(part, Part) else part
+                    # Forwarding adds about the same share to every link.
+                    entry.link_bytes += busiest_link(inner, self.mesh) * part.moved // inner.moved
             if type(step) is Stage:
                 stored = {sink.slot for sink in step.sinks[: len(step.results) * (not step.lazy)]}
                 for slot, node in enumerate(own, len(step.inputs)):

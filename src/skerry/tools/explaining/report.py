@@ -12,7 +12,7 @@ from skerry.tools.explaining.recorder import Entry
 from skerry.units import format_bytes
 
 _KEY = "S(d): Shard(d).  R: Replicate().  P(op): Partial(op).  Fused results are never stored."
-_HEADINGS = ["operation", "in", "out", "collectives", "moved", "peak"]
+_HEADINGS = ["operation", "in", "out", "collectives", "moved", "link", "peak"]
 
 
 @dataclass
@@ -30,13 +30,18 @@ class Line:
         return sum(entry.bytes_moved for entry in self.operations)
 
     @property
+    def link_bytes(self) -> int:
+        return sum(entry.link_bytes for entry in self.operations)
+
+    @property
     def peak_bytes(self) -> int:
         return max(entry.peak_bytes for entry in self.operations)
 
 
 class Explanation:
-    """`bytes_moved` is between all workers. `peak_bytes` is on one, and counts every array that
-    the function touches, but not the mesh's others."""
+    """`bytes_moved` is between all workers, and `link_bytes` through the busiest link of each
+    collective. `peak_bytes` is on one worker, and counts every array that the function touches, but
+    not the mesh's others."""
 
     stopped = False  # the function did not get to its end, and `notes` says why
     refused = False  # some operation has no plan, or the peak is over the memory_limit
@@ -61,6 +66,7 @@ class Explanation:
         if by_cost:
             self.lines.sort(key=lambda line: (-line.bytes_moved, -line.peak_bytes))
         self.bytes_moved = sum(line.bytes_moved for line in self.lines)
+        self.link_bytes = sum(line.link_bytes for line in self.lines)
         self.peak_bytes = max((line.peak_bytes for line in self.lines), default=0)
         self.upper_bound = any(entry.upper_bound for entry in operations)
 
@@ -76,7 +82,7 @@ class Explanation:
         """The table, of only the first `top` lines if that is given."""
         lines = self.lines[:top]
         groups = [list(_rows(line)) for line in lines]
-        rendered = table(_HEADINGS, list(itertools.chain(*groups)), {4, 5}, "    ")
+        rendered = table(_HEADINGS, list(itertools.chain(*groups)), {4, 5, 6}, "    ")
         parts = [self._summary(), _KEY, "", next(rendered)]
         for line, rows in zip(lines, groups, strict=True):
             parts += [line.heading, *itertools.islice(rendered, len(rows))]
@@ -116,6 +122,7 @@ def _rows(line: Line) -> Iterator[list[str]]:
             name + (f" x{len(entries)}" if len(entries) > 1 else ""),
             *rest,
             bound + format_bytes(sum(entry.bytes_moved for entry in entries)),
+            format_bytes(sum(entry.link_bytes for entry in entries)),
             format_bytes(max(entry.peak_bytes for entry in entries)),
         ]
 
