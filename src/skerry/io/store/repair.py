@@ -8,12 +8,15 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, nonce
-from skerry.io.store.disks.disk import is_sound, may_pass
-from skerry.io.store.disks.keys import namespace_of, split_version, version_folder
+from skerry.io.store.disks.copying import copy_file
+from skerry.io.store.disks.disk import may_pass
+from skerry.io.store.disks.keys import DRAFT, namespace_of, split_version, version_folder
+from skerry.io.store.format import shards
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.format.schema import is_header_of
 from skerry.io.store.protocol import records
@@ -48,7 +51,7 @@ def inspect(catalog: Catalog, version: Version, *, deep: bool, fix: bool = False
     """Count the copies, by their sizes or, if `deep`, their checksums. `fix` makes more first."""
     counts, chunks, copied, unheard = list[int](), 0, 0, set[str]()
     for saved in version.arrays.values():
-        holders, silent = _holders(catalog, saved, deep)
+        holders, silent = _holders(catalog, saved, deep, fix)
         if fix:
             copied += copy(catalog, version, saved, holders, catalog.answering())
         counts += map(catalog.fleet.count_machines, holders.values())
@@ -215,12 +218,14 @@ def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
     catalog.spread_pins(readable)
 
 
-def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, list[str]], set[str]]:
+def _holders(
+    catalog: Catalog, saved: Saved, deep: bool, fix: bool
+) -> tuple[dict[Index, list[str]], set[str]]:
     """Of the chunks that have any. So it takes memory for files, not for a number in a record.
 
     With them come the disks that did not say what they have.
     """
-    fleet, size = catalog.fleet, saved.file_size
+    fleet = catalog.fleet
     holders: dict[Index, list[str]] = defaultdict(list)
     listings = fleet.ask(catalog.answering(), "sizes", saved.folder)
     members = catalog.persist("reach the store", catalog.view).roster.members
@@ -229,19 +234,40 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, li
         (disk, index)
         for disk, sizes in listings.items()
         for name in sizes
-        if sizes[name] == size and (index := saved.index_of(name)) is not None
+        if (index := saved.index_of(name)) is not None and sizes[name] == saved.file(index).size
     ]
+    if fix and (untidy := [x for x in listings if any(y.endswith(DRAFT) for y in listings[x])]):
+        fleet.ask(untidy, "finish", saved.folder)
+    damaged: dict[Index, list[str]] = defaultdict(list)
     if deep:
-        calls = [(disk, "is_sound", saved.key(i), size, saved.mark(i)) for disk, i in copies]
+        calls = [(disk, "is_sound", *saved.file(i)) for disk, i in copies]
         sound = _paced(catalog, lambda call: fleet.call(*call), calls)
         unheard |= {disk for (disk, _), verdict in zip(copies, sound) if may_pass(verdict)}
+        for disk, index in (copy for copy, verdict in zip(copies, sound) if verdict is False):
+            damaged[index].append(disk)
         copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
     for disk, index in copies:
         holders[index].append(disk)
+    for index, disks in damaged.items():
+        if index not in holders and len(disks) > 1 and _make_one(catalog, saved, index, disks, fix):
+            holders[index] = disks[:1]
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
         unlisted = {disk for homes in saved.homes for disk in homes} - listings.keys()
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
     return holders, unheard
+
+
+def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fix: bool) -> bool:
+    """Whether damaged copies have all of a file between them. `fix` puts that on the first."""
+    file, calls = saved.file(index), [partial(catalog.fleet.call, disk) for disk in disks]
+    with contextlib.suppress(OSError, ValueError):
+        if fix:
+            copy_file(file, calls, calls[0])
+        else:
+            for _ in shards.sound_pieces(file, [partial(x, "get", file.key, "") for x in calls]):
+                catalog.fleet.check()
+        return True
+    return False
 
 
 def copy(
@@ -260,22 +286,21 @@ def copy(
 
     alike = version.by_folded_case()[saved.folder.lower()]
     metadata = metadata_files(version.name, version.folder, alike)
-    roomy = [d for d, room in fleet.ask(list(disks), "room").items() if room >= saved.file_size]
+    least = min(saved.file(index).size for index in short)
+    roomy = [disk for disk, room in fleet.ask(list(disks), "room").items() if room >= least]
     disks = fleet.ask(roomy, "begin", metadata).keys()
 
     def fetch(index: Index) -> str | None:
         source = holders[index][0]
         elsewhere = {x for x in disks if fleet.machine_of(x) != fleet.machine_of(source)}
-        chunk = saved.key(index), saved.file_size, saved.mark(index)
+        file = saved.file(index)
         server = fleet.addresses[source].server
         for disk in itertools.islice(saved.preference(index, elsewhere), 3):
             with contextlib.suppress(OSError):
                 if server:
-                    fleet.call(disk, "fetch", *chunk, source, server)
-                elif is_sound(data := fleet.call(source, "get", chunk[0]), *chunk[1:]):
-                    fleet.call(disk, "repair", chunk[0], data)
+                    fleet.call(disk, "fetch", *file, {source: server})
                 else:
-                    break
+                    copy_file(file, [partial(fleet.call, source)], partial(fleet.call, disk))
                 return disk
         return None
 
