@@ -173,3 +173,7 @@ def test_panels_that_take_indices_at_even_steps_give_the_product(mesh, monkeypat
     a, b = np.arange(37.0 * 41).reshape(37, 41), np.arange(41.0 * 43).reshape(41, 43) % 7
     x, y = (sk.asarray(own, placements=(S0, S1)) for own in (a, b))
     np.testing.assert_array_equal(((x + 1) @ y).to_numpy(), (a + 1) @ b)
+    merged = sk.asarray(a[:36].reshape(3, 12, 41), placements=(R, S1)).reshape(36, 41)
+    for forced in range(40):  # a dimension with factors has no even steps
+        monkeypatch.setattr(mesh._program, "policy", mesh._program.policy._replace(forced=forced))
+        np.testing.assert_array_equal((merged.T @ x[:36]).to_numpy(), a[:36].T @ a[:36])

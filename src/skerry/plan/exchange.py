@@ -11,7 +11,7 @@ import numpy as np
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.folding import FAN_IN, relatives
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.overlap import overlap, tally
+from skerry.layout.overlap import can_overlap, overlap, tally
 from skerry.plan.costs import Load
 from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.rounds import FEW_PEERS, Rounds, in_phases
@@ -305,6 +305,7 @@ def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | Non
         start, stop = before[keys[order].searchsorted([own, own + 1])]
         wanted, held = _totals(j, n, new.parts), _totals(i, n, old.parts)
         return np.array([wanted[theirs], stop - start, held[ours]])
+    assert can_overlap(old, new, mapping), (old, new)
 
     def shared(source: Dim, i: int, target: Dim, j: int) -> int:
         return sum(math.prod(run.shape) for run in overlap(source, i, target, j, mapping))

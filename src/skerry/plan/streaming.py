@@ -110,9 +110,10 @@ def streamed(
     results = [plan.add(Allocate((x,))) for x in stream.results if mapped]
     ends = zip((*operation.inputs, *operation.outputs), (*operands, *stream.results), strict=True)
     others = [x.layout.dims[labels.index(label)] for labels, x in ends if label in labels]
+    # A stride would have a file stored first, so it is only for products.
+    may_stride = not (mapped or operation.kernel.moves_any) and all(x.plain for x in others)
     # A group-by's source is mostly a file, of which every worker should decode some for each panel.
     others = others if stream.dim.parts == 1 or operation.kernel.moves_any else []
-    may_stride = not (mapped or operation.kernel.moves_any)  # which would have a file stored first
     for (dim,), gather in panels_of([stream.dim], others, stream.panels, may_stride):
         panel = list(slots)
         for index, (labels, need) in enumerate(zip(operation.inputs, choice.needs, strict=True)):
