@@ -82,3 +82,10 @@ def test_a_grid_of_its_own_gives_the_product(meshes: Any, shape: Any, shapes: An
                 (z,) = mesh._program.run(plan, [x._get(), y._get()])
             assert_matches(sk.Array(z), data[0] @ data[1])
             assert mesh.stats().bytes_moved - counted == plan.moved
+
+
+def test_a_batch_that_is_fewer_than_the_workers_is_shared_out_in_blocks() -> None:
+    with sk.Mesh((8, 16), dry_run=True) as mesh:
+        x = sk.random.random((32, 20_000, 20_000), placements=(sk.Shard(1), sk.Shard(2))).persist()
+        _y = x @ x
+        assert mesh.stats().bytes_moved <= 5 * x.nbytes

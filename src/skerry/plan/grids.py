@@ -143,7 +143,7 @@ def _factors(count: int, most: Sequence[int]) -> Iterator[tuple[int, ...]]:
 
 @lru_cache(maxsize=64)
 def _sharing_out(packed: Layout, sources: tuple[Maps, ...], blocks: Spec, floor: int) -> Exchange:
-    return Exchange(tuple(Source(packed, maps) for maps in sources), (blocks,), floor, panel=True)
+    return Exchange(tuple(Source(packed, maps) for maps in sources), (blocks,), floor)
 
 
 @lru_cache(maxsize=64)
