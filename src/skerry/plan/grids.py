@@ -69,7 +69,7 @@ class Grid:
         plan, total = Plan(operation.name, self.operands), list[int]()
         blocks, sources = self._blocks(operation.outputs[0], self.result.shape, True)
         dims = [x.layout.dims[labels.index(label)] for labels, x in self._arrays[:-1]]
-        for compact, gather in panels_of(dims, [], self._panels):
+        for compact, gather in panels_of(dims, [], self._panels, True):
             slots = [self._add_panel(plan, k, dim, gather) for k, dim in enumerate(compact)]
             step = Compute(operation.kernel, (Spec(blocks, self.result.dtype),), adds=bool(total))
             total = [plan.add(step, *slots, *total)]
@@ -143,7 +143,7 @@ def _factors(count: int, most: Sequence[int]) -> Iterator[tuple[int, ...]]:
 
 @lru_cache(maxsize=64)
 def _sharing_out(packed: Layout, sources: tuple[Maps, ...], blocks: Spec, floor: int) -> Exchange:
-    return Exchange(tuple(Source(packed, maps) for maps in sources), (blocks,), floor, panel=True)
+    return Exchange(tuple(Source(packed, maps) for maps in sources), (blocks,), floor)
 
 
 @lru_cache(maxsize=64)
