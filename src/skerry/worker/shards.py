@@ -29,11 +29,20 @@ def _nothing(worker: Worker, shards: list[Any]) -> None:
     return None
 
 
+def _first_copies(worker: Worker, shards: list[Any], *replicas: tuple[int, ...]) -> None:
+    """Each shard comes with the mesh axes along which it is replicated."""
+    place = np.unravel_index(worker.rank, worker.mesh)
+    pairs = enumerate(zip(shards, replicas, strict=True))
+    own = {k: x.tobytes() for k, (x, axes) in pairs if not any(place[axis] for axis in axes)}
+    worker.reply = own or None
+
+
 def _digests(worker: Worker, shards: list[Any], *names: int) -> None:
     """They are kept until the next question, as a Ctrl-C may make the driver ask again."""
     worker.reply = worker.digests = {name: worker.digests[name] for name in names}
 
 
+FIRST_COPIES = Task(_first_copies, replies=True, alone=True)
 DIGESTS = Task(_digests, replies=True, alone=True)
 # Like any step that replies, this reports an error that its operands carry.
 CHECK = Task(_nothing, replies=True, alone=True)

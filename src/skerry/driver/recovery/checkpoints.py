@@ -8,7 +8,11 @@ import itertools
 import math
 from collections.abc import Callable, Collection
 from functools import lru_cache, partial
+from typing import cast
 
+import numpy as np
+
+from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.program.graph import Node, Value
 from skerry.driver.program.program import Program
@@ -16,6 +20,7 @@ from skerry.driver.recovery.lineage import MOST_BYTES, Fetch, Lineage, Source
 from skerry.errors import MeshError
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.layout import parts_by_rank
+from skerry.ops.creation import pick
 from skerry.plan.steps import Task
 from skerry.units import MiB
 from skerry.worker import shards
@@ -24,6 +29,7 @@ Shelve = Callable[[Value], Source]  # puts a value in the store
 
 _SMALL = 4 * MiB  # a value up to this size is copied to the driver, while that has room
 _ROOM = MOST_BYTES // 4
+_AT_ONCE = 512  # values, in one question to the workers
 
 
 def checkpoint(
@@ -40,21 +46,42 @@ def checkpoint(
     others = set(lineage.nodes()).difference(nodes)
     room = _ROOM - sum(x.nbytes for node in others for x in node.sources if x.nbytes <= _SMALL)
     errors: dict[Node, Exception] = {}
-    for value in values:
-        flat = _flat(value.spec)
-        keep = _on_driver if flat.nbytes <= min(_SMALL, max(0, room)) else shelve
-        if keep is None or (budget := budget - flat.nbytes) < 0:
-            break
+
+    def copy(lot: list[Value], to: Callable[[list[Value]], list[Source]]) -> None:
         try:
-            source = keep(program.emit(_flatten(flat), [value])[0])
+            sources = to(lot)
         except MeshError:
             raise
         except Exception as error:  # a full disk, or an error in the data that it must still carry
-            errors[value.node] = error.with_traceback(None)
+            if len(lot) == 1:
+                errors[lot[0].node] = error.with_traceback(None)
+                return
+        else:
+            for value, source in zip(lot, sources, strict=True):
+                source.fetch = partial(_restore, source.fetch, value.spec)
+                (use or lineage.cut)(value.node, source)
+            return
+        copy(lot[::2], to)
+        copy(lot[1::2], to)
+
+    lots, size, large = list[list[Value]](), math.inf, list[Value]()
+    for value in values:
+        nbytes = _flat(value.spec).nbytes
+        is_on_driver = nbytes <= min(_SMALL, max(0, room))
+        if not (is_on_driver or shelve) or (budget := budget - nbytes) < 0:
+            break
+        if not is_on_driver:
+            large.append(value)
             continue
-        source.fetch = partial(_restore, source.fetch, value.spec)
-        (use or lineage.cut)(value.node, source)
-        room -= source.nbytes
+        if (size := size + nbytes) > _SMALL or len(lots[-1]) == _AT_ONCE:
+            lots.append([])
+            size = nbytes
+        lots[-1].append(value)
+        room -= nbytes
+    for lot in lots:
+        copy(lot, _on_driver)
+    for value in large:
+        copy([value], partial(_shelved, cast(Shelve, shelve)))
     return errors
 
 
@@ -63,9 +90,26 @@ def is_small(spec: Spec) -> bool:
     return _flat(spec).nbytes <= _SMALL
 
 
-def _on_driver(value: Value) -> Source:
-    data = transfers.download(value)
-    return Source(partial(transfers.upload, data=data, layout=value.layout), data.nbytes)
+def _shelved(shelve: Shelve, values: list[Value]) -> list[Source]:
+    return [shelve(x.program.emit(_flatten(_flat(x.spec)), [x])[0]) for x in values]
+
+
+def _on_driver(values: list[Value]) -> list[Source]:
+    """One question fetches them all, since a job may keep thousands."""
+    replicas = tuple(tuple(x.layout.replicas) for x in values)
+    replies = values[0].program.ask(shards.FIRST_COPIES, values, replicas)
+    sources = []
+    for k, value in enumerate(values):
+        pieces = (replies[rank][k] for rank in _holders(value.layout))
+        data = np.concatenate([np.frombuffer(x, value.dtype) for x in pieces])
+        sources.append(Source(partial(_uploaded, data, _flat(value.spec)), data.nbytes))
+    return sources
+
+
+def _uploaded(data: np.ndarray, flat: Spec, program: Program) -> Value:
+    if data.nbytes * math.prod(program.mesh) <= _SMALL:  # It is spared a round trip of its own.
+        return operations.generate(program, flat, pick, data)
+    return transfers.upload(program, data, flat.layout)
 
 
 def _restore(fetch: Fetch, spec: Spec, program: Program) -> Value:
@@ -82,7 +126,12 @@ def _flatten(flat: Spec) -> Task:
 def _flat(spec: Spec) -> Spec:
     layout = spec.layout
     axes = tuple(axis for axis in range(len(layout.mesh)) if axis not in layout.replicas)
-    holders = {part: rank for rank, part in enumerate(parts_by_rank(layout.mesh, axes).tolist())}
-    sizes = (math.prod(layout.local_shape(holders[part])) for part in range(len(holders)))
+    sizes = (math.prod(layout.local_shape(rank)) for rank in _holders(layout))
     cuts = itertools.accumulate(sizes, initial=0)
     return Spec(Layout(layout.mesh, [Dim.cut(axes, cuts)]), spec.dtype)
+
+
+@lru_cache(maxsize=1024)
+def _holders(layout: Layout) -> list[int]:
+    """The first rank that has each different shard."""
+    return np.flatnonzero(parts_by_rank(layout.mesh, tuple(layout.replicas)) == 0).tolist()
