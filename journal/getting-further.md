@@ -1,0 +1,26 @@
+# A job gets further, however often its machines are taken
+
+## The problem
+
+Checkpoints were planned for an hour between faults, whatever had been seen, and a replay kept nothing until it ended. So a job whose replay was longer than its workers' life gave up after five attempts.
+The trial is the main job on six stand-in machines, with 531 MB and 120 cycles (30 to 37 s on eight cores). One machine is killed every quarter of that time, in recoveries too. The aim is to end within three times the job's length.
+
+## The design
+
+- **The interval comes from the faults seen**, from the second on. One fault says little, and after one the formula would have the main job spend 35 s on a checkpoint just before its own save.
+  Time is counted in seconds of work, since noticing a fault and starting again put nothing at risk. Young's interval is capped at a third of the uptime, or a checkpoint would seldom end before the next fault.
+- **A replay then takes the job's own batches, and checkpoints between them.** Those copies are offered to the main graph's nodes as sources, so the next replay starts from them with no new mechanism. An attempt that has left one does not count towards the five.
+- **Small values are fetched in one question**, and go back inside their instructions.
+
+## Figures
+
+Old and new took turns on a quiet machine, with the store as it was before sharded files, and before small values went together. Each run was stopped at four times the job's length.
+
+| | Three runs |
+|---|---|
+| Before (05579dad) | Gave up at cycles 45, 36 and 33 |
+| With the first two changes (0306ca73) | Never gave up, but was stopped: at cycle 88, in the final save, and at cycle 99 |
+
+So that was not enough. A life lasted 7 to 9 s, of which starting took 1.2, fetching some 550 small arrays one at a time about 2, and each checkpoint 1 to 2.6.
+
+The third change by itself, on a busy machine, one run each: a save beside 2,300 small live arrays took 0.28 s against 3.7. The recovery after it took 1.8 s either way.
