@@ -195,7 +195,9 @@ def test_second_copies_go_evenly_to_a_few_fixed_peers(disks):
             assert saved.homes[saved.block_of(index)][0] == own[1]
         for first, second in saved.homes:
             peers[first].add(second)
-        assert set(collections.Counter(second for _, second in saved.homes).values()) == {PEERS}
+        assert set(collections.Counter(second for _, second in saved.homes).values()) == {
+            saved.count(layout.box(1))
+        }
     assert {len(x) for x in peers.values()} == {PEERS}
 
 

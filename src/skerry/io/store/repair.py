@@ -238,23 +238,32 @@ def _holders(
     ]
     if fix and (untidy := [x for x in listings if any(y.endswith(DRAFT) for y in listings[x])]):
         fleet.ask(untidy, "finish", saved.folder)
-    damaged: dict[Index, list[str]] = defaultdict(list)
     if deep:
-        calls = [(disk, "is_sound", *saved.file(i)) for disk, i in copies]
-        sound = _paced(catalog, lambda call: fleet.call(*call), calls)
-        unheard |= {disk for (disk, _), verdict in zip(copies, sound) if may_pass(verdict)}
-        for disk, index in (copy for copy, verdict in zip(copies, sound) if verdict is False):
-            damaged[index].append(disk)
-        copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
+        copies, silent = _sound_copies(catalog, saved, copies, fix)
+        unheard |= silent
     for disk, index in copies:
         holders[index].append(disk)
-    for index, disks in damaged.items():
-        if index not in holders and len(disks) > 1 and _make_one(catalog, saved, index, disks, fix):
-            holders[index] = disks[:1]
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
         unlisted = {disk for homes in saved.homes for disk in homes} - listings.keys()
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
     return holders, unheard
+
+
+def _sound_copies(
+    catalog: Catalog, saved: Saved, copies: Sequence[tuple[str, Index]], fix: bool
+) -> tuple[list[tuple[str, Index]], set[str]]:
+    """With them come the disks that could not say."""
+    calls = [(disk, "is_sound", *saved.file(index)) for disk, index in copies]
+    verdicts = dict(zip(copies, _paced(catalog, lambda call: catalog.fleet.call(*call), calls)))
+    sound = [copy for copy in copies if verdicts[copy] is True]
+    safe, damaged = {index for _, index in sound}, defaultdict[Index, list[str]](list)
+    for disk, index in copies:
+        if verdicts[disk, index] is False and index not in safe:
+            damaged[index].append(disk)
+    for index, disks in damaged.items():
+        if len(disks) > 1 and _make_one(catalog, saved, index, disks, fix):
+            sound.append((disks[0], index))
+    return sound, {disk for disk, index in copies if may_pass(verdicts[disk, index])}
 
 
 def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fix: bool) -> bool:

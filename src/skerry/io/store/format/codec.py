@@ -8,7 +8,6 @@ import struct
 from typing import Any
 
 import numpy as np
-from numcodecs import blosc
 
 from skerry.io.store.format import shards
 from skerry.io.store.format.manifest import Saved
@@ -86,6 +85,8 @@ class Encoder:
         if self._to_skip:
             self._to_skip -= 1
         else:
+            from numcodecs import blosc
+
             name, level, shuffle = saved.codec
             elements = self._gather(chunk, np.frombuffer(rooms.take(size), self._dtype))
             packed = blosc.compress(elements, name.encode(), level, shuffle, _BLOCK)
@@ -121,6 +122,8 @@ def decode(saved: Saved, payload: Bytes, spare: Any) -> np.ndarray:
         if flags & _UNCOMPRESSED:
             payload = payload[_HEADER.size :]
         else:
+            from numcodecs import blosc
+
             try:
                 payload = blosc.decompress(payload, spare[:size])
             except RuntimeError as error:

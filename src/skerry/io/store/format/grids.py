@@ -17,7 +17,11 @@ from skerry.units import GiB, KiB, MiB
 
 _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its bytes
 _CHUNK = 1 * MiB  # at most
-_SMALLEST_FILE, _LARGEST_FILE = 8 * MiB, 1 * GiB  # if a block has more than one
+_SMALLEST_FILE, _LONG_FILE, _LARGEST_FILE = (
+    8 * MiB,
+    64 * MiB,
+    1 * GiB,
+)  # if a block has more than one
 _SHORT_ROW = 512  # bytes, below which copying a chunk costs more for its rows than for its elements
 _MISFIT = 200  # how much worse a cut is, for each share of a shard that it moves or pads
 STREAMS = 2  # that a plan has room for, so that a worker works while a disk does
@@ -62,7 +66,7 @@ class Pace(NamedTuple):
 
 def pace_for(nbytes: int) -> Pace:
     piece = min(max(nbytes // 24, 768 * KiB) + 32 * KiB, PIECE) // PAGE * PAGE
-    return Pace(min(max(nbytes // (16 * PIECE), STREAMS), PEERS), piece)
+    return Pace(min(max(nbytes // (16 * PIECE), STREAMS), 2 * PEERS), piece)
 
 
 @lru_cache(maxsize=256)
@@ -90,6 +94,9 @@ def grid_for(spec: Spec, appends: bool = True) -> Grid:
     inner = [-(-whole // count) for whole, count in zip(span, counts)]
     size = math.prod(inner) * math.prod(counts) * itemsize
     wanted = max(min(round(size / _SMALLEST_FILE), PEERS), -(-size // _LARGEST_FILE))
+    # With several files for each peer, one's disk works while another is sent, and a path that is
+    # slow ends up with more streams than the others.
+    wanted = max(wanted, min(size // _LONG_FILE, 4 * PEERS))
     rest, taken = sorted(cuts, key=lambda cut: cut[::-1]), list[_Cut]()
 
     def take(count: int, suits: Callable[[_Cut], bool] = bool) -> None:
@@ -139,11 +146,12 @@ def _cuts(span: Sequence[int], parts: Sequence[int], itemsize: int) -> list[_Cut
         misfit = (side(d, ways) * ways - side(d)) * counts[d] * parts[d] / span[d]
         is_short = d == len(span) - 1 and side(d, ways) * itemsize < _SHORT_ROW
         excess = max(1, ways / needed / 2) ** 3  # which leaves chunks under half their size
-        return is_short, counts[d] * ways * (1 + _MISFIT * misfit) * excess
+        return is_short, counts[d] * ways / span[d] ** lean * (1 + _MISFIT * misfit) * excess
 
     cuts, counts, size = list[_Cut](), [1] * len(span), math.prod(span) * itemsize
     thickest = max(1 * MiB, min(size // 16, 4 * MiB), min(size // 64, 128 * MiB))
     largest = _CHUNK if size <= _CHUNK else min(max(size // 48, 384 * KiB), _CHUNK)
+    lean = 0.25 * (size > _LARGEST_FILE)  # towards cubes, where a patch would read too much
     while (needed := math.prod(map(side, range(len(span)))) * itemsize / largest) > 1:
         is_thick = side(0) > 1 and side(0) * size // span[0] > thickest
         dims = [0] if is_thick else [d for d in range(len(span)) if side(d) > 1]
