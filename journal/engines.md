@@ -104,7 +104,7 @@ groups. The network is slower than a real one, the processors vary, and each fig
 | 1 worker | 0.54 | 1.46 | 0.55 |
 | 32 workers | 0.88 | 1.67 | 0.60 |
 
-*Wrong guess:* that Slurm would be the slow one. It is Ray that lost most of a second, and we have not found out where.
+*Wrong guess:* that Slurm would be the slow one. It is Ray that lost most of a second, in [starting the pilots as actors](starting.md).
 
 **Forty drivers,** by `benchmarks/forty_drivers.py CLUSTER --seconds 120 --seed 1`. On Slurm each was its own Unix user (`--users`), and checkpoints went to disk servers on the nodes.
 

@@ -29,6 +29,8 @@ import, and an array of objects.
 
 ## TLS for control and disks, but not between workers
 
+TLS has since been [kept for the handshake alone](bulk-rpc.md).
+
 Python 3.11 has no pre-shared keys for TLS. So the secret seeds an Ed25519 authority, and each holder
 issues itself a certificate. That needs no files, and gave the store its names for people.
 

@@ -320,6 +320,8 @@ def main() -> None:
         gc.disable()  # see `python_command`
         for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
             import_module(module)
+        if not settings.is_alone:
+            import_module("cryptography.hazmat.primitives.ciphers.aead")  # for `seal`
         gc.freeze()
         gc.enable()
         allow_many_files()  # a full transposition links every pair

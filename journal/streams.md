@@ -1,0 +1,33 @@
+# Several TCP streams to a neighbour
+
+**Problem.** On 16 two-core machines, bare TCP gave the median machine 66 MB/s from one peer on one stream, and 113 on four. A halo goes to only four peers, so it cannot spread itself as a save does.
+
+## Who decides, and for which peers
+
+| Option | Against it |
+|---|---|
+| The sender opens streams when its socket is full, and says so in a record | Not built. It needs new messages, and a second way of calling and of noticing a cut |
+| Every peer that has been sent much | A few transpositions on 512 workers would leave each with 2,000 links |
+| **Only neighbours on the mesh, after 8 MiB. Both ends cut a message alike, from the sizes before it** | Built. A shift by more than a shard gains nothing |
+
+Each stream is an ordinary link with its own key, so calls, deadlines and cuts needed no new code. A worker has at most six more links for each axis.
+A part has at least 128 KiB, so a slab of 300 KiB goes on two streams.
+
+One trap was seen on paper. A message of 384 KiB in three parts, received as 256 KiB in two, would agree on both streams. So a record's header counts the bytes that are left of the *whole* message.
+
+## Figures
+
+`benchmarks/streams.py`: four stand-in machines on four cores of a busy computer, each with two neighbours. The slowest rank's MB/s, in three runs taken in turns.
+
+| Message | Streams | Each paced at 45 MB/s | Loopback | Processor seconds a GB on loopback |
+|---|---|---|---|---|
+| 300 KiB | 1 | 90, 90, 90 | 1100, 1102, 1011 | 0.84-0.92 |
+| | Up to 4 | 180, 180, 178 | 954, 1050, 870 | 0.87-0.99 |
+| 700 KiB | 1 | 90, 90, 90 | 1306, 1267, 1022 | 0.69-0.85 |
+| | 4 | 359, 361, 361 | 1237, 1026, 812 | 0.73-1.01 |
+| 8 MiB | 1 | 87, 90, 90 | 942, 958, 894 | 0.77-0.99 |
+| | 4 | 323, 337, 337 | 1053, 959, 1007 | 0.81-0.99 |
+
+Pacing flatters it, as nothing else is then a limit. The real machines received 175 MB/s from four peers and 244 from fifteen, where their processors ran out, so expect 1.4 times at most for a halo there.
+**This was not run on separate machines.** On loopback, messages under 1 MiB were 5 to 20% slower in all six pairs, though a row varies by as much, and large ones were up to 13% faster.
+So it is not quite free on links of over 1 GB/s. It was kept, since a halo is there a small part of a stage, and hidden behind it.
