@@ -41,9 +41,9 @@ def offer_then_send(worker, sender, receiver, sizes):
 def disagree(worker):
     """Two parts of one, and three of the other, are all of the same size."""
     if worker.rank == 0:
-        worker.transfer([(1, np.zeros(768 * KiB, np.uint8))], ())
+        worker.transfer([(1, np.zeros(384 * KiB, np.uint8))], ())
     elif worker.rank == 1:
-        worker.transfer((), [(0, np.zeros(512 * KiB, np.uint8))])
+        worker.transfer((), [(0, np.zeros(256 * KiB, np.uint8))])
 
 
 def test_messages_arrive_whole_and_only_busy_neighbours_get_more_links():

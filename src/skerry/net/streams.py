@@ -9,10 +9,10 @@ import math
 
 import numpy as np
 
-from skerry.net.seal import RECORD
-from skerry.units import MiB
+from skerry.units import KiB, MiB
 
 STREAMS = 4
+_SMALLEST_PART = 128 * KiB
 _WORTH_STREAMS = 8 * MiB  # that have gone one way on one stream
 
 # A stream's number, its part of a message, and the message's bytes after that part. Those go in its
@@ -39,7 +39,7 @@ class Flow:
 
     def parts(self, data: np.ndarray) -> list[Part]:
         """Those of the next message that have yet to pass."""
-        count = min(STREAMS, -(-len(data) // RECORD))  # More records would slow a fast link.
+        count = min(STREAMS, len(data) // _SMALLEST_PART)
         if count < 2 or self._passed < _WORTH_STREAMS:
             return [(0, data, 0)]
         cuts = [len(data) * k // count for k in range(count + 1)]
