@@ -29,5 +29,9 @@ One trap was seen on paper. A message of 384 KiB in three parts, received as 256
 | | 4 | 323, 337, 337 | 1053, 959, 1007 | 0.81-0.99 |
 
 Pacing flatters it, as nothing else is then a limit. The real machines received 175 MB/s from four peers and 244 from fifteen, where their processors ran out, so expect 1.4 times at most for a halo there.
-**This was not run on separate machines.** On loopback, messages under 1 MiB were 5 to 20% slower in all six pairs, though a row varies by as much, and large ones were up to 13% faster.
-So it is not quite free on links of over 1 GB/s. It was kept, since a halo is there a small part of a stage, and hidden behind it.
+**This was not run on separate machines.**
+
+On loopback, the table's small messages were slower on four streams in all six pairs. But one stream always went first there. In 30 shorter pairs, with the order swapped each time, the median
+ratio of rates was 0.92 at 300 KiB (0.99 in a second sitting), 1.07 at 700 KiB and 1.02 at 8 MiB. So the cost on fast links is at most 8%, and within the noise.
+
+*Wrong guess:* that the extra records were a cost. With no more parts than records (commit 81c77803), 700 KiB was no faster on loopback, and fell from 360 to 270 MB/s on paced streams.

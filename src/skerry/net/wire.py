@@ -4,7 +4,7 @@ The receiver says which types it expects, and msgspec checks every field against
 So a message can hold only data, whoever sent it. Types are named tuples of plain fields.
 
 The header has the body's length and checksum, and a checksum of its own, so that a wrong length is
-never waited for. They guard the links that have no TLS, such as pipes.
+never waited for. They guard the links that are not sealed, such as pipes.
 """
 
 import functools
