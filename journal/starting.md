@@ -2,7 +2,7 @@
 
 **Problem.** A mesh took 3 to 4 s to start on 16 machines, 17 s on 512 and 36 s on 1,000 nodes. Its first load then took 8 s more, to move the ranks to their chunks.
 
-All figures below are from four cores of one busy computer. **Nothing here was run on separate machines.**
+With these changes, 16 two-core machines started in 2.5 s. **No more machines than that were tried.** All figures below are from four cores of one busy computer.
 
 ## Where the time went
 

@@ -28,7 +28,6 @@ from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
-from skerry.net.streams import neighbours
 from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.shipping.snapshots import Snapshot
@@ -165,9 +164,8 @@ def _transport(
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
     worker.time_to_doubt = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
-    beside = neighbours(worker.rank, start.mesh)
     sockets = SocketTransport(
-        peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links, beside
+        peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
     )
     sockets.polls = bool(settings.cores)
     if start.transport == "tcp" or len(endpoints) == 1:

@@ -13,7 +13,6 @@ There are two kinds of link. *Control and disk links* carry typed messages, encr
 *Links between workers* carry array bytes:
 
     transport     the interface, which `sockets` (with `link`) and `mpi` both keep
-    streams       how a large message to a neighbour is spread over several links
     seal          checks, and may encrypt, all that goes to another machine
 
 Both kinds are made by `connections`. Every deadline is kept by `watchdog`, and `threads` makes the

@@ -26,13 +26,10 @@ _NOTHING = np.empty(0, np.uint8)
 
 
 class Link(abc.ABC):
-    """There may be one for every rank. So its queues are lists: an empty deque takes 760 bytes.
-
-    `after` is how many bytes of the same message follow on other `streams`.
-    """
+    """There may be one for every rank. So its queues are lists: an empty deque takes 760 bytes."""
 
     def __init__(self, peer: int) -> None:
-        self.peer, self.stream = peer, 0
+        self.peer = peer
         self.sock: socket.socket | None = None
         self.connector: Connector[Opened] | None = None
         self._outgoing: list[Any] = []  # buffers of bytes, ready for the socket
@@ -41,10 +38,10 @@ class Link(abc.ABC):
         self.sock, self.connector = opened.sock, None
 
     @abc.abstractmethod
-    def will_send(self, tag: Tag, data: np.ndarray, after: int = 0) -> None: ...
+    def will_send(self, tag: Tag, data: np.ndarray) -> None: ...
 
     @abc.abstractmethod
-    def will_receive(self, into: np.ndarray, after: int = 0) -> None: ...
+    def will_receive(self, into: np.ndarray) -> None: ...
 
     @abc.abstractmethod
     def receive(self, tag: Tag) -> None:
@@ -58,7 +55,7 @@ class Link(abc.ABC):
     def catch_up(self, tag: Tag) -> None:  # noqa: B027
         """Take any messages that were set aside."""
 
-    def offer(self, tag: Tag, data: np.ndarray, after: int = 0) -> bool:
+    def offer(self, tag: Tag, data: np.ndarray) -> bool:
         """See `Transport.offer`."""
         return False
 
@@ -122,23 +119,23 @@ class RemoteLink(Link):
         self._out = Seal(opened.key, self._rank, self.peer, self._encrypt)
         self._in = Seal(opened.key, self.peer, self._rank, self._encrypt)
 
-    def will_send(self, tag: Tag, data: np.ndarray, after: int = 0) -> None:
+    def will_send(self, tag: Tag, data: np.ndarray) -> None:
         (sealed, unsent), self._offered = self._offered or (0, b""), None
         if unsent:
             self._outgoing.append(unsent)
         for index, record in enumerate(records(data)):
             if index >= sealed:
-                header = _RECORD_HEADER.pack(*tag, len(data) + after - index * RECORD)
+                header = _RECORD_HEADER.pack(*tag, len(data) - index * RECORD)
                 self._unsealed.append((header, record))
 
-    def will_receive(self, into: np.ndarray, after: int = 0) -> None:
+    def will_receive(self, into: np.ndarray) -> None:
         for index, record in enumerate(records(into)):
-            self._incoming.append((len(into) + after - index * RECORD, record))
+            self._incoming.append((len(into) - index * RECORD, record))
 
-    def offer(self, tag: Tag, data: np.ndarray, after: int = 0) -> bool:
+    def offer(self, tag: Tag, data: np.ndarray) -> bool:
         if self.sock is None or self._offered:
             return False
-        self.will_send(tag, data, after)
+        self.will_send(tag, np.ascontiguousarray(data).reshape(-1).view(np.uint8))
         count = len(self._unsealed)
         with contextlib.suppress(OSError):  # if the link is broken, the transfer will say so
             self._send_until_full()
@@ -226,14 +223,14 @@ class LocalLink(Link):
         self._body = _NOTHING  # of the message that is arriving
         self._lent = 0  # receipts to come
 
-    def will_send(self, tag: Tag, data: np.ndarray, after: int = 0) -> None:
+    def will_send(self, tag: Tag, data: np.ndarray) -> None:
         if self._is_direct(len(data)):
             self._outgoing.append(_HEADER.pack(*tag, len(data), data.ctypes.data))
             self._lent += 1
         else:
             self._outgoing += _HEADER.pack(*tag, len(data), 0), data
 
-    def will_receive(self, into: np.ndarray, after: int = 0) -> None:
+    def will_receive(self, into: np.ndarray) -> None:
         self._incoming.append(into)
 
     def catch_up(self, tag: Tag) -> None:

@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -15,7 +15,6 @@ import numpy as np
 from skerry.net import seal
 from skerry.net.connections import DROPPED, Acceptor, Connector
 from skerry.net.link import Backlog, Link, LocalLink, RemoteLink
-from skerry.net.streams import Flow, Part
 from skerry.net.transport import DOUBT, LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
 from skerry.system.threads import in_background
 from skerry.system.watchdog import (
@@ -52,13 +51,10 @@ class SocketTransport:
         on_wait: OnWait,
         on_cut: OnCut = lambda cut, doubted: None,
         awaits_links: bool = False,
-        neighbours: Iterable[int] = (),
     ) -> None:
         self._peers, self._on_wait, self._on_cut = peers, on_wait, on_cut
         self._awaits_links = awaits_links
-        self._links: dict[tuple[int, int], Link] = {}  # by peer and stream
-        far = [peer for peer in neighbours if not peers.is_near(peer)]
-        self._outward, self._inward = ({peer: Flow() for peer in far} for _ in range(2))
+        self._links: dict[int, Link] = {}
         self._turned_away: set[int] = set()  # ranks to which a call has failed, as at a firewall
         self._backlog = Backlog()
         self._arrivals, self._bell = deque[seal.Opened](), os.eventfd(0)
@@ -67,32 +63,19 @@ class SocketTransport:
             in_background(self._retry_in_time)
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
-        busy: dict[Link, None] = {}
+        busy: dict[int, Link] = {}
         for peer, data in sends:
-            flat = data.reshape(-1).view(np.uint8)
-            for stream, part, after in _queued(self._outward.get(peer), flat):
-                busy[link := self._link(peer, stream)] = None
-                link.will_send(tag, part, after)
+            busy[peer] = link = self._link(peer)
+            link.will_send(tag, data.reshape(-1).view(np.uint8))
         for peer, data in receives:
-            flat = data.reshape(-1, copy=False).view(np.uint8)
-            for stream, part, after in _queued(self._inward.get(peer), flat):
-                busy[link := self._link(peer, stream)] = None
-                link.will_receive(part, after)
-        for link in busy:
+            busy[peer] = link = self._link(peer)
+            link.will_receive(data.reshape(-1, copy=False).view(np.uint8))
+        for link in busy.values():
             self._advance(link, tag, receive=False)
-        self._wait(tag, [link for link in busy if link.events])
+        self._wait(tag, [link for link in busy.values() if link.events])
 
     def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
-        if self._peers.is_near(peer):
-            return False
-        flat = np.ascontiguousarray(data).reshape(-1).view(np.uint8)
-        flow = self._outward.get(peer) or Flow()
-        for stream, part, after in flow.parts(flat):
-            if not self._link(peer, stream).offer(tag, part, after):
-                return False
-            flow.ahead += 1
-        flow.advance(len(flat))
-        return True
+        return self._link(peer).offer(tag, data)
 
     def _wait(self, tag: Tag, links: list[Link]) -> None:
         """Only the links that are ready are looked at, since there may be one for every rank."""
@@ -128,9 +111,8 @@ class SocketTransport:
                     os.eventfd_read(self._bell)
                     while self._arrivals:
                         opened = self._arrivals.popleft()
-                        stream, peer = divmod(opened.peer, len(self._peers.endpoints))
-                        (link := self._link(peer, stream)).open(opened)
-                        watch(link)
+                        self._link(opened.peer).open(opened)
+                        watch(self._link(opened.peer))
             if ticker.tick():
                 for link in [link for link in left if not _socket_of(link)]:
                     self._advance(link, tag)  # a call that failed is made again
@@ -180,8 +162,7 @@ class SocketTransport:
             connector.sock.close()
         peers, theirs = self._peers, self._peers.endpoints[link.peer]
         address = theirs.unix if peers.is_near(link.peer) else theirs.tcp
-        caller = peers.rank + link.stream * len(peers.endpoints)
-        link.connector = Connector(address, partial(seal.call, peers.secret, caller, link.peer))
+        link.connector = Connector(address, partial(seal.call, peers.secret, peers.rank, link.peer))
 
     def _check(self, links: list[Link], watchdogs: dict[Link, Watchdog], probes: Probes) -> None:
         peers, cut, doubted = self._peers, None, list[int]()
@@ -207,23 +188,14 @@ class SocketTransport:
             raise cut from None
         self._on_cut(cut.peer if cut else None, doubted[0] if doubted else None)
 
-    def _link(self, peer: int, stream: int) -> Link:
-        if (link := self._links.get((peer, stream))) is None:
+    def _link(self, peer: int) -> Link:
+        if peer not in self._links:
             peers, theirs = self._peers, self._peers.endpoints[peer]
             if peers.is_near(peer):
-                link = LocalLink(peer, theirs.pid if theirs.direct else None)
+                self._links[peer] = LocalLink(peer, theirs.pid if theirs.direct else None)
             else:
-                link = RemoteLink(peers.rank, peer, peers.encrypt, self._backlog)
-            self._links[peer, stream], link.stream = link, stream
-        return link
-
-
-def _queued(flow: Flow | None, data: np.ndarray) -> list[Part]:
-    if flow is None:
-        return [(0, data, 0)]
-    parts = flow.parts(data)
-    flow.advance(len(data))
-    return parts
+                self._links[peer] = RemoteLink(peers.rank, peer, peers.encrypt, self._backlog)
+        return self._links[peer]
 
 
 def _is_connected(sock: socket.socket) -> bool:
