@@ -39,16 +39,17 @@ def inlined(calls: list[Call], private: Collection[int], aliases: Mapping[int, i
 def _joined(calls: list[Call], aliases: Mapping[int, int]) -> list[Call]:
     """These calls, with the first's work done in the last. Empty if it cannot be."""
     first, *between, last = calls
+    joined: list[Pass] = []
     if type(first) is Map and type(last) is Reduction:
-        *rest, fused = _into_reduction(first, last) or [None]
+        joined = _into_reduction(first, last)
     elif type(first) is Product and type(last) is Map:
-        rest, fused = [], _into_product(first, last)
-    else:
+        joined = list(filter(None, [_into_product(first, last)]))
+    if not joined:
         return []
+    *rest, fused = joined
     # It reads later than the first did, and no longer an element at a time.
-    if not fused or {aliases.get(k, k) for k in _read(fused)} & _written(calls[1:] + [*rest]):
-        return []
-    return [*rest, *between, fused]
+    is_overwritten = {aliases.get(k, k) for k in _read(fused)} & _written([*rest, *between, last])
+    return [] if is_overwritten else [*rest, *between, fused]
 
 
 def _into_reduction(formula: Map, reduction: Reduction) -> list[Pass]:
