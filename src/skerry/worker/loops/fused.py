@@ -33,13 +33,22 @@ class FusedLoop(NamedTuple):
     def assembly(self) -> str:
         nest, widest = self.nest, max(np.dtype(line.dtype).itemsize for line in self.lines)
         w = Writer(min(32, register_bytes() // widest))
-        is_stencil = self.neighbours and register_bytes() == _HAS_MASKS
+        is_stencil = bool(self.neighbours) and register_bytes() == _HAS_MASKS
         with nest.regions(w) as region:
-            constants = splats(w, nest, self.lines, region.streams, "c")
-            with nest.outer_loops(w, region, 1) as streams:
-                known = constants | splats(w, nest, self.lines, streams, "z")
-                row = self._stencil_row if is_stencil else self._row
-                row(w, streams, region.lengths[-1], known)
+            length = region.lengths[-1]
+            if is_stencil:
+                # Its seams and its halo are regions one element wide, too thin to repay a mask.
+                lanes, w.lanes, is_thin = w.lanes, 1, w.let(f"icmp eq i64 {length}, 1")
+                with w.only_if(is_thin):
+                    constants = splats(w, nest, self.lines, region.streams, "c")
+                    with nest.outer_loops(w, region, 1) as streams:
+                        self._body(w, streams, "0", None, constants)
+                w.lanes = lanes
+            with w.only_if(w.let(f"icmp sgt i64 {length}, {int(is_stencil)}")):
+                constants = splats(w, nest, self.lines, region.streams, "c")
+                with nest.outer_loops(w, region, 1) as streams:
+                    known = constants | splats(w, nest, self.lines, streams, "z")
+                    (self._stencil_row if is_stencil else self._row)(w, streams, length, known)
         return w.text()
 
     def _row(self, w: Writer, streams: list[Stream], length: str, known: dict[int, str]) -> None:
