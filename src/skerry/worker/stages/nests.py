@@ -149,7 +149,7 @@ class CompiledNest(Nest):
         last = first + len(sweep.tracks) - 1
         for block, (born, dies) in self._lives.items() if sweep.step else ():
             fold = sweep.folds.get(block)
-            self._sizes[block] = (fold and fold.nbytes) or self._sizes[block]
+            self._sizes[block] = fold.nbytes if fold else self._sizes[block]
             # Passes that take turns all need their buffers at once, but for strips.
             if born <= last and first <= dies and not (fold and fold.is_strip):
                 self._lives[block] = min(born, first), max(dies, last)
@@ -190,16 +190,21 @@ class CompiledNest(Nest):
         track = sweep.tracks[number]
         ahead = _AHEAD if track.swept is None else sweep.step * track.loop.stride(patch)
         entry = Entry(*patch.block, patch.offset, ahead)
-        if fold := sweep.folds.get(patch.block.number):
-            # A strip's rows are counted from this pass's own start, and a ring's from its writer's.
-            origin = number if fold.is_strip else fold.writer
-            entry = entry._replace(
-                row=0 if fold.is_strip else fold.shifts.get((number, patch), 0),
-                first=boxes[origin] + 2 * (sweep.tracks[origin].swept or 0),
-                turns=-fold.rows,
-                back=-fold.pitch,
-            )
-        return [*entry, *(loop.stride(patch) for loop in track.loops)]
+        fold = sweep.folds.get(patch.block.number)
+        if not (fold and (access := fold.accesses.get((number, patch)))):
+            return [*entry, *(loop.stride(patch) for loop in track.loops)]
+        # A strip's rows are counted from this pass's own start, and a ring's from its writer's.
+        origin = number if fold.is_strip else fold.writer
+        entry = entry._replace(
+            row=0 if fold.is_strip else access.shift,
+            first=boxes[origin] + 2 * (sweep.tracks[origin].swept or 0),
+            turns=-fold.rows,
+            back=-fold.pitch,
+        )
+        if fold.spared:
+            shift = self.frames.columns[entry.shift] - fold.spared * access.plane
+            entry = entry._replace(shift=self.frames.add(shift))
+        return [*entry, *(fold.stride(loop, patch) for loop in track.loops)]
 
     def _prefetching(self, sweep: Sweep) -> tuple[list[list[int]], list[list[list[int]]]]:
         """For each pass, the operands that it prefetches, and the entries of those that it fetches

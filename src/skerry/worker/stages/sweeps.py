@@ -24,7 +24,7 @@ WINDOW_BYTES = 16 * KiB  # of each operand: several must fit the first cache tog
 LEAST_STRIP = 32  # elements, which is a few vectors
 _WHOLE_ROWS = 2  # a window of whole rows is so many times as large: fewer calls are worth more
 _RINGS_BYTES, _FEWEST_ROWS = 512 * KiB, 2  # all of a sweep's rings should fit the second cache
-_REGIONS_A_CALL = 16
+_REGIONS_A_CALL, _LINE = 16, 64
 _FAT = 2  # a loop of which one index has this many windows' bytes is swept only as a last resort
 
 
@@ -74,6 +74,7 @@ class Access(NamedTuple):
     least: int  # of d, in any tile
     most: int
     shift: int | None  # d as counted from index 0, if that is the same in every tile
+    plane: Any = 0  # in each tile, the period of the block in which its index 0 would lie
 
 
 class Fold(NamedTuple):
@@ -81,8 +82,13 @@ class Fold(NamedTuple):
     rows: int  # a power of two
     pitch: int
     is_strip: bool  # nothing in it lives from one step to the next
-    nbytes: int | None  # all that it now needs, unless it is strided
-    shifts: dict[tuple[int, Patch], int]  # by track
+    nbytes: int  # all that it now needs
+    accesses: dict[tuple[int, Patch], Access]  # by track
+    period: int  # between its planes, if it has several
+    spared: int  # of each of those, which are moved up to meet
+
+    def stride(self, loop: Loop, patch: Patch) -> int:
+        return loop.stride(patch) - self.spared * _planes(loop, patch, self.period)
 
 
 @dataclass
@@ -100,6 +106,8 @@ class _Rows:
         self.writer, self.shift, self.pitch = writer, patch.block.shift, track.loop.stride(patch)
         strides = [loop.stride(patch) for loop in track.loops if loop.longest > 1]
         self.period = math.gcd(*(stride for stride in strides if stride > self.pitch))
+        steps = ((x.longest - 1) * _planes(x, patch, self.period) for x in track.loops)
+        self.planes = 1 + sum(steps)
         self.first, self.origin = track.starts[track.swept or 0], patch.offset + track.start(patch)
 
     def locate(self, number: int, track: Track, patch: Patch, itemsize: int) -> Access | None:
@@ -107,12 +115,13 @@ class _Rows:
         if patch.block.shift != self.shift or self.pitch <= 0:
             return None
         address: Any = patch.offset - self.origin
-        is_live, low, high = has_elements(track.call.spans), 0, itemsize
+        is_live, low, high, plane = has_elements(track.call.spans), 0, itemsize, 0
         for loop in track.loops:
             (first, last), (a, b) = loop.span(track.call.spans), loop.side(patch.box)
             start, stride = np.maximum(first, a), loop.stride(patch)
             count = np.minimum(last, b) - start
             address, is_live = address + start * stride, is_live & (count > 0)
+            plane = plane - start * _planes(loop, patch, self.period)
             if loop is track.loop:
                 begin, skipped, length = start, start - first, count
             elif loop.longest > 1 and (stride % self.period if self.period else stride):
@@ -131,7 +140,8 @@ class _Rows:
         if not ahead.size:
             return Access(number, patch, 0, 0, 0)
         shift = int(shifts[0]) if (shifts == shifts[0]).all() else None
-        return Access(number, patch, int(ahead.min()), int(ahead.max()), shift)
+        plane = plane + address // self.period if self.period else 0
+        return Access(number, patch, int(ahead.min()), int(ahead.max()), shift, plane)
 
 
 class _Builder:
@@ -183,7 +193,7 @@ class _Builder:
             return Sweep([Track(x.call, x.call.loops()) for x in tracks])
         while True:
             folds = {k: fold for k in private & self.rows.keys() if (fold := self._fold(k, step))}
-            rings = sum(fold.nbytes or 0 for fold in folds.values() if not fold.is_strip)
+            rings = sum(fold.nbytes for fold in folds.values() if not fold.is_strip)
             if is_across or rings <= _RINGS_BYTES or step <= _FEWEST_ROWS:
                 break
             step //= 2
@@ -198,9 +208,18 @@ class _Builder:
         can_wrap = all((x.swept or 0) < len(x.loops) - x.call.inner_loops for x in users)
         if not (is_strip or (can_wrap and all(x.shift is not None for x in accesses))):
             return None
-        shifts = {(x.track, x.patch): x.shift or 0 for x in accesses}
-        nbytes = None if rows.period else min(count, writer.loop.longest) * rows.pitch
-        return Fold(rows.writer, count, rows.pitch, is_strip, nbytes, shifts)
+        own = {(x.track, x.patch): x for x in accesses}
+        # An odd number of lines apart, planes keep their alignment and share no set of the cache.
+        held = min(count, writer.loop.longest) * rows.pitch
+        apart = min(rows.period, (-(-held // _LINE) | 1) * _LINE)
+        nbytes, spared = (rows.planes - 1) * apart + held, rows.period - apart
+        return Fold(rows.writer, count, rows.pitch, is_strip, nbytes, own, rows.period, spared)
+
+
+def _planes(loop: Loop, patch: Patch, period: int) -> int:
+    """How many of a block's periods each turn of a loop passes, within a tile."""
+    is_across = period and loop.longest > 1 and not loop.stride(patch) % period
+    return loop.stride(patch) // period if is_across else 0
 
 
 def plan(
