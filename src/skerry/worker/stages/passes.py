@@ -197,15 +197,18 @@ class Map(Pass):
         super().__init__(shape, spans, operands, [*leaves, *(lines[k].dtype for k in results)])
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        leaves = list(map(self.main, range(len(self.operands) - self.outputs)))
-        found = neighbours(loops[-1], leaves, self.dtypes)
+        found = self.neighbours(loops[-1])
         found = tuple(x for x in found if nest.walks[x.leaf] == nest.walks[x.centre] == "u")
         if not found or nest.swept == nest.depth - 1:
             return FusedLoop(nest, self.lines, self.results)
         # A buffer's rows are all aligned alike, so the other rows that are read of it gain too.
         centre = found[0].centre
-        aligned = centre if leaves[centre].block.shift else len(self.operands) - 1
+        aligned = centre if self.main(centre).block.shift else len(self.operands) - 1
         return FusedLoop(nest, self.lines, self.results, found, aligned)
+
+    def neighbours(self, row: Loop) -> tuple[Neighbour, ...]:
+        leaves = map(self.main, range(len(self.operands) - self.outputs))
+        return neighbours(row, list(leaves), self.dtypes)
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         def length(loop: Loop) -> int:

@@ -17,7 +17,7 @@ import numpy as np
 
 from skerry.units import KiB
 from skerry.worker.stages.calls import has_elements
-from skerry.worker.stages.passes import Loop, Pass
+from skerry.worker.stages.passes import Loop, Map, Pass
 from skerry.worker.stages.patches import Patch
 
 WINDOW_BYTES = 16 * KiB  # of each operand: several must fit the first cache together
@@ -265,4 +265,8 @@ def _tracks(call: Pass) -> list[Track]:
         for loop in swept
         if loop.longest > 1 and (loop.dims != call.terms or call.has_lanes)
     ]
-    return sorted(tracks, key=lambda track: track.row_bytes > _FAT * WINDOW_BYTES)
+    # Strips of a stencil would need lags, and could not be folded.
+    has_lags = type(call) is Map and bool(call.neighbours(merged[-1]))
+    return sorted(
+        tracks, key=lambda x: x.row_bytes > _FAT * WINDOW_BYTES or (has_lags and x.has_strips)
+    )
