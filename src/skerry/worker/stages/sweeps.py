@@ -180,10 +180,6 @@ class _Builder:
         self.tracks, self.rows = [*self.tracks, track._replace(lag=lag)], rows
         return True
 
-    def merit(self) -> tuple[int, bool]:
-        """Its passes, and whether they overlap: around a periodic axis, each waits for all of the last."""
-        return len(self.tracks), all(2 * x.lag < x.loop.longest for x in self.tracks)
-
     def finish(self, private: set[int]) -> Sweep:
         """`private` are the buffers that only these passes touch."""
         tracks = self.tracks
@@ -236,8 +232,8 @@ def plan(
         best = _Builder(aliases)
         for track in _tracks(passes[start]) if start + 1 < len(passes) else ():
             builder = _longest_from(track, passes[start + 1 :], aliases)
-            best = max(best, builder, key=_Builder.merit)
-            if best.merit() == (len(passes) - start, True):
+            best = max(best, builder, key=lambda x: len(x.tracks))
+            if start + len(best.tracks) == len(passes):
                 break
         if not best.tracks:
             best.tracks = [Track(passes[start], passes[start].loops())]
