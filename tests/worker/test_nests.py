@@ -41,6 +41,7 @@ def formulas(x, _):
     results = [sk.sum((rows[:, :, :n] - rows[:, :, :1]) ** 2, axis=2) for n in (*range(2, 11), 41)]
     shared, cubic = x * 3 - 1, 1 + x * (2 + x * (3 + x * (4 + x * (5 + x))))
     results += [sk.sum(shared + 1, axis=0), shared * 2, sk.sum(cubic, axis=2), sk.sum(x * each, 3)]
+    results += [sk.max(x * 2, axis=0), sk.min(x * 2, axis=0)]
     return [*results, sk.max(-x * x, axis=0), sk.min(x * x, axis=2), sk.sum(x > each, axis=(2, 3))]
 
 
@@ -55,18 +56,6 @@ def products(x, weights):
     labels = ["mn,mzyx->nzyx", "nm,mzyx->nzyx", "nm,mzyx->zyxn", "nm,mzyx->zxny"]
     levels = sk.einsum("kz,mzyx->mkyx", weights[:5, :3] * 1, x * 2)
     return [levels - 1, levels, *(sk.einsum(text, weights, x * 2) + 1 for text in labels)]
-
-
-def after_products(x, weights):
-    """Formulas of products: through reshapes and shifts, with leaves that broadcast."""
-
-    def mixed(k):
-        return (weights @ (x + k).reshape(len(x), -1)).reshape(x.shape)
-
-    each, rows = weights[0][:, None, None, None], sk.einsum("nm,mzyx->nzyx", weights[:7], x - 1)
-    results = [each * mixed(1) - x[:1], x - mixed(2) * 3, -mixed(3), rows * rows + x[:7, :1]]
-    results += [sk.roll(mixed(4), 1, 0) + 1, mixed(5)[::-1] + 1, mixed(6) + x[..., :1]]
-    return [*results, mixed(7).transpose(0, 1, 3, 2) + 1]
 
 
 def sliced(x, _):
@@ -123,28 +112,14 @@ def tiled(meshes):
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2"])
 @pytest.mark.parametrize(
     "program",
-    [
-        stencils,
-        far_stencils,
-        sliced,
-        regrouped,
-        totals,
-        formulas,
-        weighted,
-        ensemble,
-        products,
-        after_products,
-    ],
+    [stencils, far_stencils, formulas, ensemble, products, sliced, regrouped, totals, weighted],
 )
 def test_any_nest_has_the_bits_of_unfused_numpy(unfused, tiled, program, dtype):
     with unfused.as_default(), compiled_loops(unfused, False):
         want = [x.to_numpy().tobytes() for x in program(*operands(dtype))]
     with tiled.as_default():
         given = operands(dtype)
-        with (
-            compiled_loops(tiled, True),
-            recut(tiled, 1 if program in (totals, formulas, after_products) else 6),
-        ):
+        with compiled_loops(tiled, True), recut(tiled, 1 if program in (totals, formulas) else 6):
             results = program(*given)
         assert [k for k, x in enumerate(results) if x.to_numpy().tobytes() != want[k]] == []
 
@@ -170,7 +145,7 @@ def _watch(worker, _, is_on):
 
 
 @pytest.mark.parametrize(
-    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 2, 0, 5)]
+    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 3, 0, 6)]
 )
 def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings, passes):
     watch = Task(_watch, replies=True)

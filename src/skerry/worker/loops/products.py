@@ -12,8 +12,6 @@ import numpy as np
 
 from skerry.worker.loops import cache
 from skerry.worker.loops.codegen import Writer, register_bytes
-from skerry.worker.loops.fused import evaluate, splats
-from skerry.worker.loops.ir import Line, alone
 from skerry.worker.loops.nest import Loops, Stream, plain_table
 from skerry.worker.loops.trees import tidy
 
@@ -47,39 +45,24 @@ def rows_at_once(rows: int) -> int:
     return min(_ROWS, key=lambda height: -(-rows // height) * max(height, 3.5))
 
 
-def only_total(dtype: str) -> tuple[Line, ...]:
-    """The formula that stores a product as it is."""
-    return (*alone(dtype), Line("tidy", dtype, (0,)))
-
-
 class Product(NamedTuple):
     """Its last loops are the rows, the terms and the columns. Its first operand is the same in
     every column, and its second in every row. The columns of that and of the result are dense.
 
-    It stores the last of its `lines`. Their leaf 0 is the total, and their others are the operands
-    between the factors and the result. Any after the result are shaped like the second, and are
-    only prefetched: a little with each term, so that the memory works while the arithmetic does.
+    Any further operands are only prefetched, a little with each term, so that the memory works
+    while the arithmetic does. They are shaped like the second.
     """
 
     nest: Loops
-    lines: tuple[Line, ...]
+    dtype: str
     height: int  # of a block
 
-    @property
-    def dtype(self) -> str:
-        return self.lines[-1].dtype
-
-    @property
-    def _result(self) -> int:
-        return 1 + sum(line.name == "leaf" for line in self.lines)
-
     def assembly(self) -> str:
-        nest, size = self.nest, np.dtype(self.dtype).itemsize
+        dtype, nest, size = self.dtype, self.nest, np.dtype(self.dtype).itemsize
         w = Writer(register_bytes() // size)
         with nest.regions(w) as region, nest.outer_loops(w, region, 3) as streams:
-            (a, b, *_), (rows, terms, columns) = streams, region.lengths[-3:]
-            fetched = [streams[k] for k in nest.fetched if k == 1 or k > self._result]
-            last = w.integer("sub", rows, 1)
+            (a, b, out, *_), (rows, terms, columns) = streams, region.lengths[-3:]
+            last, fetched = w.integer("sub", rows, 1), [streams[k] for k in nest.fetched if k != 2]
             blocks = w.integer("add", w.integer("udiv", last, self.height), 1)
             for across in w.row(columns, _VECTORS[register_bytes()]):
                 first, masks = w.integer("mul", across[0][0], size), [mask for _, mask in across]
@@ -96,20 +79,11 @@ class Product(NamedTuple):
                     walked = [_moved(w, b, first), *ahead]
                     totals = self._block(w, lefts, a.strides[-2], walked, terms, masks)
                     for row, values in zip(down, totals):
-                        there = [
-                            _moved(w, x, w.integer("mul", row, x.strides[-3])) for x in streams
-                        ]
-                        for total, (at, mask) in zip(values, across):
-                            self._store(w, there, total, at, mask)
+                        into = [a, b, out._replace(start=w.offset(out.start, row, out.strides[-3]))]
+                        for value, (at, mask) in zip(values, across):
+                            place, _ = nest.place(w, into, 2, at, dtype)
+                            w.store(w.step("tidy", dtype, dtype, value), place, dtype, mask)
         return w.text()
-
-    def _store(
-        self, w: Writer, streams: list[Stream], total: str, index: str, mask: str | None
-    ) -> None:
-        nest, lines = self.nest, self.lines
-        known = splats(w, nest, lines, streams, "c") | splats(w, nest, lines, streams, "z")
-        value = evaluate(w, nest, lines, streams, index, mask, known | {0: total})[-1]
-        w.store(value, nest.place(w, streams, self._result, index, self.dtype)[0], self.dtype, mask)
 
     def _block(
         self,
@@ -154,8 +128,4 @@ def _call_for(
     a, b, out = strides
     steps = (*a, 0), (*b[:-2], 0, *b[-2:]), (*out[:-1], 0, out[-1])
     table, frame = plain_table((*shape[:-1], terms, shape[-1]), *steps)
-    return (
-        Product(Loops("zuu", len(shape) + 1), only_total(dtype), rows_at_once(shape[-2])),
-        table,
-        frame,
-    )
+    return Product(Loops("zuu", len(shape) + 1), dtype, rows_at_once(shape[-2])), table, frame
