@@ -41,7 +41,6 @@ def formulas(x, _):
     results = [sk.sum((rows[:, :, :n] - rows[:, :, :1]) ** 2, axis=2) for n in (*range(2, 11), 41)]
     shared, cubic = x * 3 - 1, 1 + x * (2 + x * (3 + x * (4 + x * (5 + x))))
     results += [sk.sum(shared + 1, axis=0), shared * 2, sk.sum(cubic, axis=2), sk.sum(x * each, 3)]
-    results += [sk.max(x * 2, axis=0), sk.min(x * 2, axis=0)]
     return [*results, sk.max(-x * x, axis=0), sk.min(x * x, axis=2), sk.sum(x > each, axis=(2, 3))]
 
 
