@@ -64,6 +64,15 @@ def assigned(x):
     return x
 
 
+def padded(x):
+    wide = np.pad(x, [(0, 0), (1, 1), (1, 1)], mode="edge")
+    return wide[:, 2:, 1:-1] + wide[:, :-2, 1:-1] - wide[:, 1:-1, 2:]
+
+
+def twice(x, shifted):
+    return (shifted - x) / (shifted * x).max()
+
+
 def coupled(a, b):
     return a + 0.1 * (np.roll(b, 1, -1) - np.roll(b, -1, -2)), b - 0.1 * np.roll(a, -1, -1)
 
@@ -81,6 +90,10 @@ CASES = {
     "reversed members": ((24, 61, 92), (1, 2), lambda x: diffused(x)[::-1] * 2),
     "a reduction": ((24, 61, 92), (1, 2), lambda x: diffused(x).max(axis=1)),
     "an empty shard": ((2, 40, 140), (2, 0), lambda x: diffused(x, (2,))),
+    "a difference": ((24, 61, 92), (1, 2), lambda x: 2 * np.diff(x)),
+    "a reshape": ((12, 3, 61, 92), (2, 3), lambda x: diffused(x.reshape(36, 61, 92))),
+    "padding": ((24, 61, 92), (1, 2), lambda x: padded(x)),
+    "two readers": ((24, 61, 92), (1, 2), lambda x: twice(x, np.roll(x, 1, 2))),
     "two arrays": ((24, 61, 92), (1, 2), lambda x, y: coupled(*coupled(x, y))),
 }
 

@@ -14,7 +14,9 @@ class Slabs:
     shard, so they need only these figures to agree."""
 
     exchange: Exchange
-    sources: tuple[int, ...]  # places among the stage's inputs; or its results, if it sends ahead
+    # Their places among the stage's inputs, or among its results if it sends ahead. If it has none,
+    # they are views or are never stored, and the halo's own instruction copies their edges.
+    sources: tuple[int, ...]
     place: int  # of the halo, among the instruction's operands
     rows: tuple[tuple[int, int], ...]  # each dimension that is cut, and a slab's length along it
     only: tuple[int, range] | None = None  # a dimension of `spanned`, and the part of it to trade
@@ -37,6 +39,11 @@ class Slabs:
             for d, dim in enumerate(new)
             if all(x.layout.dims[d] is dim and not x.maps[d] for x in sources)
         ]
+
+    @property
+    def copied(self) -> int:
+        """The most bytes of edges that wait for the stage."""
+        return 0 if self.sources else self.exchange.scratch * self.exchange.rounds.total
 
     @property
     def buffer(self) -> int:

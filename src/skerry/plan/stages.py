@@ -111,6 +111,7 @@ class Halo(Step):
     # If it is hidden it only makes room, which stages fill. It counts a `share` of what they move.
     hidden: bool = False
     share: Fraction = Fraction(1)
+    copies_edges: bool = False  # into that room, for stages that do not have its sources
 
     may_forget = trims = True
 
@@ -121,7 +122,10 @@ class Halo(Step):
         self.reading = Reading.EDGES if exchange.reads_boxes else Reading.SHARDS
         self.moved, self.scratch = exchange.moved, min(exchange.scratch, 2 * exchange.most_received)
         if self.hidden:
-            self.moved, self.scratch = int(self.moved * self.share), 0
+            self.moved, self.scratch = (
+                int(self.moved * self.share),
+                self.scratch * self.copies_edges,
+            )
 
     @property
     def name(self) -> str:

@@ -142,7 +142,7 @@ def _exchange(step: Exchange, worker: Worker) -> Handler:
 @prepare.register
 def _halo(step: Halo, worker: Worker) -> Handler:
     if step.hidden:
-        return lambda *_: [Room(0)]
+        return lambda shards, _: [Room.of(step, shards, worker.rank)]
     return Exchanger(step.exchange, worker).fetch_halo
 
 

@@ -135,7 +135,7 @@ class _Revision:
             self.names[slot] = self.held.pop(key).name
             self._hold(halo, 0, place)
             self._only_count(place, halo, held.lacking)
-        elif halo.hidden and len(sources) == 1:
+        elif halo.hidden and len(sources) == 1 and not halo.copies_edges:
             self._send_ahead(place, halo, reader)
         is_donated = any(reader.operands[k] == slot for k in reader.donated)
         if self._unchanged.issuperset(sources) and not is_donated:

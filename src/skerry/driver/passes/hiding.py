@@ -1,7 +1,6 @@
 """Choosing the halos that stages trade, a slab at a time, while their tiles run."""
 
 import math
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import lru_cache
@@ -25,19 +24,27 @@ _PASS, _COSTLY = 4, 8  # simple steps that take as long as a pass over memory, a
 
 def choose(
     units: Sequence[Unit], policy: Policy, staged: Callable[[Unit], Stage]
-) -> dict[Term, Slabs]:
-    """Such a halo is large, has one reader, and comes from arrays that the reader has too."""
-    readers = Counter(x for unit in units for x in unit.inputs)
-    chosen: dict[Term, Slabs] = {}
-    for unit in (x for x in units if x.is_stage):
-        for place, halo in enumerate(unit.inputs):
-            if type(halo.step) is not Halo or readers[halo] > 1 or halo.is_output:
-                continue
-            is_large = halo.nbytes >= _FEWEST_SLABS * policy.floor
-            if is_large and all(x in unit.inputs for x in halo.operands):
-                sources = tuple(map(unit.inputs.index, halo.operands))
-                if slabs := _fetched(staged(unit), halo.step.exchange, sources, place):
-                    chosen[halo] = slabs
+) -> dict[Term, dict[Unit, Slabs]]:
+    """Such a halo is large, and only stages read it. Whichever of those runs first fetches it."""
+    readers: dict[Term, list[Unit]] = {}
+    for unit in units:
+        for x in unit.inputs:
+            if type(x.step) is Halo and x.nbytes >= _FEWEST_SLABS * policy.floor:
+                readers.setdefault(x, []).append(unit)
+    chosen = {}
+    for halo, own in readers.items():
+        assert type(halo.step) is Halo
+        if halo.is_output or not all(unit.is_stage for unit in own):
+            continue
+        has_sources, found = all(x in unit.inputs for unit in own for x in halo.operands), {}
+        for unit in own:
+            sources = tuple(map(unit.inputs.index, halo.operands)) if has_sources else ()
+            if slabs := _fetched(
+                staged(unit), halo.step.exchange, sources, unit.inputs.index(halo)
+            ):
+                found[unit] = slabs
+        if len(found) == len(own):
+            chosen[halo] = found
     return chosen
 
 
@@ -83,7 +90,7 @@ def _cut(slabs: Slabs, stage: Stage, slot: int) -> Slabs | None:
             rows = extent * -(-length * made // (count * extent))
             slabs = replace(slabs, rows=(*slabs.rows, (d, rows)))
     most = max(exchange.scratch, exchange.results[0].shard_bytes // NARROW)
-    return slabs if len(slabs.indices) > 1 and slabs.buffer <= most else None
+    return slabs if len(slabs.indices) > 1 and slabs.buffer + slabs.copied <= most else None
 
 
 def _outermost_first(stage: Stage, slot: int) -> Iterator[tuple[int, int]]:

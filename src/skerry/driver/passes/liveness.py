@@ -241,7 +241,8 @@ class Account:
         over = tuple(unit.inputs.index(aliases[x]) if x in aliases else None for x in unit.results)
         rings = sum(unit.tiling.aliases[x][given] for x, given in aliases.items())
         released = () if is_spilled else _released(unit, free, aliases, self._batch.policy)
-        fetches = tuple(self._hidden[x] for x in unit.inputs if x in self._hidden)
+        fetches = tuple(self._hidden[x][unit] for x in unit.inputs if x in self._hidden)
+        edges = sum(self._streams.pop((x, "edges"), 0) for x in unit.inputs)
         buffers = rings + sum(x.buffer for x in fetches)
         stage = _staged(
             unit.members, unit.inputs, unit.sinks, unit.tiling, over, buffers, released, fetches
@@ -255,13 +256,14 @@ class Account:
             (),
             0,
         )
-        return instruction, sum(x.nbytes for x in unit.results if x not in aliases), stage.scratch
+        added = sum(x.nbytes for x in unit.results if x not in aliases)
+        return instruction, added, stage.scratch + edges
 
     def _whole(self, unit: Unit, free: list[Term]) -> tuple[Scheduled, int, int]:
         """Likewise. Each lazy operand is an instruction of its own, which only sets it up."""
         (term,), lazy = unit.members, unit.lazy
         step, operands, freed, drops, scratch = term.step, [], _freed(unit, free), list[int](), 0
-        step = _halo(self._hidden[term].exchange, True) if term in self._hidden else step
+        step = self._hide(term) if term in self._hidden else step
         for place, x in enumerate(term.operands):
             # The panels of one operand read it in turn, so a chunk between two is decoded once.
             key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
@@ -280,6 +282,11 @@ class Account:
         ends = tuple(operands), tuple(results), tuple(freed), tuple(drops)
         calls = tuple(x.call for x in (unit.roots if type(step) is Bundle else [term]))
         return Scheduled(step, calls, *ends, 0), added, scratch + self._scratch(unit, step)
+
+    def _hide(self, halo: Term) -> Step:
+        slabs = next(iter(self._hidden[halo].values()))
+        self._streams[halo, "edges"] = slabs.copied
+        return _halo(slabs.exchange, True, copies_edges=not slabs.sources)
 
     def _scratch(self, unit: Unit, step: Step) -> int:
         is_spilled = not self._on_disk.isdisjoint(unit.results)

@@ -5,6 +5,7 @@ that is. A trade ends with its stage, whatever becomes of the tiles, so the mess
 instructions never mix.
 """
 
+import abc
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
@@ -17,15 +18,16 @@ from skerry.errors import MeshError
 from skerry.layout.tiles import inside
 from skerry.net.transport import Message
 from skerry.plan.slabs import Slabs
-from skerry.plan.stages import Stage
+from skerry.plan.stages import Halo, Stage
 from skerry.system.threads import in_background
-from skerry.worker import memory
+from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.copying import assign
+from skerry.worker.lazy import Local
 from skerry.worker.send_ahead import Outbox
 from skerry.worker.spill import spill
 from skerry.worker.stages.forms import Form
-from skerry.worker.stages.routes import Order, Parts, Routes
+from skerry.worker.stages.routes import Order, Parts, Routes, Source
 
 _GLANCE = 0.1  # seconds between a waiting thread's looks for a cancellation
 
@@ -36,6 +38,16 @@ class Room(np.ndarray):
     halo: np.ndarray
     is_full = False
     rest: tuple[int, range] | None = None  # what is still to come, if the start was sent ahead
+    edges: Sequence[np.ndarray] = ()  # copies of what this rank is to send
+
+    @classmethod
+    def of(cls, halo: Halo, sources: list[Local], rank: int) -> "Room":
+        room, exchange = cls(0), halo.exchange
+        if halo.copies_edges:
+            outgoing = pieces.outgoing(exchange.sources, exchange.results[0].layout, rank)
+            views = (window.of(sources[k]) for k, window, _ in outgoing)
+            room.edges = [_counted_copy(view) for view in views]
+        return room
 
     def opened(self, slabs: Slabs) -> np.ndarray:
         if not (self.is_full or self.rest):
@@ -44,6 +56,11 @@ class Room(np.ndarray):
             length = slabs.exchange.most_received // dtype.itemsize
             self.halo = memory.usage.count(allocate((length,), dtype))
         return self.halo
+
+
+def _counted_copy(view: np.ndarray) -> np.ndarray:
+    assign(copy := np.empty(view.shape, view.dtype), view)
+    return memory.usage.count(copy)
 
 
 class Trades:
@@ -60,21 +77,21 @@ class Trades:
             halos, (d, first) = {slabs.place: room.opened(slabs)}, slabs.only
             room.rest = d, range(first.stop, slabs.exchange.results[0].shape[d])
             return _Sending(self._routes(slabs), self._worker, halos, self._stage)
-        wanted = []
+        wanted, sources = [], dict[Source, np.ndarray](enumerate(shards))
         for slabs in self._stage.fetches:
             room = cast(Room, shards[slabs.place])
             wanted += [] if room.is_full else [replace(slabs, only=room.rest)]
-            shards[slabs.place], room.is_full = room.opened(slabs), True
-        return _Fetching(self._routes(*wanted), self._worker, dict(enumerate(shards)), shards)
+            sources.update(((slabs.place, k), edge) for k, edge in enumerate(room.edges))
+            shards[slabs.place], room.is_full, room.edges = room.opened(slabs), True, ()
+        return _Fetching(self._routes(*wanted), self._worker, dict(enumerate(shards)), sources)
 
 
-class Trade:
+class Trade(abc.ABC):
     """Leaving its block finishes it, unless the worker is about to end."""
 
     def __init__(self, routes: Routes, worker: Worker, halos: dict[int, np.ndarray]) -> None:
         self._routes, self._worker, self._halos = routes, worker, halos
         self.results: list[np.ndarray] = []  # the stage's, once they have memory
-        self._sources: Sequence[np.ndarray] = self.results
         self._order: Order = tuple(range(len(routes.sent)))
         self._theirs: tuple[Order, ...] | None = None  # of each sender
         self._thread: threading.Thread | None = None
@@ -106,11 +123,14 @@ class Trade:
         """The tiles of one thread. Each lot must have run before the next is asked for."""
         return self._lots(part, between) if self._thread else iter([self._parts[part]])
 
-    def _prepare(self, form: Form) -> None:
-        raise NotImplementedError
+    @abc.abstractmethod
+    def _prepare(self, form: Form) -> None: ...
 
-    def _lots(self, part: int, between: Callable[[], None]) -> Iterator[range]:
-        raise NotImplementedError
+    @abc.abstractmethod
+    def _lots(self, part: int, between: Callable[[], None]) -> Iterator[range]: ...
+
+    @abc.abstractmethod
+    def _source(self, source: Source) -> np.ndarray: ...
 
     def _ready(self, rounds: int) -> int:
         """Wait until the sources of so many rounds may be read, and say of how many they may."""
@@ -174,7 +194,7 @@ class Trade:
 
     def _views(self, peer: int) -> list[tuple[int, np.ndarray]]:
         return [
-            (turn, window.of(self._sources[source]))
+            (turn, window.of(self._source(source)))
             for turn, slab in enumerate(self._order)
             for source, window, peers in self._routes.sent[slab]
             if peer in peers
@@ -185,10 +205,17 @@ class _Fetching(Trade):
     """A tile waits until what it reads has come, and what it writes over has left."""
 
     def __init__(
-        self, routes: Routes, worker: Worker, halos: dict[int, np.ndarray], shards: list[np.ndarray]
+        self,
+        routes: Routes,
+        worker: Worker,
+        halos: dict[int, np.ndarray],
+        sources: dict[Source, np.ndarray],
     ) -> None:
         super().__init__(routes, worker, halos)
-        self._sources = shards
+        self._sources = sources
+
+    def _source(self, source: Source) -> np.ndarray:
+        return self._sources[source]
 
     def take_turns(self) -> None:
         super().take_turns()
@@ -223,6 +250,9 @@ class _Sending(Trade):
     ) -> None:
         super().__init__(routes, worker, halos)
         self._stage, self._has_ended = stage, False
+
+    def _source(self, source: Source) -> np.ndarray:
+        return self.results[cast(int, source)]
 
     def _prepare(self, form: Form) -> None:
         self._order, self._stops = self._routes.as_made(form, self._parts)

@@ -19,12 +19,13 @@ from skerry.worker.stages.views import halo_pieces
 
 Order = tuple[int, ...]  # the numbers of all the slabs, as one rank sends them
 Parts = tuple[range, ...]  # the tiles that each thread takes
+Source = int | tuple[int, int]  # a place in the stage; or a halo's, and which of its copied edges
 
 _boxes = lru_cache(maxsize=4)(Boxes)
 
 
 class _Sent(NamedTuple):
-    source: int
+    source: Source
     window: pieces.Window
     peers: list[int]
 
@@ -55,9 +56,14 @@ class Routes:
         for index in slabs.indices:
             self.sent.append(sent := [])
             self.received.append(received := dict[int, list[_Received]]())
-            for operand, window, peers in outgoing:
-                if box := _in_slab(window, slabs, index):
+            for k, (operand, window, peers) in enumerate(outgoing):
+                if not (box := _in_slab(window, slabs, index)):
+                    continue
+                if slabs.sources:
                     sent.append(_Sent(slabs.sources[operand], window.part(box), peers))
+                else:
+                    copy = pieces.Window([(0, (1,), (n,)) for n in window.shape])
+                    sent.append(_Sent((slabs.place, k), copy.part(box), peers))
             for piece, place in halo_pieces(exchange, rank):
                 if box := _in_slab(piece.source, slabs, index):
                     part = _Received(slabs.place, place, piece, box)
@@ -87,7 +93,7 @@ class Routes:
     def _as_made(self, form: Form, parts: Parts) -> tuple[Order, np.ndarray]:
         """For a stage that makes the source: the slabs as they are finished, and for each round the
         tile that each thread must have come to. None ever does, if the stage's end is needed."""
-        cells, lowered = form.lowered.written_once(), form.lowered
+        cells, lowered = dict[Source, Spans](form.lowered.written_once().items()), form.lowered
         stops, times = np.zeros((len(self.sent), len(parts)), np.int64), _times(parts)
         finished = np.zeros(len(self.sent))
         for slab, sent in enumerate(self.sent):
@@ -106,7 +112,9 @@ class Routes:
 
     def _writers(self, boxes: Boxes, slab: int) -> np.ndarray:
         """The tiles whose cells lie over what the slab sends."""
-        beneath = {given: sink.slot for sink, given in zip(self._stage.sinks, self._stage.over)}
+        beneath: dict[Source | None, int] = {
+            given: sink.slot for sink, given in zip(self._stage.sinks, self._stage.over)
+        }
         sent = (x for x in self.sent[slab] if x.source in beneath)
         return _any(_meets(boxes.cells[beneath[x.source]], x.window) for x in sent)
 
