@@ -40,3 +40,7 @@ and cuts pieces into more slices until the pages at its ends do not matter. Unev
 0.72 to 0.79 s before and 0.48 to 0.52 s after, and a kept one 0.49 to 0.62 and 0.42 to 0.49. Over four stand-in machines
 the ranges overlap, and the worst run was new: 0.97 s against 0.82. Columns to rows there may have lost: 0.61 to 0.71 s kept,
 against 0.52 to 0.84. The peak rose from 1.03 shards to 1.07, and to 1.16 for columns to rows, since huge pages are now used.
+
+**Small shards were cut into crumbs.** Past 170 workers the buffers were a sixteenth of a shard, with no floor. So 8 MB on 16x16 went in 45 rounds, and each piece of
+128 bytes in 15 messages: 13 to 17 s on four cores, where 8x16 took 0.2. A shard under 1 MiB now goes in one round, which took 0.5 to 0.6 s. A floor of 256 KiB under the buffers
+did that too, but quadrupled them for shards of 1 MiB. One of 64 KiB left up to six messages for each piece.

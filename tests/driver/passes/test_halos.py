@@ -20,8 +20,7 @@ def test_chained_shifts_fetch_one_halo(dry):
 def test_steps_that_lie_shifted_add_no_row_to_the_halo(dry):
     x = stored(dry)
     for _ in range(3):
-        north, south = sk.concat([x[1:], x[-1:]]), sk.concat([x[:1], x[:-1]])
-        x = sk.where(x > 0, x + 0.1 * (north - south), x)
+        x[1:-1] = x[2:] + x[:-2]
     (halo,) = steps(planned(dry, x), Halo)
     assert halo.moved == 3 * 2 * 3 * SHAPE[1] * 8  # three rows each way, across three cuts
 

@@ -19,7 +19,8 @@ that a pass knows of which elements a step needs comes from its indexing map, in
 7. `fusion` merges groups into stages wherever `tiling` says that it pays. `intervals` is the bounds
    inference beneath that.
 8. `ordering` puts the stages in order, and `bundling` sends independent small collectives together.
-   `liveness` then finds last uses and counts the memory.
+   `liveness` then finds last uses and counts the memory. It asks
+   `hiding` which halos are to travel while the stages that read them run.
 9. `spilling` sends values to disk, if the batch is to spill.
 
 `fitting` is above them all. If the schedule needs too much memory, it says what to give up.
