@@ -31,6 +31,8 @@ from skerry.worker.stages.routes import Order, Parts, Routes, Source
 
 _GLANCE = 0.1  # seconds between a waiting thread's looks for a cancellation
 
+Waiting = Callable[[], None] | None  # what a thread then calls, unless it is the main one
+
 
 class Room(np.ndarray):
     """The value of a hidden halo. It passes for an empty array, so that it is never spilled."""
@@ -97,7 +99,6 @@ class Trade(abc.ABC):
         self._thread: threading.Thread | None = None
         self._news, self._rounds, self._count = threading.Condition(), 0, len(routes.sent)
         self._error: BaseException | None = None
-        self._parts: Parts = ()
         self._overlaps = bool(routes.senders or routes.receivers)
 
     def __enter__(self) -> "Trade":
@@ -111,23 +112,25 @@ class Trade(abc.ABC):
         """Do not overlap with the tiles. That is up to each rank, as the messages are the same."""
         self._overlaps = False
 
-    def start(self, form: Form, parts: Parts) -> None:
-        """Go on behind the tiles."""
-        self._parts = parts
+    def start(self, form: Form, shares: Parts) -> None:
+        """Go on behind the tiles, of which each thread begins with one of these `shares`."""
         if self._overlaps:
-            self._prepare(form)
+            self._prepare(form, shares)
             self._worker.is_overlapping = True
             self._thread = in_background(self._run_behind)
 
-    def in_turn(self, part: int, between: Callable[[], None]) -> Iterator[range]:
-        """The tiles of one thread. Each lot must have run before the next is asked for."""
-        return self._lots(part, between) if self._thread else iter([self._parts[part]])
+    def in_turn(self, part: range, waiting: Waiting) -> Iterator[range]:
+        """A part's tiles. Each lot must have run before the next is asked for."""
+        return self._lots(part, waiting) if self._thread else iter([part])
+
+    def catch_up(self) -> None:  # noqa: B027
+        """For the main thread, which answers to the agent, when it has no more tiles."""
 
     @abc.abstractmethod
-    def _prepare(self, form: Form) -> None: ...
+    def _prepare(self, form: Form, shares: Parts) -> None: ...
 
     @abc.abstractmethod
-    def _lots(self, part: int, between: Callable[[], None]) -> Iterator[range]: ...
+    def _lots(self, part: range, waiting: Waiting) -> Iterator[range]: ...
 
     @abc.abstractmethod
     def _source(self, source: Source) -> np.ndarray: ...
@@ -221,24 +224,26 @@ class _Fetching(Trade):
         super().take_turns()
         self._finish()
 
-    def _prepare(self, form: Form) -> None:
-        self._order = self._routes.as_used(form.extents, self._parts)
+    def _prepare(self, form: Form, shares: Parts) -> None:
+        self._order = self._routes.as_used(form.extents, shares)
         self._gate = self._routes.gate(form.extents, self._order, self._agree())
 
-    def _lots(self, part: int, between: Callable[[], None]) -> Iterator[range]:
-        def stalled() -> None:
-            self._worker.cancellation_point()
-            self._worker.note_stall()
-
-        tiles, waiting = self._parts[part], between if part else stalled
+    def _lots(self, part: range, waiting: Waiting) -> Iterator[range]:
+        tiles = part
         while tiles:
-            rounds = self._wait_for(int(self._gate[tiles.start]), waiting)
+            rounds = self._wait_for(int(self._gate[tiles.start]), waiting or self._stall)
             is_early = self._gate[tiles.start : tiles.stop] > rounds
             yield (ready := tiles[: is_early.argmax()] if is_early.any() else tiles)
             tiles = tiles[len(ready) :]
-        if not part:  # This thread answers to the agent, and the others may yet have to wait.
-            self._wait_for(self._count, waiting)
-            between()
+
+    def catch_up(self) -> None:
+        if self._thread:  # The other threads may yet have to wait.
+            self._wait_for(self._count, self._stall)
+            self._worker.note_work()
+
+    def _stall(self) -> None:
+        self._worker.cancellation_point()
+        self._worker.note_stall()
 
 
 class _Sending(Trade):
@@ -254,17 +259,18 @@ class _Sending(Trade):
     def _source(self, source: Source) -> np.ndarray:
         return self.results[cast(int, source)]
 
-    def _prepare(self, form: Form) -> None:
-        self._order, self._stops = self._routes.as_made(form, self._parts)
+    def _prepare(self, form: Form, shares: Parts) -> None:
+        self._order, self._stops = self._routes.as_made(form, shares)
+        self._parts = form.lowered.parts
         self._reached = np.array([x.start for x in self._parts])
 
-    def _lots(self, part: int, between: Callable[[], None]) -> Iterator[range]:
-        tiles = self._parts[part]
-        for stop in sorted({*self._stops[:, part].tolist(), tiles.stop}):
-            if tiles.start < stop <= tiles.stop:
-                yield range(int(self._reached[part]), stop)
+    def _lots(self, part: range, waiting: Waiting) -> Iterator[range]:
+        k = self._parts.index(part)
+        for stop in sorted({*self._stops[:, k].tolist(), part.stop}):
+            if part.start < stop <= part.stop:
+                yield range(int(self._reached[k]), stop)
                 with self._news:
-                    self._reached[part] = stop
+                    self._reached[k] = stop
                     self._news.notify_all()
 
     def _ready(self, rounds: int) -> int:

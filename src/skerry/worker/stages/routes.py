@@ -18,7 +18,7 @@ from skerry.worker.stages.forms import Form
 from skerry.worker.stages.views import halo_pieces
 
 Order = tuple[int, ...]  # the numbers of all the slabs, as one rank sends them
-Parts = tuple[range, ...]  # the tiles that each thread takes
+Parts = tuple[range, ...]  # the tiles that each thread begins with
 Source = int | tuple[int, int]  # a place in the stage; or a halo's, and which of its copied edges
 
 _boxes = lru_cache(maxsize=4)(Boxes)
@@ -90,11 +90,12 @@ class Routes:
             rounds[np.broadcast_to(waiting, boxes.grid)] = turn + 1
         return rounds.ravel()
 
-    def _as_made(self, form: Form, parts: Parts) -> tuple[Order, np.ndarray]:
+    def _as_made(self, form: Form, shares: Parts) -> tuple[Order, np.ndarray]:
         """For a stage that makes the source: the slabs as they are finished, and for each round the
-        tile that each thread must have come to. None ever does, if the stage's end is needed."""
+        tile that each part must have come to. None ever does, if the stage's end is needed."""
         cells, lowered = dict[Source, Spans](form.lowered.written_once().items()), form.lowered
-        stops, times = np.zeros((len(self.sent), len(parts)), np.int64), _times(parts)
+        parts, times = lowered.parts, _times(shares)
+        stops = np.zeros((len(self.sent), len(parts)), np.int64)
         finished = np.zeros(len(self.sent))
         for slab, sent in enumerate(self.sent):
             late = (_overlaps(y.box, x.window) for x in sent for _, y, _ in lowered.last_copies)
