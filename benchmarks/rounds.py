@@ -5,7 +5,7 @@
 The job is planned by a dry run. Each small step is then run for every rank by the workers' own
 code, on zeros and with no network, and its messages are noted. A large exchange is read from its
 pieces. A step's rounds are its longest chain of messages of which each waits for the one before.
-A halo that is hidden behind the arithmetic is counted as if it were not.
+A halo that is hidden behind the arithmetic counts as one, since only its first slab is waited for.
 """
 
 import argparse
@@ -52,6 +52,8 @@ def transfers(step: Step, operands: list[Spec], rank: int) -> list[Transfer]:
     ends, rounds = (exchange.sources, exchange.results[0].layout, rank), exchange.rounds
     sent = [peer for piece in pieces.outgoing(*ends) for peer in piece.peers]
     heard = [piece.peer for piece in pieces.incoming(*ends) if piece.peer != rank]
+    if getattr(step, "hidden", False):
+        return [(sent, heard)]
     phase = rounds.phase_by_peer(mesh, rank)
     return [
         ([x for x in sent if phase[x] == k], [x for x in heard if phase[x] == k])
@@ -144,9 +146,12 @@ def main() -> None:
     options = parser.parse_args()
     with sk.Mesh(shape_of(options.mesh), dry_run=True) as mesh, watching(mesh) as take:
         made = reanalysis.inputs(sk, shape_of(options.size), 0)
-        # They lie as they do when they are loaded.
+        # They are stored, and lie as they do when they are loaded.
         state = {name: sk.empty(x.shape, dtype=x.dtype) for name, x in made.items()}
-        del made
+        for x in state.values():
+            x[(0,) * x.ndim] = 1
+        del made, x
+        take()
         history = []
         for _, diagnostics in zip(range(3), cycles(state), strict=False):
             history.append(diagnostics)

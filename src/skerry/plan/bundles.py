@@ -16,7 +16,7 @@ from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
 _WIDE = FAN_IN**2  # One rank can then do two levels' folding, with the same brackets.
-_FEW_ENOUGH = 8  # links to this fraction of the largest square of short axes, which is to 512 ranks
+_CROWD = 8  # A mesh is crowded above this fraction of a square of the longest axes: 512 ranks.
 _UNEVEN = 1.25  # times its own share, that may pass through a rank
 
 
@@ -103,15 +103,16 @@ def _forwarded(step: Exchange, policy: Policy) -> Part | None:
     """Forwarding about doubles the bytes. So what does not go at once is forwarded only where its
     pieces are short and its links would be a great many."""
     (result,), longest = step.results, policy.long_axis
-    ranks = math.prod(result.layout.mesh)
+    ranks, crowd = math.prod(result.layout.mesh), longest**2 // _CROWD
     share = max(result.shard_bytes, step.moved // ranks)
     if share <= most_forwarded(policy):
-        found = forwarding_for(step, longest, longest)
+        # On a large mesh, each of several exchanges could bring a row's worth of new links.
+        found = forwarding_for(step, longest // 2 if ranks > crowd else longest, longest)
         if not found or found.most_held <= most_forwarded(policy):
             return Part(step, 2 * found.most_held, forwarding=found) if found else None
     if share > ranks * policy.tiny or step.rounds.total == 1:
         return None
-    found = forwarding_for(step, longest**2 // _FEW_ENOUGH, longest)
+    found = forwarding_for(step, crowd, longest)
     if not found or found.most_held > _UNEVEN * share:
         return None
     scratch = step.scratch + 2 * -(-found.most_held // step.rounds.total)

@@ -11,16 +11,17 @@ driver can add up all pairs of ranks by contracting the tables, without visiting
 import itertools
 import math
 from collections.abc import Collection, Iterable, Sequence
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.layout import Dim, Layout
+from skerry.layout import Dim, DimMap, Layout
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.overlap import overlap
+from skerry.layout.overlap import overlap, tally
 from skerry.plan.exchange import Exchange, Source
 
-_MOST_ENTRIES = 16  # in a table, for each rank. A larger one means few peers along that dimension
+_MOST_ENTRIES, _MOST_VISITED = 64, 8  # in a table, for each rank; and if each must be visited
 _LARGEST_INTERMEDIATE = 2**22  # elements, in a contraction
 
 
@@ -45,11 +46,13 @@ class Forwarding:
         self.most_peers = max(fan_out, fan_in) - 1  # but for a rank that keeps nothing
         total = int(self._held(()).sum())
         crossing = {k: total - int(self._held((), level=k).sum()) for k in every}
-        # Either way, a rank that trades with all the others uses the links of the reductions' tree.
-        self.hops = sorted((k for k in every if crossing[k]), reverse=fan_in >= fan_out)
         self.moved = sum(crossing.values()) * dtype.itemsize
-        on_the_way = (self._held(self.hops[:k]).max() for k in range(len(self.hops) + 1))
-        self.most_held = int(max(on_the_way)) * dtype.itemsize
+        # In the first order, a rank that trades with all others uses the reductions' own links.
+        hops = sorted((k for k in every if crossing[k]), reverse=fan_in >= fan_out)
+        held, self.hops = min(
+            ((self._most_held(x), x) for x in (hops, hops[::-1])), key=itemgetter(0)
+        )
+        self.most_held = held * dtype.itemsize
 
     def parcels(self, rank: int, crossed: Collection[int]) -> np.ndarray:
         """The sizes of those that a rank holds once they have crossed some axes. On those axes the
@@ -59,11 +62,15 @@ class Forwarding:
         sender, receiver = (np.ravel_multi_index(x, self.grid) for x in zip(*ends, strict=True))
         sizes = np.zeros(self.grid, np.int64)
         for tables in self._tables:
-            sizes += math.prod(
+            entries = (
                 counts[parts_by_rank(self._mesh, a)[sender], parts_by_rank(self._mesh, b)[receiver]]
                 for a, b, counts in tables
             )
+            sizes += math.prod(x.astype(int) for x in entries)
         return sizes
+
+    def _most_held(self, hops: Sequence[int]) -> int:
+        return max(int(self._held(hops[:k]).max()) for k in range(len(hops) + 1))
 
     def _held(
         self, crossed: Collection[int], weigh: Any = np.asarray, level: int | None = None
@@ -80,7 +87,10 @@ class Forwarding:
             terms = list(common)
             for senders, receivers, counts in tables:
                 labels = self._cut(senders) + [n + k for k in self._cut(receivers)]
-                terms += weigh(counts).reshape([self.grid[k % n] for k in labels]), labels
+                terms += (
+                    weigh(counts.astype(int)).reshape([self.grid[k % n] for k in labels]),
+                    labels,
+                )
             holders = [k + n * (k in crossed) for k in range(n)]
             total += np.einsum(*terms, holders, optimize=("greedy", _LARGEST_INTERMEDIATE))
         return total
@@ -96,7 +106,7 @@ def forwarding_for(exchange: Exchange, most_peers: int, longest: int) -> Forward
     if all(ranks // target.ways(_uncrossed(x, target)) <= most_peers + 1 for x in sources):
         return None
     dims = (pair for x in sources for pair in zip(x.layout.dims, target.dims, strict=True))
-    if any(_entries(old, new) > _MOST_ENTRIES * ranks for old, new in dims):
+    if any(_is_too_long(old, new, ranks) for old, new in dims):
         return None
     found = Forwarding(exchange, longest)
     return found if found.most_peers > most_peers and len(found.hops) > 1 else None
@@ -111,19 +121,19 @@ def _uncrossed(source: Source, target: Layout) -> set[int]:
 def _tables(source: Source, target: Layout) -> list[Table]:
     tables = [Table((a,), (a,), np.eye(target.mesh[a], dtype=int)) for a in source.tied(target)]
     for old, new, mapping in zip(source.layout.dims, target.dims, source.maps, strict=True):
-        rows, columns = _filled(old), _filled(new)
-        found = np.zeros((len(rows), len(columns)), np.int64)
-        for (a, i), (b, j) in itertools.product(enumerate(rows), enumerate(columns)):
-            found[a, b] = sum(math.prod(run.shape) for run in overlap(old, i, new, j, mapping))
-        if 1 in found.shape:  # It is the product of a column and a row, which take far less room.
+        i, j, n = _shared(old, new, mapping)
+        if _is_product(old, new):
             given, taken = np.zeros((old.parts, 1), int), np.zeros((1, new.parts), int)
-            given[rows], taken[:, columns] = (found, 1) if len(columns) == 1 else (1, found)
+            (varies, k), (fixed, m) = ((given, i), (taken, j))[
+                :: 1 if len(_filled(new)) == 1 else -1
+            ]
+            np.add.at(varies.reshape(-1), k, n)
+            fixed.flat[m] = 1
             tables += Table(old.axes, (), given), Table((), new.axes, taken)
         else:
-            tables.append(
-                Table(old.axes, new.axes, counts := np.zeros((old.parts, new.parts), int))
-            )
-            counts[np.ix_(rows, columns)] = found
+            np.add.at(counts := np.zeros((old.parts, new.parts), np.int64), (i, j), n)
+            narrow = np.min_scalar_type(counts.max())  # Every worker is sent the tables.
+            tables.append(Table(old.axes, new.axes, counts.astype(narrow)))
     unsplit = math.prod(x.counts.item() for x in tables if x.counts.size == 1)
     return [*(x for x in tables if x.counts.size > 1), Table((), (), np.array([[unsplit]]))]
 
@@ -132,10 +142,24 @@ def _filled(dim: Dim) -> list[int]:
     return [part for part, length in enumerate(dim.lengths) if length]
 
 
-def _entries(old: Dim, new: Dim) -> int:
-    """Of their tables."""
-    is_product = len(_filled(old)) == 1 or len(_filled(new)) == 1
-    return old.parts + new.parts if is_product else old.parts * new.parts
+def _shared(old: Dim, new: Dim, mapping: DimMap | None) -> Sequence[np.ndarray]:
+    """Pairs of parts, and how many indices each pair shares."""
+    if old.plain and new.plain:
+        return tally(old, new, mapping)
+    pairs = itertools.product(_filled(old), _filled(new))
+    runs = [(i, j, math.prod(x.shape)) for i, j in pairs for x in overlap(old, i, new, j, mapping)]
+    return list(np.array(runs, np.int64).reshape(-1, 3).T)
+
+
+def _is_product(old: Dim, new: Dim) -> bool:
+    """Whether their table is a column times a row, which take far less room."""
+    return len(_filled(old)) == 1 or len(_filled(new)) == 1
+
+
+def _is_too_long(old: Dim, new: Dim, ranks: int) -> bool:
+    """Such a table would mean few peers along that dimension."""
+    most = _MOST_ENTRIES if old.plain and new.plain else _MOST_VISITED
+    return not _is_product(old, new) and old.parts * new.parts > most * ranks
 
 
 def _sides(length: int, longest: int) -> Sequence[int]:
