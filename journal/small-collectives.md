@@ -86,5 +86,5 @@ flat: 40 microseconds for a call and 20 for an instruction, of which no part is 
 Replying to `float(spread)` before its batch ends would hide the driver's 0.09 s, but the end of a batch is also when
 cancelling, audits and recovery take the workers to be idle.
 
-So 512 workers on one computer spend over 100 processor seconds on the job before any arithmetic. **It takes nine to
+So 512 workers on one computer spend 100 to 160 processor seconds on a job whose arithmetic takes about one. **It takes nine to
 fifteen times as long as on 32 at the small size, and the target of twice is missed.** The medium size was not timed there.
