@@ -142,13 +142,13 @@ def _filled(dim: Dim) -> list[int]:
     return [part for part, length in enumerate(dim.lengths) if length]
 
 
-def _shared(old: Dim, new: Dim, mapping: DimMap | None) -> Sequence[np.ndarray]:
+def _shared(old: Dim, new: Dim, mapping: DimMap | None) -> np.ndarray:
     """Pairs of parts, and how many indices each pair shares."""
     if old.plain and new.plain:
         return tally(old, new, mapping)
     pairs = itertools.product(_filled(old), _filled(new))
     runs = [(i, j, math.prod(x.shape)) for i, j in pairs for x in overlap(old, i, new, j, mapping)]
-    return list(np.array(runs, np.int64).reshape(-1, 3).T)
+    return np.array(runs, np.int64).reshape(-1, 3).T
 
 
 def _is_product(old: Dim, new: Dim) -> bool:
