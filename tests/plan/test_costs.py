@@ -132,6 +132,14 @@ def test_a_middle_sized_matrix_is_held_whole_if_there_is_no_other_way():
         np.testing.assert_allclose(a @ sk.linalg.solve(x, b).to_numpy(), b, atol=1e-10)
 
 
+@pytest.mark.parametrize("count", [1, 40, 365, 3650])
+def test_a_batch_of_middle_sized_matrices_is_accepted_however_short(count):
+    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", spill=False) as mesh:
+        x = sk.random.random((count, 4000, 4000)).persist()
+        _inverse = sk.linalg.inv(x).persist()
+        assert count == 1 or mesh.stats().bytes_moved <= x.nbytes
+
+
 def test_the_advice_for_a_larger_matrix_works_when_it_is_followed():
     def attempt(limit, placements):
         with sk.Mesh((4, 8), dry_run=True, memory_limit=limit, spill=False):

@@ -92,9 +92,10 @@ class Candidate:
         for index in self._too_large(after):
             if not (self.stream and index in self.stream.sliced):
                 return _whole_array(after[index])
-        if self._oversized and not (self.stream and out.layout.partial):
+        is_oversized = self._oversized and out.shard_bytes > policy.allowance
+        if is_oversized and not (self.stream and out.layout.partial):
             return f"each worker would hold {format_bytes(out.shard_bytes)} of the result"
-        extra = sum(held for held, big in zip(self._copies, large) if big)
+        extra = sum(held for held, big in zip(self._copies, large) if big and held > policy.allowance)
         if extra > self._room and not self.stream:
             return f"each worker would hold {format_bytes(extra)} of moved operands"
         if (
@@ -299,8 +300,7 @@ def plan_for(rule: Rule, operands: Operands, policy: Policy, *params: Hashable) 
     refused: list[Option] = []
     best, legal = _choose(offers, operands, policy, refused)
     if best is None:
-        lenient = policy._replace(large=max(policy.large, policy.last_resort))
-        best, legal = _choose(again, operands, lenient, refused := [])
+        best, legal = _choose(again, operands, policy.lenient, refused := [])
     if best is None:
         nearest = min(refused, key=lambda c: c.cost)
         name = nearest.operation.name if isinstance(nearest, Candidate) else rule.__name__

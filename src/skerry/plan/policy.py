@@ -37,6 +37,16 @@ class Policy(NamedTuple):
         """And what each of them costs."""
         return self.tiny // 32
 
+    @property
+    def lenient(self) -> "Policy":
+        """For an operation that has no other plan."""
+        return self._replace(large=max(self.large, self.last_resort))
+
+    @property
+    def allowance(self) -> int:
+        """The bytes of each operand or result that a worker may hold, whatever the shards' size."""
+        return self.last_resort if self.large >= self.last_resort else 0
+
     def is_worth_releasing(self, shard: int) -> bool:
         """Whether a shard of so many bytes should be freed piece by piece, as it is used."""
         return shard >= _WORTH_RELEASING * self.floor
