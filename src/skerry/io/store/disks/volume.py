@@ -11,6 +11,7 @@ import secrets
 import stat
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, partial
 from pathlib import Path
@@ -62,6 +63,7 @@ class Append(NamedTuple):
     token: str  # what the piece before it returned
     start: int
     is_last: bool
+    is_direct: bool  # whether to pass the page cache by
 
 
 class Volume(Protocol):
@@ -133,9 +135,12 @@ class Folder:
     def read_part(
         self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
     ) -> Bytes:
+        """If `is_direct`, it is one of many, and what is not in the page cache stays out of it."""
         opened = partial(self._opened, key, os.O_RDONLY)
         if is_direct and start >= 0:
-            file = warm.file((self._run, key), opened)
+            file = warm.file((self._run, key, False), opened)
+            if is_direct := not direct.is_cached(file, start, length):
+                file = warm.file((self._run, key, True), opened)
         else:
             with opened() as fd:
                 file = warm.OpenFile(fd)
@@ -146,7 +151,7 @@ class Folder:
         """The token shows that the draft is still the file that we made, and that this process has
         not been restarted, as by a power cut that took some of what it had not yet synced."""
         draft = draft_of(key, where.nonce)
-        name = self._run, draft, os.O_WRONLY
+        name = self._run, draft
         try:
             if where.start:
                 file = warm.file(name, partial(self._opened, draft, os.O_WRONLY))
@@ -157,10 +162,7 @@ class Folder:
             is_same = (token, status.st_size) == (where.token, where.start) and status.st_nlink
             if where.start and not is_same:
                 raise OSError(errno.ESTALE, "a file was lost or changed as it was written")
-            direct.write(file, where.start, data)
-            # An error in writing the cache back may be told only to those who have the file open.
-            if where.is_last or not file.is_direct:
-                os.fsync(file.fd)
+            self._write_piece(file, where, memoryview(data))
             if where.is_last:
                 warm.forget(name)
                 self._rename(draft, key)
@@ -173,10 +175,22 @@ class Folder:
             raise
         return token
 
+    def _write_piece(self, file: warm.OpenFile, where: Append, data: memoryview) -> None:
+        began, step = time.monotonic(), _PIECE if self._is_slow else max(1, len(data))
+        for start in range(0, len(data), step):
+            direct.write(file, where.start + start, data[start : start + step], where.is_direct)
+            # An error in writing the cache back may be told only to those who have the file open.
+            if not file.is_direct:
+                os.fsync(file.fd)
+        if where.is_last and file.is_direct:
+            os.fsync(file.fd)
+        self._is_slow = time.monotonic() - began > _SLOW_WRITE
+
     def _rename(self, key: str, new_key: str) -> None:
         with self._place(key) as (source, old), self._place(new_key) as (target, new):
             os.rename(old, new, src_dir_fd=source, dst_dir_fd=target)
-        warm.forget((self._run, new_key))
+        for is_direct in False, True:
+            warm.forget((self._run, new_key, is_direct))
 
     def create(self, key: str, data: Bytes) -> None:
         began, rest = time.monotonic(), memoryview(data)
@@ -586,6 +600,12 @@ class Folders(Folder):
     A further one may be given to another disk, so it has an empty list that names its first.
     """
 
+    def __init__(self, root: str | Path, is_private: bool = False) -> None:
+        super().__init__(root, is_private)
+        # Each process begins its turns at another drive.
+        self._credits = defaultdict[Folder, float](lambda: random.random() / 2)
+        self._choosing = threading.Lock()
+
     def add(self, others: Sequence[Path], claim: Callable[[Path], bool]) -> list[str]:
         """They are remembered, since chunks in a folder that was left out would count as lost.
 
@@ -766,12 +786,19 @@ class Folders(Folder):
         return next(iter(owners), None), [line for line in listed if not line.startswith(_OWNER)]
 
     def _choose(self, key: str, size: int) -> Folder:
-        """At random by their room, so that the drives work at once and fill up together."""
+        """In turns that go by their room, so that the drives work at once and fill up together."""
         if len(parts := self._parts(key)) == 1:
             return parts[0]
         parts = [part for part in parts if (part._root / key).parent.is_dir()] or parts[:1]
         rooms = [min(room, 2**60) * (room >= size) for room in map(Folder.room, parts)]
-        return random.choices(parts, rooms)[0] if any(rooms) else parts[0]
+        if not any(rooms):
+            return parts[0]
+        with self._choosing:
+            for part, room in zip(parts, rooms):
+                self._credits[part] += room / sum(rooms)
+            chosen = max(itertools.compress(parts, rooms), key=self._credits.__getitem__)
+            self._credits[chosen] -= 1
+        return chosen
 
     def _on_any(self, action: Callable[[Folder, str], None], key: str) -> None:
         """One drive that is full or has failed must not stop the rest."""
