@@ -137,7 +137,7 @@ def _regrouped(plan: Draft, slot: int, totalling: Totalling) -> int:
             continue
         codes, slot = np.array(cut.starts) // cut.width, plan.resolve(slot)
         starts = tuple(codes.searchsorted(np.arange(count)).tolist())
-        touched = touched_by(plan.layout(slot).dims[d], codes, count)
+        touched = touched_by(plan.layout(slot).dims[d], codes, count, repeats=1)
         slots = [slot, listed(plan, codes, Dim.whole(len(codes)))]
         kernel = GroupReduce(totalling.monoid, d, 1, count)
         slot = plan.apply(group_reduction, slots, kernel, totalling.dtype, starts, touched)
