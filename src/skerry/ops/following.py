@@ -11,7 +11,7 @@ from skerry.layout.overlap import can_overlap
 from skerry.layout.reshaping import merge
 from skerry.ops.indexing import Take
 from skerry.ops.origins import Origin, spans
-from skerry.ops.segments import listed, relabel
+from skerry.ops.segments import inverse, listed, relabel
 from skerry.plan import Plan
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.steps import Compute
@@ -40,12 +40,10 @@ def at_origin(x: Spec, layout: Layout, origin: Origin, source: int, floor: int) 
         wanted[d], width = old.dims[d], origin.target.shape[d] // merged[d].size
         if width > 1 and not maps[d] and wanted[d].plain and wanted[d].size <= _LONGEST_INDEX:
             wanted[d], back[d], indices[d] = _repeating(wanted[d], width)
-        elif width > 1 or (
-            (mapping := maps[d]) and not (inverse := _inverse(mapping, old.shape[d]))
-        ):
+        elif width > 1 or ((mapping := maps[d]) and not _takes_each_once(mapping, old.shape[d])):
             return None
         elif mapping:
-            back[d] = inverse
+            back[d] = inverse(mapping)
     result = Spec(layout.with_dims(wanted), x.dtype)
     largest = max(result.layout.largest, layout.with_dims(merged).largest)
     if _SMALL * largest > layout.largest or not all(map(can_overlap, merged, wanted, back)):
@@ -72,11 +70,9 @@ def _repeating(dim: Dim, width: int) -> tuple[Dim, DimMap, np.ndarray]:
     return Dim.cut(dim.axes, ends), DimMap(zip(runs, map(range, ends, ends[1:]))), index
 
 
-def _inverse(mapping: DimMap, size: int) -> DimMap | None:
-    """None unless it takes each index once, in runs without gaps."""
-    pairs = sorted(((target, source) for source, target in mapping.segments), key=lambda x: x[1][0])
-    inverse, end = DimMap(pairs), 0
-    for _, run in inverse.segments:
+def _takes_each_once(mapping: DimMap, size: int) -> bool:
+    end = 0
+    for _, run in inverse(mapping).segments:
         if run != range(end, end := end + len(run)):
-            return None
-    return inverse if end == size else None
+            return False
+    return end == size

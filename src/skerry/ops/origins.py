@@ -31,6 +31,12 @@ _MOST_SEGMENTS = 2**16  # along one dimension. They are kept in a plan
 class Origin(NamedTuple):
     sources: tuple[Source, ...]
     target: Layout  # of the move. A reshape goes on to split its dimensions
+    # If the array has been transposed since. It is of no use until that is undone, as adapters do.
+    order: tuple[int, ...] = ()
+
+    def transposed(self, order: tuple[int, ...]) -> "Origin":
+        both = tuple(self.order[d] for d in order) if self.order else order
+        return self._replace(order=both * (both != tuple(sorted(both))))
 
     @property
     def moved(self) -> list[int]:
@@ -56,7 +62,7 @@ class Cut(NamedTuple):
     is_flipped: bool  # then those are of the target with each of its parts turned back
     before: tuple[Segments, ...]  # for each source
     homeward: tuple[DimMap, ...]  # and how its totals are picked out of the target's
-    starts: tuple[int, ...]  # in the target, in order
+    starts: tuple[int, ...]  # in the target, in the order of `after`
     width: int  # so many consecutive indices there are reduced together
 
 
@@ -104,24 +110,30 @@ def spans(split: Layout, merged: Layout) -> list[range]:
 
 
 @lru_cache(maxsize=256)
-def cuts_of(origin: Origin, layout: Layout, axes: tuple[int, ...]) -> dict[int, Cut]:
+def cuts_of(
+    origin: Origin, layout: Layout, axes: tuple[int, ...], breaks: tuple[int, ...] = ()
+) -> dict[int, Cut]:
     """Each moved dimension's segments, for a reduction of `layout` over `axes`. Empty unless that
-    shortens every one of them, and the segments are neither too short nor too many."""
+    shortens every one of them, and the segments are neither too short nor too many. A reduction
+    by group, along one dimension, gives the `breaks` at which its codes change."""
     cuts, terms, parts = {}, 1.0, spans(layout, origin.target)
-    for d in origin.moved:
+    for d in origin.moved if parts and not origin.order else ():
         new, last = origin.target.dims[d], origin.target.dims[d].factors[-1]
         inner = itertools.takewhile(lambda k: k in axes or layout.shape[k] == 1, parts[d][::-1])
         width = math.prod(layout.shape[k] for k in inner)
         if width == 1 or new.size // width + new.size // last.size * last.parts > _MOST_SEGMENTS:
             return {}
-        cuts[d] = _cut([(x.dims[d], maps[d]) for x, maps in origin.sources], new, width)
+        cuts[d] = _cut([(x.dims[d], maps[d]) for x, maps in origin.sources], new, width, breaks)
         terms *= new.longest / cuts[d].after.dim.longest
     return cuts if terms >= _FEWEST_TERMS else {}
 
 
-def _cut(sources: Sequence[tuple[Dim, DimMap | None]], new: Dim, width: int) -> Cut:
+def _cut(
+    sources: Sequence[tuple[Dim, DimMap | None]], new: Dim, width: int, breaks: tuple[int, ...]
+) -> Cut:
     last = new.factors[-1]
     edges = [np.arange(0, new.size, width), np.arange(0, new.size, last.size)[:, None] + last.cuts]
+    edges.append(np.array(breaks, int))
     runs = [m.segments if m else [(range(old.size), range(old.size))] for old, m in sources]
     for (old, _), own in zip(sources, runs):
         for source, target in own:
@@ -133,7 +145,7 @@ def _cut(sources: Sequence[tuple[Dim, DimMap | None]], new: Dim, width: int) -> 
     starts, lengths = bounds[:-1], np.diff(bounds)
     is_flipped = any(source.step < 0 for own in runs for source, _ in own)
     order, after = _in_parts(new, starts, lengths, is_flipped)
-    rows, before, homeward = np.argsort(order), [], []
+    rows, held, before, homeward = np.argsort(order), starts[order], [], []
     for (old, _), own in zip(sources, runs):
         firsts = np.full(len(starts), -1)  # an index of each segment in this source, if it has it
         for source, target in own:
@@ -143,7 +155,7 @@ def _cut(sources: Sequence[tuple[Dim, DimMap | None]], new: Dim, width: int) -> 
         order, segments = _in_parts(old, firsts[chosen], lengths[chosen], False)
         before.append(segments)
         homeward.append(_picking(rows[chosen[order]]))
-    return Cut(after, is_flipped, tuple(before), tuple(homeward), tuple(starts.tolist()), width)
+    return Cut(after, is_flipped, tuple(before), tuple(homeward), tuple(held.tolist()), width)
 
 
 def _in_parts(

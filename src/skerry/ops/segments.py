@@ -38,10 +38,11 @@ class Totalling:
     axes: tuple[int, ...]
     monoid: str
     dtype: np.dtype
+    breaks: tuple[int, ...] = ()
 
     @property
     def cuts(self) -> dict[int, Cut]:
-        return cuts_of(self.origin, self.layout, self.axes)
+        return cuts_of(self.origin, self.layout, self.axes, self.breaks)
 
     @property
     def steps(self) -> int:
@@ -108,21 +109,49 @@ def reduction_at_origin(
     operands: Operands, policy: Policy, totalling: Totalling, keepdims: bool
 ) -> Plan:
     """A reduction of a reshape, a flip, a roll or a concatenation: only totals need move."""
-    plan, ((_, given),) = Draft("reduction at origin", operands, policy), operands
-    slot = relabel(plan, 0, totalling.origin.target.dims)
-    (totals,) = plan.include(totalling.plan(given, None, policy.floor), slot)
-    results = []
-    for k, maps in enumerate(totalling.homeward):
-        if totalling.origin.sources[k].layout.size:
-            home = totalling.plan(given, k, policy.floor).specs[-1]
-            back = Exchange((Source(plan.layout(totals), maps),), (home,), policy.floor)
-            slot = _regrouped(plan, plan.add(back, totals), totalling)
-            results.append(totalling.reduce_locally(plan, slot, totalling.axes, keepdims))
+    plan = Draft("reduction at origin", operands, policy)
+    results = [
+        totalling.reduce_locally(plan, _regrouped(plan, slot, totalling), totalling.axes, keepdims)
+        for slot in _at_home(plan, totalling).values()
+    ]
     while len(results) > 1:  # in pairs, as a long sum must be
         pairs = [results[k : k + 2] for k in range(0, len(results), 2)]
         params = MONOIDS[totalling.monoid].combine, (0, 1), totalling.dtype
         results = [plan.apply(elementwise, x, *params) if x[1:] else x[0] for x in pairs]
     return plan.returning(*results)
+
+
+@rule
+def segment_totals(operands: Operands, policy: Policy, totalling: Totalling) -> Plan:
+    """group-by of a flip, a roll or a concatenation: a total for each run of one code."""
+    plan = Draft("segment totals", operands, policy)
+    homes, homeward = _at_home(plan, totalling), totalling.homeward
+    sources = tuple(
+        Source(plan.layout(slot), tuple(m and inverse(m) for m in homeward[k]))
+        for k, slot in homes.items()
+    )
+    totals = totalling.plan(operands[0].dtype, None, policy.floor).specs[-1]
+    return plan.returning(plan.add(Exchange(sources, (totals,), policy.floor), *homes.values()))
+
+
+def _at_home(plan: Draft, totalling: Totalling) -> dict[int, int]:
+    """The totals of each source that is not empty, lying as it does. As written they are taken
+    after the move and sent back, which is the form that `passes.hoisting` looks for."""
+    given, floor, homes = plan.specs[0].dtype, plan.policy.floor, {}
+    slot = relabel(plan, 0, totalling.origin.target.dims)
+    (totals,) = plan.include(totalling.plan(given, None, floor), slot)
+    for k, maps in enumerate(totalling.homeward):
+        if totalling.origin.sources[k].layout.size:
+            home = totalling.plan(given, k, floor).specs[-1]
+            back = Exchange((Source(plan.layout(totals), maps),), (home,), floor)
+            homes[k] = plan.add(back, totals)
+    return homes
+
+
+def inverse(mapping: DimMap) -> DimMap:
+    """Of a map that takes no index twice."""
+    pairs = ((target, source) for source, target in mapping.segments)
+    return DimMap(sorted(pairs, key=lambda pair: pair[1][0]))
 
 
 def _regrouped(plan: Draft, slot: int, totalling: Totalling) -> int:
@@ -135,7 +164,7 @@ def _regrouped(plan: Draft, slot: int, totalling: Totalling) -> int:
                 d
             ]
             continue
-        codes, slot = np.array(cut.starts) // cut.width, plan.resolve(slot)
+        codes, slot = np.sort(cut.starts) // cut.width, plan.resolve(slot)
         starts = tuple(codes.searchsorted(np.arange(count)).tolist())
         touched = touched_by(plan.layout(slot).dims[d], codes, count, repeats=1)
         slots = [slot, listed(plan, codes, Dim.whole(len(codes)))]

@@ -30,6 +30,8 @@ REDUCTIONS = [
     lambda xp, y, axis: y.mean(axis, keepdims=True),
     lambda xp, y, axis: y.max(axis),
     lambda xp, y, axis: y.std(axis),
+    lambda xp, y, axis: _by_group(y, "mean"),
+    lambda xp, y, axis: _by_group(y, "max"),
     lambda xp, y, axis: (y > 0.9).any(axis),
     lambda xp, y, axis: (1 + y / 4096).prod(axis),
     lambda xp, y, axis: xp.nanmean(xp.where(y > 0.9, np.nan, y), axis),
@@ -37,6 +39,11 @@ REDUCTIONS = [
     lambda xp, y, axis: (y * np.arange(1.0, 1 + y.shape[-1])).sum(axis),
     lambda xp, y, axis: (y * np.arange(1.0, 1 + len(y)).reshape(-1, *[1] * (y.ndim - 1))).sum(axis),
 ]
+
+
+def _by_group(y, name):
+    codes = xr.DataArray(np.arange(len(y)) // 23 % 5, dims="dim_0", name="code")
+    return getattr(xr.DataArray(y).groupby(codes), name)().data
 
 
 def _read(y, mesh):
@@ -77,7 +84,10 @@ def test_no_history_changes_a_bit_or_a_placement(meshes, thorough, name):
         data = rng.random((192, 4, 30)).astype(draw.choice(["f4", "f8"]))
         where = [draw.choice([*map(sk.Shard, (0, 0, 0, 1, 2)), sk.Replicate()]) for _ in mesh.shape]
         where = where if trial else [sk.Shard(0)] * len(where)
-        axis, reduction = draw.choice(choices) if trial else choices[0], draw.choice(REDUCTIONS)
+        axis, reduction = (
+            draw.choice(choices) if trial else choices[0],
+            draw.choice(REDUCTIONS[: 99 if trial else 4]),
+        )
         policy = TIGHT._replace(tile=draw.choice([64, 700, 2**15]), long_axis=draw.choice([1, 64]))
         found, is_ragged = [], trial % 2
         with (
@@ -156,7 +166,11 @@ def _named(x):
     return years, years.mean(1).persist()
 
 
-MONTHS = xr.DataArray(np.arange(14600) % 365 // 31, dims="time", name="month")
+def by_season(x):
+    seasons = xr.DataArray(np.arange(len(x)) % 365 // 92, dims="time", name="season")
+    return x.groupby(seasons).mean().data
+
+
 AT_SCALE = {
     "annual means": lambda x: x.reshape(40, 365, *x.shape[1:]).mean(1),
     "of a view that is kept": lambda x: _named(x)[1],
@@ -168,9 +182,13 @@ AT_SCALE = {
     "coarsen": lambda x: _ocean(x).coarsen(time=365).mean().data,
     "coarsen and sum": lambda x: _ocean(x).coarsen(time=360, boundary="trim").sum().data,
     "concat": lambda x: xr.concat([_ocean(x), _ocean(x[:9000])], "time").mean("time").data,
+    "groups of a concat": lambda x: by_season(
+        xr.concat([_ocean(x[:9000]), _ocean(x[9000:])], "time")
+    ),
+    "groups of a roll": lambda x: by_season(_ocean(np.roll(x, 5000, 0))),
     "weights on a flip": lambda x: (x[:, ::-1] * np.arange(1440.0)[:, None]).mean(0),
     "spread of a flip": lambda x: x[:, ::-1].std(0),
-    "groups of a flip": lambda x: _ocean(x[:, ::-1]).groupby(MONTHS).mean().data,
+    "groups of a flip": lambda x: by_season(_ocean(x[:, ::-1])),
     "flip and roll": lambda x: np.roll(x[::-1, ::-1], 700, 1).sum(2),
 }
 

@@ -265,7 +265,10 @@ def _transposed(x: Value, order: tuple[int, ...]) -> Value:
     if order == tuple(sorted(order)):
         return x
     unread = x.deferred and x.deferred.arranged(order)
-    return unread or operations.apply(views.transpose, [x], order)[0]
+    result = unread or operations.apply(views.transpose, [x], order)[0]
+    if x.origin:
+        result.origin = x.origin.transposed(order)
+    return result
 
 
 def _is_viewable(x: Array, shape: tuple[int, ...]) -> bool:

@@ -22,7 +22,7 @@ from skerry.layout import MONOIDS, Shard
 from skerry.ops import magnitudes, reductions, views
 from skerry.ops.grouping import GroupReduce, group_reduction, runs_long, sparse_groups
 from skerry.ops.origins import cuts_of
-from skerry.ops.segments import Totalling, reduction_at_origin
+from skerry.ops.segments import Totalling, reduction_at_origin, segment_totals
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 
 Term = Callable[[Array], Array]
@@ -162,6 +162,8 @@ def _by_group(
     is_known = isinstance(codes, np.ndarray) and codes.size
     starts = _starts(codes, count) if is_known and codes.ndim == 1 and count <= _MOST_STARTS else ()
     is_line = is_known and codes.ndim == 1 and codes.max() < count
+    if is_line and (found := _by_runs(monoid, x, codes, count, axis, dtype, counted)):
+        return found
     if is_known and -(2**15) <= codes.min() <= codes.max() < 2**15:
         codes = codes.astype(np.int16)  # few enough bytes to go inside an instruction, mostly
     dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
@@ -181,9 +183,40 @@ def _by_group(
     both = Array(_product(total, work, longest) if can_overflow else total(monoid, work))
     totals, *counts = both if counted else [both]
     results = totals.astype(final, copy=False), *(n.real.astype(np.intp) for n in counts)
-    before = chunks.labels_of(x)
-    labels = (*before[:axis], None, *before[axis + codes.ndim :])
+    labels = _labels_by_group(x, axis, codes.ndim)
     return [chunks.set_labels(reduced_once(result), labels) for result in results]
+
+
+def _by_runs(
+    monoid: str, x: Array, codes: np.ndarray, count: int, axis: int, dtype: DType, counted: bool
+) -> list[Array] | None:
+    """If `x` was moved along the axis, each run of one code is first reduced where it lay."""
+    value = x._get()
+    if not value.origin or value.origin.target is not value.layout or monoid == "prod":
+        return None
+    breaks = tuple((np.flatnonzero(codes[1:] != codes[:-1]) + 1).tolist())
+    params = value.origin, value.layout, (axis,)
+    if len(breaks) > _MOST_STARTS or list(cuts := cuts_of(*params, breaks)) != [axis]:
+        return None
+
+    def by_group(terms: Array, dtype: DType) -> Array:
+        own, each, final = prepared(monoid, terms._get(), dtype)
+        totalling = Totalling(*params, own, widened(final), breaks)
+        totals = by_rule(segment_totals, [Array(each)], totalling)
+        (result,) = _by_group(own, totals, codes[list(cuts[axis].starts)], count, axis, None, False)
+        return chunks.set_labels(result.astype(final, copy=False), _labels_by_group(x, axis, 1))
+
+    dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
+    if not counted:
+        return [by_group(x, dtype)]
+    valid = x == x
+    filled = elementwise.where(valid, x, np.zeros((), x.dtype))
+    return [by_group(filled, dtype), by_group(valid, np.intp)]
+
+
+def _labels_by_group(x: Array, axis: int, spanned: int) -> Any:
+    before = chunks.labels_of(x)
+    return (*before[:axis], None, *before[axis + spanned :])
 
 
 def largest_group(codes: Any) -> int:

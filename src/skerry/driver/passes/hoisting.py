@@ -106,7 +106,7 @@ class _Move:
 
     def _is_alike(self, term: Term) -> bool:
         is_move = _is_large_move(term, self._batch.policy) or term is self._term
-        return is_move and (term.step.sources, term.spec.layout) == self._origin  # type: ignore[attr-defined]
+        return is_move and Origin(term.step.sources, term.spec.layout) == self._origin  # type: ignore[attr-defined]
 
     def _is_elementwise(self, term: Term) -> bool:
         step = term.step

@@ -9,6 +9,10 @@ SEASONS = np.arange(72) // 9 % 6
 SEASONS[[3, 40]] = -1
 
 
+def groups_of_a_roll(xp, x):
+    return grouped(xp, "sum", xp.roll(x, 31, 0), np.arange(72) // 20 % 3, 3, 0)
+
+
 def repeats(xp, x, table):
     return x - table[np.arange(len(x)) // 20 % len(table)]
 
@@ -27,5 +31,6 @@ CASES = [
     ),
     Case("few groups each", lambda xp, x: grouped(xp, "sum", x, SEASONS, 8, 0), [(72, 2)]),
     Case("few means each", counted(SEASONS, 8), [(72, 2)], ["f8"]),
+    Case("groups of a roll", groups_of_a_roll, [(72, 2)]),
     Case("few rows each", repeats, [(120, 2), (6, 2)], ["f8"]),
 ]

@@ -1,0 +1,70 @@
+# Reducing before moving
+
+## The problem
+
+A rule sees one operation. `x.reshape(years, days, ...).mean(1)` moved all of `x`, since the years do not
+end where its shards do, and at 3 TB it spilled the copy. So did the mean of a flip, a roll or a
+concatenation. To sum first changes the order of adding, so it must be a rule. But the move may already have
+been made, by a print, `persist` or the end of a batch, and its source may have gone.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| The value remembers its source's node, and the reduction starts from that | If the source has gone, it is computed again from its lineage, or is lost. If it is held, `x = roll(x)` keeps two arrays |
+| The same, but a moved array is moved back if its source has gone | Every sum of a persisted concatenation would move all of it, where it used to move nothing |
+| Keep the moved layout's order, and compute its tree's branches at the source | No bit changes, but a cut sends a row for each level of the tree: four on average for 360 days, against one |
+| A concatenation's dimension is factored, so that nothing moves | It suits only equal operands, and every later shift pays |
+| **Segments that are whole on both sides** | |
+
+## The design
+
+A value that one large exchange has made gets an `Origin`: that exchange's layouts and maps, and no node. It
+passes through elementwise steps and `zeros_like`, and through a transpose that is undone, as xarray's group-by
+does. A view that has been written to loses it, since whether it would have one depends on the collector.
+
+The rule cuts each moved dimension at the cuts of both layouts, and wherever a group ends. Each segment is summed
+pairwise by itself, so its total has the same bits on either side. The plan takes the totals *after* the move, sends
+them home, and finishes there. That is cheap for an array that has been computed. `passes.hoisting` then
+sees a move that only such totals read, and takes them at the source instead. So nothing at the call asks what has
+been computed, and `fuse=False` checks the pass.
+
+Where the moved dimensions are not reduced, no bit changes, and the pass needs no rule. It works on any step
+whose map takes those dimensions an index at a time, so a group-by of a flipped array goes first too. Weights and
+means follow to the source (`ops.following`), which is how `std` gets there.
+
+`cumsum(x[::-1])[::-1]` is a pass too. A rule with a suffix scan would have moved a persisted flip twice. A flip
+with mirrored cuts would have made `x[::-1] + y` pay for a halo whenever the shards are uneven.
+
+## Each change by itself
+
+The busiest link, from `benchmarks/cheapest.py`, on 16x32, before the prices and routes were changed.
+
+| Change | Case | Before | After | Bound |
+|---|---|---|---|---|
+| Segments | 3 TB, annual means | 5.37 GiB, and 2.7 TiB of spill | 3.52 MiB | 3.52 MiB |
+| | Coarsening 20x20 | 266 MiB | 0.92 MiB | 9.1 MiB |
+| | 3 TB, mean of a concatenation | 5.30 GiB, and 2.6 TiB of spill | 7.9 MiB | 7.9 MiB |
+| The pass alone | 3 TB, mean of a flip | 10.9 GiB, and 2.7 TiB of spill | 111 MiB | 111 MiB |
+| | Mean of a roll by half | 1.89 GiB | 19.3 MiB | 19.3 MiB |
+| Mirrored scans | `cumsum` from the end | 3.10 GiB | 6.8 MiB | 7.0 MiB |
+
+SPEED
+
+## Wrong turns
+
+- The first draft left each source's last reduction to the engine, which priced an all-to-all of two rows below
+  a partial of one. The partials of all sources can be added before they are sent, so the rule now asks for them.
+- The pass first knew a chain of totals by its origin alone. A roll of a roll by the same shift has an equal origin,
+  so it now counts the steps too. This was found by reading.
+- Segments went first, and the unmoved axes after. The compiled reduction is quicker, so those now go first.
+- A first entry for the random programs made such arrays, and left other entries to reduce them. In 193
+  programs, none did.
+
+## Left as it was
+
+These still move the array: a flip with a slice in one key, a transpose that is not undone, a product such as
+xarray's weighted mean, a sort by coordinate, the padding of `coarsen(boundary="pad")`, and a reduction of the
+outer dimension alone, as in `x.reshape(years, days, ...).mean(0)`.
