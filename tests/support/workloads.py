@@ -56,6 +56,13 @@ sk.diff(series, 3)
 sk.gradient(series, rising)
 sk.roll(series, N // 3)
 sk.flip(series)
+square[:4095].reshape(3, 1365, 4096).std(1)
+sk.nansum(sk.concat([series, gappy]))
+reduce_groups(sk.roll(square, 1500, 0).T, np.arange(4096) // 90 % 4, 4, "nanmean")
+sk.cumsum(series[::-1])[::-1]
+sk.median(abs(square - sk.median(square, axis=0)), axis=0)
+cube - noise(8, 256, 256)[np.arange(256) // 32]
+square - noise(4096, 8) @ noise(8, 4096)
 sk.pad(series, N // 4, "reflect")
 sk.pad(series, 5, "median")
 sk.concat([series, other])
