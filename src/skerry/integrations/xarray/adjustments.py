@@ -184,10 +184,11 @@ def _select(original: Function, indexable: Any, indexer: Any) -> Any:
     Names cannot go to the mesh, and a result of one dimension may have to become a pandas index.
     """
     if isinstance(x := getattr(indexable, "array", None), Array):
+        if isinstance(indexer, indexing.OuterIndexer):
+            return _without_counting(original, x, indexer.tuple)
         if not isinstance(indexer, indexing.VectorizedIndexer):
             return original(indexable, indexer)
-        x, key = _arrays_first(x, indexer.tuple)
-        return x[key]
+        return _at_points(x, indexer.tuple)
     ours = [side for side in indexer.tuple if isinstance(side, Array)]
     if not ours or mesh_of(indexable):
         return original(indexable, indexer)
@@ -196,6 +197,27 @@ def _select(original: Function, indexable: Any, indexer: Any) -> Any:
         return _select(original, indexing.as_indexable(table), indexer)
     sides = (np.asarray(side)[()] if isinstance(side, Array) else side for side in indexer.tuple)
     return original(indexable, type(indexer)(tuple(sides)))
+
+
+def _without_counting(select: Function, x: Array, key: tuple[Any, ...]) -> Any:
+    """`interp` begins with `sortby`, whose indices would copy an array that is sorted already."""
+    counts = [
+        isinstance(side, np.ndarray) and np.array_equal(side, np.arange(n))
+        for side, n in zip(key, x.shape)
+    ]
+    key = tuple(slice(None) if counted else side for side, counted in zip(key, counts))
+    result = select(indexing.as_indexable(x), indexing.OuterIndexer(key))
+    return result.copy() if any(counts) else result
+
+
+def _at_points(x: Array, key: tuple[Any, ...]) -> Array:
+    """The points' dimensions come first. `x` is not transposed, so a file is read in its order."""
+    chosen = [d for d, side in enumerate(key) if not isinstance(side, slice)]
+    result = x[key]
+    if not chosen or chosen[-1] - chosen[0] >= len(chosen):  # NumPy too has put them first.
+        return result
+    count = result.ndim - x.ndim + len(chosen)
+    return sk.moveaxis(result, range(chosen[0], chosen[0] + count), range(count))
 
 
 @wraps("xarray.core.indexing:set_with_indexer")
