@@ -30,7 +30,9 @@ shapes and codes, or a pass that changes only routes.
 terms now takes the compiled loop of the short products, in which each element has its own order. A deferred
 product would have given one array two values.
 
-PRODUCT
+On three workers, a product of 4,000 by 9,000 with 2 to 16 terms took 17 to 30 ms, against BLAS's 53 to 57. In busier
+runs it was 34 to 52 against 71 to 85. The first call in a session took 330 to 690 ms against 110 to 155, while
+NumPy stood in for the loop. Its temporaries were at first as large as a shard, which the test of undeclared memory found.
 
 **Unrelated radixes** could have met in one exchange, with strided runs of their least common multiple. Choosing a
 plain result needs no new arithmetic, and sends the same bytes.

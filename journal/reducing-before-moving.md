@@ -51,7 +51,25 @@ The busiest link, from `benchmarks/cheapest.py`, on 16x32, before the prices and
 | | Mean of a roll by half | 1.89 GiB | 19.3 MiB | 19.3 MiB |
 | Mirrored scans | `cumsum` from the end | 3.10 GiB | 6.8 MiB | 7.0 MiB |
 
-SPEED
+## What it costs
+
+Milliseconds on three workers of one shared machine, where a move is only a copy, for 320 MB of doubles. Each is the
+least of five calls, and the range is over three pairs of alternating runs, some beside other work.
+
+| | Before | After |
+|---|---|---|
+| Annual means | 49 to 105 | 22 to 29 |
+| Coarsening by 20 and 250 | 111 to 177 | 20 to 30 |
+| Mean of a flip, along it | 81 to 134 | 17 to 25 |
+| Mean of a concatenation | 86 to 136 | 24 to 49 |
+| Annual `nanmean` | 63 to 95 | 80 to 139 |
+| Annual `std` | 70 to 119 | 100 to 143 |
+| Annual means of a reshape that was persisted | 13 to 25 | 43 to 63 |
+| Mean of a flip that was persisted | 17 to 23 | 29 to 49 |
+
+The last four are worse. A segment does not start where a tile does, so each tile is several branches of its tree,
+each with a call from Python, where a plain sum is one compiled nest. Between machines the move would cost far
+more than that, but a persisted array pays and gains nothing. Lowering segments into the nest would close the gap.
 
 ## Wrong turns
 

@@ -29,6 +29,7 @@ CASES = [
     Case(
         "low rank", lambda xp, c, u, v: c - u @ v, [(66, 65), (66, 2), (2, 65)], ["f8"], costly=True
     ),
+    Case("low ranks", lambda xp, u, v: u @ v, [(2, 66, 3), (2, 3, 65)], ["f4"], costly=True),
     Case("few groups each", lambda xp, x: grouped(xp, "sum", x, SEASONS, 8, 0), [(72, 2)]),
     Case("few means each", counted(SEASONS, 8), [(72, 2)], ["f8"]),
     Case("groups of a roll", groups_of_a_roll, [(72, 2)]),
