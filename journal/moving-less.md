@@ -31,8 +31,9 @@ terms now takes the compiled loop of the short products, in which each element h
 product would have given one array two values.
 
 On three workers, a product of 4,000 by 9,000 with 2 to 16 terms took 17 to 30 ms, against BLAS's 53 to 57. In busier
-runs it was 34 to 52 against 71 to 85. The first call in a session took 330 to 690 ms against 110 to 155, while
-NumPy stood in for the loop. Its temporaries were at first as large as a shard, which the test of undeclared memory found.
+runs it was 34 to 52 against 71 to 85. Until the loop is compiled NumPy stands in for it, and its temporaries were
+at first as large as a shard: a first call took 330 to 690 ms against 110 to 155. The test of undeclared memory found
+that. In pieces, a first call took 29 ms.
 
 **Unrelated radixes** could have met in one exchange, with strided runs of their least common multiple. Choosing a
 plain result needs no new arithmetic, and sends the same bytes.
