@@ -19,7 +19,8 @@ _DEEPEST = 16  # steps of a formula
 
 def share(terms: Sequence[Term], policy: Policy) -> bool:
     """Edit the terms in place, and say whether any changed. They must then be put in order."""
-    panels = {x: x.step for x in terms if type(x.step) is Exchange and x.step.panel}
+    exchanges = {x: x.step for x in terms if type(x.step) is Exchange and len(x.operands) == 1}
+    panels = {x: step for x, step in exchanges.items() if step.panel}
     firsts, is_changed = dict[object, dict[Term, Term]](), False
     for term, step in panels.items():
         (source,), alike = term.operands, firsts.setdefault((step.sources, term.spec.layout), {})
