@@ -11,7 +11,7 @@ import numpy as np
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.folding import FAN_IN, relatives
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.overlap import overlap, tally
+from skerry.layout.overlap import can_overlap, overlap, tally
 from skerry.plan.costs import Load
 from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.rounds import FEW_PEERS, Rounds, in_phases
@@ -145,8 +145,7 @@ class Exchange(Step):
     @property
     def reads_boxes(self) -> bool:
         """Whether every piece is a box of its source, with no gaps."""
-        runs = (run for _, maps in self.sources for m in maps if m for run in m.segments)
-        return self._is_boxes() and all(abs(run.source.step) == 1 for run in runs)
+        return self._is_boxes() and all(m.reads_boxes for x in self.sources for m in x.maps if m)
 
     def _lands_in_place(self) -> bool:
         """Whether every piece is whole rows of the result, and so needs no buffer on arrival."""
@@ -161,7 +160,7 @@ class Exchange(Step):
         target = self.results[0].layout
         return all(
             layout.partial == target.partial
-            and all(run.target.step == 1 for m in maps if m for run in m.segments)
+            and all(m.fills_boxes for m in maps if m)
             and all(
                 (old is new and not m) or (old.plain and new.plain)
                 for old, new, m in zip(layout.dims, target.dims, maps, strict=True)
@@ -306,6 +305,7 @@ def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | Non
         start, stop = before[keys[order].searchsorted([own, own + 1])]
         wanted, held = _totals(j, n, new.parts), _totals(i, n, old.parts)
         return np.array([wanted[theirs], stop - start, held[ours]])
+    assert can_overlap(old, new, mapping), (old, new)
 
     def shared(source: Dim, i: int, target: Dim, j: int) -> int:
         return sum(math.prod(run.shape) for run in overlap(source, i, target, j, mapping))
