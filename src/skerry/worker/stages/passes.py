@@ -19,8 +19,8 @@ from skerry.plan.kernel import Shape, ShapeDtype
 from skerry.worker.functions import COMPILED
 from skerry.worker.loops import products, reductions
 from skerry.worker.loops.cache import Request
-from skerry.worker.loops.fused import FusedLoop
-from skerry.worker.loops.ir import Line, interpret
+from skerry.worker.loops.fused import REACH, FusedLoop, Neighbour
+from skerry.worker.loops.ir import Line, alone, interpret
 from skerry.worker.loops.nest import Loops
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.calls import Operand
@@ -29,6 +29,8 @@ from skerry.worker.stages.writeback import Read
 
 MOST_REGIONS = 256
 _SHORT_ROW = 4  # elements. With fewer, it is quicker to gather along another dimension
+LONG_STENCIL = 64  # one that has a few vectors between its ends
+_LONG_ROW = 128  # one of which the ends cost little
 
 Sides = tuple[tuple[int, int], ...]
 Region = tuple[Sides, Sequence[int]]  # its box, and which of each operand's patches holds it
@@ -62,6 +64,7 @@ class Pass(ABC):
     inner_loops = 1  # that its compiled code goes through in an order of its own
     outputs = 1
     terms: tuple[int, ...] = ()  # the dimensions that it reduces, which must make one loop
+    has_lanes = False  # see `Reduction`
     is_pointwise = False  # it reads all that an element needs before it writes that element
     weight = 1  # calls of NumPy's for each region
 
@@ -100,23 +103,16 @@ class Pass(ABC):
         inputs = zip(self.used[: -self.outputs], self.dtypes)
         return {Read(patch, self.spans, dtype.itemsize) for used, dtype in inputs for patch in used}
 
-    def loops(self, alone: int | None = None) -> list[Loop]:
-        """Outermost first. The dimension `alone` is not merged with any other."""
-        if alone not in self._loops:
-            loops: list[Loop] = []
-            for d in reversed(range(len(self.shape))):
-                longest = self.spans[d].longest
-                if self.shape[d] == 1 and d not in self.terms:
-                    continue
-                if loops and alone not in (d, loops[0].dims[0]):
-                    dims, inner = loops[0].dims, loops[0].inner * self.shape[loops[0].dims[0]]
-                    is_alike = (d in self.terms) == (dims[0] in self.terms)
-                    if is_alike and self._follows(d, loops[0], inner):
-                        loops[0] = Loop((d, *dims), inner, longest * inner)
-                        continue
-                loops.insert(0, Loop((d,), 1, longest))
-            self._loops[alone] = self._ordered(loops) if loops else [Loop((), 1, 1)]
-        return self._loops[alone]
+    def main(self, operand: int) -> Patch:
+        """The patch of an operand in the first region."""
+        return self.operands[operand][self.regions[0][1][operand]]
+
+    def loops(self, apart: int | None = None) -> list[Loop]:
+        """Outermost first. The dimension `apart` is not merged with any other."""
+        if apart not in self._loops:
+            loops = self._merged(apart)
+            self._loops[apart] = self._ordered(loops) if loops else [Loop((), 1, 1)]
+        return self._loops[apart]
 
     def walks(self, row: Loop) -> str:
         """See `Loops`. A patch that is one element wide may have any stride."""
@@ -157,6 +153,21 @@ class Pass(ABC):
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
         """The arrays have length 1 where they are broadcast."""
 
+    def _merged(self, apart: int | None) -> list[Loop]:
+        loops: list[Loop] = []
+        for d in reversed(range(len(self.shape))):
+            longest = self.spans[d].longest
+            if self.shape[d] == 1 and d not in self.terms:
+                continue
+            if loops and apart not in (d, loops[0].dims[0]):
+                dims, inner = loops[0].dims, loops[0].inner * self.shape[loops[0].dims[0]]
+                is_alike = (d in self.terms) == (dims[0] in self.terms)
+                if is_alike and self._follows(d, loops[0], inner):
+                    loops[0] = Loop((d, *dims), inner, longest * inner)
+                    continue
+            loops.insert(0, Loop((d,), 1, longest))
+        return loops
+
     def _follows(self, d: int, loop: Loop, inner: int) -> bool:
         """Whether one index of `d` starts where the loop ends, in every tile and operand."""
         whole, outer = (0, self.shape[loop.dims[0]]), loop.dims[0]
@@ -180,13 +191,21 @@ class Map(Pass):
         spans: Spans,
         operands: list[list[Patch]],
     ) -> None:
-        self._lines, self._results = lines, results
+        self.lines, self.results = lines, results
         self.outputs, self.weight = len(results), len(lines)
         leaves = [line.dtype for line in lines if line.name == "leaf"]
         super().__init__(shape, spans, operands, [*leaves, *(lines[k].dtype for k in results)])
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        return FusedLoop(nest, self._lines, self._results)
+        leaves = list(map(self.main, range(len(self.operands) - self.outputs)))
+        found = neighbours(loops[-1], leaves, self.dtypes)
+        found = tuple(x for x in found if nest.walks[x.leaf] == nest.walks[x.centre] == "u")
+        if not found or nest.swept == nest.depth - 1:
+            return FusedLoop(nest, self.lines, self.results)
+        # A buffer's rows are all aligned alike, so the other rows that are read of it gain too.
+        centre = found[0].centre
+        aligned = centre if leaves[centre].block.shift else len(self.operands) - 1
+        return FusedLoop(nest, self.lines, self.results, found, aligned)
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         def length(loop: Loop) -> int:
@@ -196,7 +215,7 @@ class Map(Pass):
         return _with_last(loops, max(reversed(loops), key=length))
 
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
-        values = interpret(self._lines, arrays, self._results)
+        values = interpret(self.lines, arrays, self.results)
         if len(values) > 1:  # one may be a leaf, which another is about to be written over
             values = [x if x.base is None else x.copy() for x in values]
         for out, value in zip(arrays[-len(values) :], values):
@@ -213,18 +232,18 @@ class Copy(Map):
     ) -> None:
         # Only bits are moved, so a few loops serve most dtypes.
         dtype = np.dtype(f"u{dtype.itemsize}") if dtype.itemsize <= 8 else dtype
-        super().__init__((Line("leaf", dtype.char, (0,)),), (0,), shape, spans, [source, into])
+        super().__init__(alone(dtype.char), (0,), shape, spans, [source, into])
         self.dtypes = [dtype, dtype]
         self.regions = [(patch.box, (k, 0)) for k, patch in enumerate(source)]
 
 
 class Reduction(Pass):
-    """Reduces as much of its axes as the tile has. Its domain is its operand's.
+    """Reduces as much of its axes as the tile has. Its terms are the last of the `lines`, and its
+    operands are their leaves and then the totals.
 
     If it `adds`, its output has a total already, which must not depend on the order of its terms.
+    If it `has_lanes`, several such totals lie side by side, and its terms can be swept.
     """
-
-    weight = 4
 
     def __init__(
         self,
@@ -232,23 +251,52 @@ class Reduction(Pass):
         shape: Shape,
         spans: Spans,
         operands: list[Patch],
-        dtypes: Any,
+        lines: tuple[Line, ...],
+        dtype: np.dtype,
         adds: bool,
+        has_lanes: bool = False,
     ) -> None:
-        self._kernel, self.terms, self._adds = kernel, kernel.axes, adds
-        super().__init__(shape, spans, [[patch] for patch in operands], dtypes)
-        is_dense = operands[0].strides[self.terms[-1]] == self.dtypes[0].itemsize
+        self._kernel, self.terms, self.lines, self._adds = kernel, kernel.axes, lines, adds
+        leaves = [line.dtype for line in lines if line.name == "leaf"]
+        super().__init__(shape, spans, [[patch] for patch in operands], [*leaves, dtype])
+        self.weight, steps = 3 + len(lines), zip(operands[:-1], self.dtypes)
+        is_dense = any(x.strides[self.terms[-1]] == own.itemsize for x, own in steps)
         rest = [span.longest for d, span in enumerate(spans) if d not in self.terms]
-        self._count = math.prod(spans[d].longest for d in self.terms)
-        self._along = (is_dense and self._count > 1) or max(rest, default=1) <= 1
+        count = math.prod(spans[d].longest for d in self.terms)
+        self._along = (is_dense and count > 1) or max(rest, default=1) <= 1
         self.inner_loops = 1 if self._along else 2
+        self.has_lanes = has_lanes and self._along
+
+    def of(self, lines: tuple[Line, ...], leaves: list[Patch]) -> "Reduction | None":
+        """The same, but computing its terms. None if its loops would then be worse."""
+        operands, dtype = [*leaves, *self.writes], self.dtypes[-1]
+        other = Reduction(
+            self._kernel, self.shape, self.spans, operands, lines, dtype, self._adds, self.has_lanes
+        )
+        if other._along != self._along or all(x.dims != self.terms for x in other._merged(None)):
+            return None
+        row = other.loops()[-1]
+        is_long = row.longest >= min(_LONG_ROW, self.loops()[-1].longest)
+        return other if is_long and "g" not in other.walks(row)[:-1] else None
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        given, result = (dtype.char for dtype in self.dtypes)
         zero, monoid = "-0.0" if self._kernel.neutral else "0.0", self._kernel.monoid
-        terms = reductions.few_terms(self._count, self._along)
+        counts = np.ravel(math.prod(self.spans[d].length for d in self.terms)).tolist()
+        lines = self.lines[: -1 if self.lines[-1].name == "tidy" else None]  # totals are tidied
+        groups = reductions.groups(set(counts) - {0} or {1}, lines, self._along)
+        if not self._along:
+            level = (k for k, (x,) in enumerate(self.operands) if not loops[-2].stride(x))
+            nest = nest._replace(level=tuple(level))
         return reductions.Reduction(
-            nest, monoid, given, result, zero, self._along, terms, self._adds
+            nest,
+            monoid,
+            lines,
+            self.dtypes[-1].char,
+            zero,
+            self._along,
+            groups,
+            self._adds,
+            self.has_lanes and nest.swept == nest.depth - 1,
         )
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
@@ -257,13 +305,14 @@ class Reduction(Pass):
             return _with_last(loops, terms)
 
         def merit(loop: Loop) -> tuple[int, bool]:
-            is_dense = loop.stride(self.operands[0][0]) == self.dtypes[0].itemsize
+            leaves = zip(self.operands[:-1], self.dtypes)
+            is_dense = any(loop.stride(x) == dtype.itemsize for (x,), dtype in leaves)
             return min(loop.longest, 2) + (loop.longest >= _SHORT_ROW), is_dense
 
         return _with_last(loops, terms, max((x for x in loops[::-1] if x != terms), key=merit))
 
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
-        terms, out = arrays
+        (terms,), out = interpret(self.lines, arrays, (len(self.lines) - 1,)), arrays[-1]
         add = self._kernel.tiled([tuple(shape)], ShapeDtype(out.shape, out.dtype))
         first = int(self._adds)  # the kernel goes on from `out` unless it has the first term
         ends = [end for d in self.terms for end in (first, first + shape[d])]
@@ -288,7 +337,8 @@ class Product(Pass):
         self.compiles &= columns.longest >= _SHORT_ROW
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        return products.Product(nest._replace(walks="zuu"), self.dtypes[0].char)
+        nest = nest._replace(walks="zuu" + nest.walks[3:])
+        return products.Product(nest, self.dtypes[0].char, products.rows_at_once(loops[-3].longest))
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         *free, terms = loops
@@ -322,6 +372,22 @@ def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) 
         views += strided([operand.patch], sources, shape)
     call = Product(shape, (*operands[2].spans, span), views, *dtypes)
     return call if length and call.compiles else None
+
+
+def neighbours(row: Loop, leaves: list[Patch], dtypes: list[np.dtype]) -> tuple[Neighbour, ...]:
+    """The leaves that are a few elements along a long row from others."""
+    alike: dict[Hashable, list[tuple[int, int]]] = {}
+    for k, (patch, dtype) in enumerate(zip(leaves, dtypes)):
+        if row.longest >= LONG_STENCIL and row.stride(patch) == dtype.itemsize >= 4:
+            index, within = divmod(patch.offset, dtype.itemsize)
+            alike.setdefault((patch.block, patch.strides, dtype, within), []).append((index, k))
+    found = []
+    for left in map(sorted, alike.values()):
+        while left:
+            near = [x for x in left if x[0] <= left[0][0] + REACH]
+            (middle, centre), left = near[(len(near) - 1) // 2], left[len(near) :]
+            found += [Neighbour(k, centre, x - middle) for x, k in near if x != middle]
+    return tuple(found)
 
 
 def _with_last(loops: list[Loop], *last: Loop) -> list[Loop]:
