@@ -4,6 +4,7 @@ Only the corners of each point's cell are fetched. They are weighed as SciPy's `
 """
 
 import itertools
+import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -39,13 +40,13 @@ def interpolated(
     cells = [_cells(nodes, at, method) for nodes, at in zip(grid, points, strict=True)]
     corners = list(itertools.product(*cells))
     key = [np.stack([corner[d][0] for corner in corners]) for d in range(len(grid))]
-    before, column = (slice(None),) * axis, (-1, *[1] * (x.ndim - axis - len(grid)))
-    values = x[(*before, *key)]
-    total: Any = 0
-    for k, corner in enumerate(corners):
-        weight = np.prod([weight for _, weight in corner], axis=0).reshape(column)
-        term = values[(*before, k)]
-        total = term if method == "nearest" else total + term * weight
+    before, column = (slice(None),) * axis, (len(points[0]), *[1] * (x.ndim - axis - len(grid)))
+    values: Any = x[(*before, *key)]
+    if method == "nearest":
+        total = values.squeeze(axis)
+    else:
+        weights = np.stack([math.prod(weight for _, weight in corner) for corner in corners])
+        total = (values * weights.reshape(len(corners), *column)).sum(axis)
     outside = [(at < nodes.min()) | (at > nodes.max()) for nodes, at in zip(grid, points)]
     result = sk.astype(total, dtype)
     for lost, value in (outside if fill is not None else [], fill), (np.isnan(points), np.nan):

@@ -10,10 +10,6 @@ from typing import Any, Literal, Self
 
 import numpy as np
 
-from skerry.layout import Spec
-from skerry.ops.windows import Overlapped
-from skerry.plan.maps import Along, IndexingMap, Operand
-
 Slot = int | str  # where an argument was given: its position, or its keyword
 Path = tuple[int | str, ...]  # the way to an array in a result, by items and attributes
 Axes = tuple[int, ...]
@@ -178,19 +174,6 @@ def _without_gaps(
     for k in range(len(kinds)):
         rows = chosen[kind == k]
         yield rows, [x[rows][keep[rows]].reshape(len(rows), -1) for x, keep in zip(samples, kept)]
-
-
-@dataclass(frozen=True)
-class Filtered(Overlapped):
-    """A stencil whose bits at each place depend on its neighbours alone, so that it can be fused
-    with other steps, and streamed."""
-
-    def indexing(self, operands: Sequence[Spec], result: Spec) -> IndexingMap:
-        count = len(self.depths)
-        reach = tuple(Along((d,), sum(depth)) for d, depth in enumerate(self.depths))
-        arrays = (Operand(x.layout.dims, reach) for x in operands[:-count])
-        places = (Operand(x.layout.dims, (Along((d,)),)) for d, x in enumerate(operands[-count:]))
-        return IndexingMap(result.layout.dims, (*arrays, *places))
 
 
 def evaluated(interpolator: Any, /, *args: Any, **kwargs: Any) -> Any:

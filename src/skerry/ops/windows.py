@@ -134,16 +134,22 @@ def window_reduction(
 def stencil(operands: Operands, policy: Policy, kernel: "Overlapped", dtype: np.dtype) -> Plan:
     """map_overlap: a user's function, on blocks of padded operands and their halos."""
     plan = Draft("stencil", operands, policy)
-    layout = trimmed(operands[0], reach := tuple(map(sum, kernel.depths)), policy)
+    layout = trimmed(operands[0], tuple(map(sum, kernel.depths)), policy)
+    slots = [_with_neighbours(plan, slot, layout) for slot in range(len(operands))]
+    return over_halos(plan, kernel, slots, Spec(layout, dtype))
+
+
+def over_halos(plan: Draft, kernel: "Overlapped", slots: list[int], result: Spec) -> Plan:
+    """Finish a stencil's plan, given each operand with its halos."""
+    (layout, dtype), reach = result, tuple(map(sum, kernel.depths))
     # Each operand's block is gathered, and the function is given a copy of that.
-    copies = 2 * sum(x.dtype.itemsize for x in operands) + dtype.itemsize
+    copies = 2 * sum(plan.specs[slot].dtype.itemsize for slot in slots) + dtype.itemsize
     nbytes = copies * _largest_block(layout, reach, _OVERLAPPED, _CELL)
     kernel = replace(kernel, scratch=max(0, nbytes - _FEW_TILES))
-    slots = [_with_neighbours(plan, slot, layout) for slot in range(len(operands))]
     for dim in layout.dims:
         index = Spec(Layout(layout.mesh, [dim]), np.dtype(np.intp))
         slots.append(plan.add(Generate(own_positions, (index,))))
-    return plan.returning(plan.compute(kernel, slots, Spec(layout, dtype)))
+    return plan.returning(plan.compute(kernel, slots, result))
 
 
 @dataclass(frozen=True)
@@ -337,7 +343,7 @@ def trimmed(source: Spec, reach: tuple[int, ...], policy: Policy) -> Layout:
     layout = resolved(source, policy)
     shape = [n - extra for n, extra in zip(layout.shape, reach, strict=True)]
     staying = sliced(layout, tuple(map(range, shape))).layouts[0]
-    largest = _with_halo(staying, reach).largest
+    largest = with_halo(staying, reach).largest
     if 2 * largest <= 3 * layout.largest or largest * source.dtype.itemsize <= policy.floor:
         return staying
     axes = [axis for dim in staying.dims for axis in dim.axes]
@@ -346,14 +352,14 @@ def trimmed(source: Spec, reach: tuple[int, ...], policy: Policy) -> Layout:
         Dim.balanced(n, sorted(axis for axis in chosen if chosen[axis] == d), layout.mesh)
         for d, n in enumerate(shape)
     )
-    return moving if 5 * _with_halo(moving, reach).largest < 4 * largest else staying
+    return moving if 5 * with_halo(moving, reach).largest < 4 * largest else staying
 
 
 def _with_neighbours(plan: Draft, slot: int, results: Layout) -> int:
     """All that each worker's `results` read, as one array in which neighbouring shards overlap."""
     source = plan.specs[slot]
     reach = tuple(n - m for n, m in zip(source.shape, results.shape, strict=True))
-    target = _with_halo(results, reach)
+    target = with_halo(results, reach)
     maps = tuple(map(_halo_map, results.dims, target.dims, reach))
     if not any(maps):
         return plan.align(slot, target)
@@ -365,7 +371,7 @@ def _with_neighbours(plan: Draft, slot: int, results: Layout) -> int:
     return plan.add(step, plan.align(slot, ready))
 
 
-def _with_halo(results: Layout, reach: tuple[int, ...]) -> Layout:
+def with_halo(results: Layout, reach: tuple[int, ...]) -> Layout:
     return results.with_dims(
         Dim.cut(dim.axes, itertools.accumulate((n and n + extra for n in dim.lengths), initial=0))
         if extra

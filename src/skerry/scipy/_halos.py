@@ -13,11 +13,11 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array, by_rule
 from skerry.api.calls import operation
-from skerry.api.functions.padding import pad
 from skerry.driver import operations
 from skerry.integrations.wrapping import array_in
-from skerry.ops.scipy_calls import Call, Filtered, OnBlocks, Slot
-from skerry.ops.windows import Overlapped, stencil
+from skerry.ops.neighbourhoods import Filtered, neighbourhood
+from skerry.ops.scipy_calls import Call, OnBlocks, Slot
+from skerry.ops.windows import Overlapped
 from skerry.scipy._lines import arrays_among, prepared, shipped, trial
 from skerry.scipy._tables import Handler, argument, by_scipy, changed, takes
 
@@ -78,14 +78,13 @@ def _filtered(ours: Any, row: Halo, call: Call, slots: Sequence[Slot]) -> Array:
             wraps = mode in WRAPPING
             far = far if wraps else min(far, shape[axis])  # which already gives it the whole axis
             depths[axis], ends[axis] = (far, far), 0 if wraps else shape[axis]
-            arrays = [pad(x, {axis: far}, "wrap" if wraps else "constant") for x in arrays]
     function = OnBlocks(
         call.having(dict.fromkeys(slots)), tuple((k, ()) for k in slots), (((), ()),)
     )
     guarded = shipped(function, ours, [dtype])
     is_fixed = guarded.function.kind != "ours" or (row.remembers and arrays[0].dtype.kind == "f")
     kernel = (Overlapped if is_fixed else Filtered)(tuple(depths), tuple(ends))
-    return by_rule(stencil, arrays, kernel, dtype, arguments=(guarded,))
+    return by_rule(neighbourhood, arrays, kernel, dtype, arguments=(guarded,))
 
 
 def with_output(handler: Handler) -> Handler:

@@ -23,7 +23,7 @@ from skerry.integrations.wrapping import array_in, count_import
 from skerry.ops.scipy_calls import Axes, Call, OnBlocks, Path, Slot, last, leaves, rebuilt
 from skerry.plan.kernel import ShapeDtype
 from skerry.scipy._tables import argument, by_scipy, slot_of
-from skerry.shipping.capture import Captured, Guarded
+from skerry.shipping.capture import Captured, Guarded, Plain
 
 Operands = Mapping[Slot, Axes]  # each one's whole dimensions
 # Where a result has its own dimensions, given the main operand's whole ones, how many it has, and
@@ -177,7 +177,8 @@ def shipped(function: OnBlocks, beside: Array, dtypes: Iterable[np.dtype]) -> Gu
     count_import(beside, "scipy.stats")
     call = function.call
     is_ours = not any(map(_is_users, [call.function, *call.given.values()]))
-    return Guarded(Captured.of(function, kind="ours" if is_ours else "user's"), tuple(dtypes))
+    captured = (is_ours and Plain.if_possible(function)) or Captured.of(function)
+    return Guarded(captured, tuple(dtypes))
 
 
 def _is_users(x: Any) -> bool:

@@ -1,6 +1,7 @@
 """Users' own functions, as they were when the operation was called."""
 
 import contextlib
+import io
 import itertools
 import pickle
 import weakref
@@ -8,6 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from functools import cached_property
+from types import FunctionType
 from typing import Any, ClassVar, Literal, NamedTuple, Self
 
 import numpy as np
@@ -108,6 +110,38 @@ class Captured:
                     f"array from sk.random, or an array of seeds from which it makes its own "
                     f"generators"
                 )
+
+
+class Plain(Captured):
+    """Our own function of NumPy's and SciPy's objects. It has none of the script's settings, which
+    take a millisecond to put in place for each block."""
+
+    @classmethod
+    def if_possible(cls, function: Callable[..., Any]) -> Captured | None:
+        try:
+            _OnlyLibraries(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(function)
+        except (pickle.PicklingError, AttributeError, TypeError):
+            return None
+        return cls(name_of(function), file.getvalue(), "ours")
+
+    def __call__(self, *operands: Any) -> Any:
+        with _FailingAlone(self.name):
+            return self._function(*operands)
+
+    @cached_property
+    def _function(self) -> Any:
+        return pickle.loads(self.blob)
+
+    def refusing_draws(self) -> Any:
+        return contextlib.nullcontext()
+
+
+class _OnlyLibraries(pickle.Pickler):
+    def reducer_override(self, x: Any) -> Any:
+        module = (x if isinstance(x, (type, FunctionType)) else type(x)).__module__ or ""
+        if module.partition(".")[0] not in ("builtins", "copyreg", "numpy", "scipy", "skerry"):
+            raise pickle.PicklingError(module)
+        return NotImplemented
 
 
 def pickled_setup(setup: Callable[[], object] | None, declared: Declared) -> bytes:
