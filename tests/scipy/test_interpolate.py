@@ -67,3 +67,23 @@ def test_errors_and_advice(mesh):
     with pytest.raises(AttributeError, match=r"y.to_numpy\(\)"):
         our_interpolate.CubicSpline(KNOTS, y).roots()
     assert our_interpolate.CubicSpline(KNOTS, y.to_numpy()).roots().shape == (4,)
+
+
+@pytest.mark.parametrize("method", ["linear", "nearest"])
+@pytest.mark.parametrize("dtype", ["f8", "f4", "i4"])
+def test_a_grid_at_scattered_points(mesh, method, dtype):
+    given = "interpolate.interpn", (KNOTS, np.arange(5)[::-1]), On(field(9, 5, 3, dtype=dtype))
+    places = field(4, 6, 2) * [40, 3.5] + [1, 0]
+    compare(*given, places, method)
+    compare(*given, (POINTS[:, None], [0, 2.5, 9]), method, bounds_error=False)
+    compare(*given, [0.5, 4.5], method, bounds_error=False, fill_value=None)
+    with pytest.raises(ValueError, match="out of bounds"):
+        ours(*given, places * 2, method)
+
+
+@pytest.mark.parametrize("kind", ["slinear", "cubic"])
+def test_a_gap_spoils_what_it_does_in_scipy(mesh, kind):
+    y = field(9, 6, 5)
+    y[4, 2, 1] = np.nan
+    given = "interpolate.interp1d", KNOTS, On(y), kind, 0
+    same(ours(*given)(POINTS[1:]), theirs(*given)(POINTS[1:]))

@@ -61,7 +61,7 @@ def no_gathering(monkeypatch):
     monkeypatch.setattr(sys.modules["skerry.api.array"], "_IMPLICIT_READ", 64)
 
 
-@pytest.mark.parametrize("name", our_solvers.TABLE)
+@pytest.mark.parametrize("name", sorted(our_solvers.TABLE.keys() - {"eigs", "eigsh", "svds"}))
 def test_solvers_take_scipys_steps(mesh, no_gathering, name):
     a, b = SYMMETRIC if name in ("cg", "minres") else SKEWED, field(N)
     b = b * (1 + 1j) if name == "lsmr" else b
@@ -94,3 +94,11 @@ def test_operators_get_vectors_on_the_mesh(mesh, no_gathering):
     compare("sparse.linalg.lsqr", SYMMETRIC[:, :25], On(field(N)), damp=0.1, calc_var=True)
     with pytest.raises(ValueError, match="incompatible"):
         ours("sparse.linalg.cg", SYMMETRIC, On(field(N + 1)))
+
+
+def test_leading_modes_of_a_matrix_that_stays_on_the_mesh(mesh, no_gathering):
+    for a in TALL[0, 0], TALL[0, 0].T * (1 + 1j):
+        values = our_solvers.svds(sk.asarray(a), 3, rng=0)[1]
+        np.testing.assert_allclose(values, solvers.svds(a, 3, rng=0)[1])
+    values = our_solvers.eigsh(sk.asarray(SQUARE[0, 0]), 2)[0]
+    np.testing.assert_allclose(values, np.linalg.eigvalsh(SQUARE[0, 0])[-2:])

@@ -6,7 +6,7 @@ from scipy import ndimage
 
 import skerry as sk
 from skerry.scipy import ndimage as our_ndimage
-from tests.scipy.comparing import On, compare, field, ours
+from tests.scipy.comparing import On, compare, field, ours, same, theirs
 
 MODES = "reflect", "constant", "nearest", "mirror", "wrap"
 SPLITS = (sk.Shard(0), sk.Shard(1)), (sk.Shard(1), sk.Shard(1)), (sk.Shard(2), sk.Shard(0))
@@ -67,6 +67,10 @@ def test_binary_morphology(mesh, name, border):
 
 def test_others(mesh):
     x = On(field(13, 17))
+    compare("ndimage.gaussian_laplace", x, (0.5, 3), mode="wrap", axes=(1, 0), exact=True)
+    for _ in range(3):  # SciPy's default way would corrupt the heap.
+        given = "ndimage.binary_erosion", On(field(18, 3, 3) > 0.2), np.ones((5, 7, 7)), 3
+        same(ours(*given, border_value=1), theirs(*given, border_value=1, brute_force=True))
     compare("ndimage.binary_hit_or_miss", On(x.values > 0.6), [[1, 0]], origin1=(0, -1))
     compare("ndimage.spline_filter", x, 2, exact=True)
     compare("ndimage.vectorized_filter", x, np.nanmax, size=(3, 4), mode="wrap")

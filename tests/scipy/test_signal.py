@@ -71,6 +71,12 @@ def test_small_kernels(mesh, name, boundary):
     compare(f"signal.{name}", On(field(11, 14)), field(4, 5), "same", boundary, 2, exact=True)
 
 
+@pytest.mark.parametrize("name", ["convolve", "correlate"])
+def test_kernels_of_any_dimensions(mesh, name):
+    compare(f"signal.{name}", On(field(9, 8, 3)), field(4, 1, 5), "same")
+    compare(f"signal.{name}", On(field(40, dtype="i4")), [1, 2, 3, 4] * 3, mode="same")
+
+
 def test_medians(mesh):
     compare("signal.medfilt", On(field(9, 8, 7)), [3, 5, 1], exact=True)
     compare("signal.medfilt2d", On(field(11, 14)), 5, exact=True)

@@ -4,6 +4,7 @@ A block at the array's edge has nothing beyond it, so SciPy's own boundary modes
 pass of a filter that has several. Only "wrap" needs what lies at the far end.
 """
 
+import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -34,8 +35,7 @@ class Halo:
     reach: Reach
     operands: str = "input mask"
     mode: str = "mode"  # the name of the parameter
-    # NaN changes what its running extremes and ranks keep, so each block must always be the same.
-    remembers: bool = False
+    separable: bool = True  # floats get the same bits in any block, so it can be streamed
 
     def __call__(self, call: Call) -> Any:
         slots = arrays_among(call, self.operands.split())
@@ -60,8 +60,9 @@ def checked(call: Call, slots: Sequence[Slot]) -> np.dtype:
     arrays = [call.given[slot] for slot in slots]
     if len({x.shape for x in arrays}) > 1:
         raise RuntimeError("mask and input must have equal sizes")
-    samples = {slot: np.ones(np.minimum(x.shape, 3), x.dtype) for slot, x in zip(slots, arrays)}
-    return operations.checked_dtype(trial(call, samples).dtype)
+    samples = {slot: np.ones((3,) * x.ndim, x.dtype) for slot, x in zip(slots, arrays)}
+    with warnings.catch_warnings(action="ignore", category=UserWarning):  # of so small an array
+        return operations.checked_dtype(trial(call, samples).dtype)
 
 
 @operation
@@ -82,7 +83,8 @@ def _filtered(ours: Any, row: Halo, call: Call, slots: Sequence[Slot]) -> Array:
         call.having(dict.fromkeys(slots)), tuple((k, ()) for k in slots), (((), ()),)
     )
     guarded = shipped(function, ours, [dtype])
-    is_fixed = guarded.function.kind != "ours" or (row.remembers and arrays[0].dtype.kind == "f")
+    has_floats = bool({dtype.kind, arrays[0].dtype.kind} & {"f", "c"})
+    is_fixed = guarded.function.kind != "ours" or (has_floats and not row.separable)
     kernel = (Overlapped if is_fixed else Filtered)(tuple(depths), tuple(ends))
     return by_rule(neighbourhood, arrays, kernel, dtype, arguments=(guarded,))
 

@@ -18,7 +18,7 @@ from skerry.api.calls import operation, running
 from skerry.api.functions.applying import batched
 from skerry.api.functions.manipulation import moveaxis
 from skerry.driver import foreign, operations
-from skerry.errors import MeshError, PlanError
+from skerry.errors import MeshError
 from skerry.integrations.wrapping import array_in, count_import
 from skerry.ops.scipy_calls import Axes, Call, OnBlocks, Path, Slot, last, leaves, rebuilt
 from skerry.plan.kernel import ShapeDtype
@@ -31,7 +31,6 @@ Operands = Mapping[Slot, Axes]  # each one's whole dimensions
 Form = Callable[[Axes, int, int], Axes]
 
 LONGEST = 2**23  # elements in a line, which the driver must try out and a worker must hold
-_WORKSPACE = 96  # bytes for each element of a line: its copies, padded, complex, or ranked
 _SETTINGS = "_alternative", "_n"  # attributes of results that no element can change
 _SAMPLES = "_x", "_y"  # and those that hold the made-up operands
 
@@ -60,6 +59,8 @@ class Lines:
     fixed: int = 0  # so many of its first results, such as frequencies, do not depend on the data
     separable: bool = False  # a line gets the same bits in any block, so it can be streamed
     longest: int = LONGEST
+    workspace: int = 96  # bytes for each element of a line: its copies, padded, complex, or ranked
+    advice: str = "Apply it along a shorter axis, such as that of x.reshape(segments, -1)"
 
     def __call__(self, call: Call) -> Any:
         axis, slots = argument(call, self.axis), arrays_among(call, self.operands.split())
@@ -69,7 +70,8 @@ class Lines:
         if not operands or any(not np.size(call.given[slot]) for slot in operands):
             return by_scipy(call)
         if (longest := max(map(math.prod, _lines(call, operands)))) > self.longest:
-            return _too_long(call, longest, self.longest)
+            why = f"takes up to {self.longest} elements at a time, and not {longest}. {self.advice}"
+            return by_scipy(call, why)
         return _applied(array_in(call.given.values()), self, call, operands)
 
     def tried(self, call: Call, operands: Operands) -> list[Any]:
@@ -104,17 +106,6 @@ class Elementwise(Lines):
             return [trial(call, ones)]
         except ValueError:
             return [trial(call, {k: x[:0] if x.ndim else x for k, x in ones.items()})]
-
-
-def _too_long(call: Call, longest: int, most: int) -> Any:
-    try:
-        return by_scipy(call)
-    except PlanError as error:
-        raise PlanError(
-            f"{call.__name__} needs each line whole on one worker, and takes lines of up to "
-            f"{most} elements; these have {longest}. Apply it along a shorter axis, such as "
-            f"that of x.reshape(segments, -1), or pass x.to_numpy() to run it in the script"
-        ) from error
 
 
 def is_array(x: Any) -> bool:
@@ -215,7 +206,7 @@ def _applied(ours: Any, row: Lines, call: Call, operands: Operands) -> Any:
     function = OnBlocks(bare, tuple(operands.items()), tuple(results.items()))
     guarded = shipped(row.on_workers(function, wanted, call), ours, (x.dtype for x in wanted))
     separable = row.separable and guarded.function.kind == "ours"
-    made = batched(guarded, arrays, cores, tuple(wanted), False, separable, _WORKSPACE)
+    made = batched(guarded, arrays, cores, tuple(wanted), False, separable, row.workspace)
     placed = {k: moveaxis(x, last(len(own)), own) for (k, own), x in zip(results.items(), made)}
     new: dict[Path, Any] = {path: placed[first] for path, first in paths.items()}
     new |= {(name,): None for name in _SAMPLES}

@@ -79,7 +79,7 @@ def _grown(ours: Any, call: Call, fills: bool) -> Array:
     """Growth within a mask reaches just those of the mask's objects that its first step does."""
     names = ["input"] if argument(call, "mask") is None else ["input", "mask"]
     call = prepared(call, slots := [slot_of(call, name) for name in names])
-    dtype, x = checked(call, slots), argument(call, "input") != 0
+    x = argument(call, "input") != 0
     axes = sorted(axes_in(call, x.ndim))
     own = _connections(argument(call, "structure"), len(axes))
     is_plain = own.shape == (3,) * len(axes) and own.flat[own.size // 2]
@@ -88,7 +88,7 @@ def _grown(ours: Any, call: Call, fills: bool) -> Array:
             f"on a mesh, {call.__name__} needs no origin, and a structure such as "
             f"generate_binary_structure gives: symmetric, with its centre, and 3 long on each axis"
         )
-    structure = np.zeros((3,) * x.ndim, bool)
+    dtype, structure = checked(call, slots), np.zeros((3,) * x.ndim, bool)
     structure[tuple(slice(None) if d in axes else 1 for d in range(x.ndim))] = own
     seeds, border = (sk.zeros_like(x), 1) if fills else (x, argument(call, "border_value"))
     mask = ~x if fills else sk.ones_like(x) if len(slots) == 1 else call.given[slots[1]] != 0

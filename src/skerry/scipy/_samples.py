@@ -64,10 +64,10 @@ class Samples(Lines):
             return None
         ends = [np.moveaxis(x, axes, range(-len(axes), 0)) for x in arrays]
         lines = [x.reshape(*x.shape[: -len(axes)], -1) for x in ends]
-        if has_gaps(arrays):
-            return "gaps"
         if (ranked := self.ranked(call, lines)) is None or ranked.mesh.dry_run:
             return None
+        if has_gaps(arrays):
+            return "gaps"
         return "ties" if (np.diff(np.sort(ranked)) == 0).any() else None
 
 

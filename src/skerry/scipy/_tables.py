@@ -11,6 +11,7 @@ from typing import Any
 
 from skerry.api import tracebacks
 from skerry.api.array import Array
+from skerry.errors import PlanError
 from skerry.integrations.patching import Function, Patch, declared
 from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call, Slot
@@ -98,11 +99,17 @@ def _bare(x: Any) -> Any:
     return x.data if hasattr(type(x), "dims") and isinstance(x.data, Array) else x
 
 
-def by_scipy(call: Call) -> Any:
-    """SciPy's own way with our arrays: by the Array API if that is on, or else by reading them."""
+def by_scipy(call: Call, why: str = "") -> Any:
+    """SciPy's own way with our arrays: by the Array API if that is on, or else by reading them.
+    If they are too large for that, the error says `why` ours would not do."""
     token = _declined.set(call.function)
     try:
         return call()
+    except PlanError as error:
+        if not why:
+            raise
+        other = "Or pass x.to_numpy(), to run it in the script"
+        raise PlanError(f"on a mesh, {call.__name__} {why}. {other}") from error
     finally:
         _declined.reset(token)
 

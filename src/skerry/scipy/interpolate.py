@@ -11,6 +11,7 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation
+from skerry.integrations import points
 from skerry.integrations.patching import Function
 from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call, evaluated
@@ -24,7 +25,18 @@ from skerry.scipy._lines import (
     prepared,
     trial,
 )
-from skerry.scipy._tables import Handler, argument, call_of, declare, each, has_ours, publish
+from skerry.scipy._tables import (
+    Handler,
+    argument,
+    bound,
+    by_scipy,
+    call_of,
+    changed,
+    declare,
+    each,
+    has_ours,
+    publish,
+)
 
 _CLASSES = "Akima1DInterpolator CubicHermiteSpline CubicSpline PchipInterpolator interp1d"
 _FACTORIES = "make_interp_spline make_lsq_spline make_smoothing_spline"
@@ -85,6 +97,10 @@ def _recipe(ours: Any, call: Call) -> Call:
     arrays = {k: x for k, x in call.given.items() if isinstance(x, (Array, np.ndarray, list))}
     call = call.having({slot: x.copy() for slot, x in arrays.items()})
     _for_one_line(ours, call)
+    y, kind = argument(call, "y"), argument(call, "kind", 0)
+    is_curved = kind in ("quadratic", "cubic") if isinstance(kind, str) else kind > 1
+    if is_curved and y.dtype.kind in "fc":  # For `interp1d`, one NaN then spoils every line.
+        return changed(call, y=np.where(np.isnan(y).any(), np.nan, y))
     return call
 
 
@@ -143,7 +159,29 @@ def _class(kind: type) -> type:
     return ours
 
 
+def _interpn(call: Call) -> Any:
+    """The points go to the data. SciPy is tried on a grid's two ends, for its errors and dtype."""
+    given = bound(call)
+    values, method = argument(call, "values"), argument(call, "method")
+    grid = [np.asarray(nodes, float) for nodes in given["points"]]
+    is_regular = all(map(points.is_grid, grid))
+    if not (isinstance(values, Array) and is_regular and method in points.METHODS):
+        return by_scipy(call, 'needs two or more nodes on each axis, and "linear" or "nearest"')
+    if values.shape[: len(grid)] != tuple(map(len, grid)):
+        raise ValueError(f"values of shape {values.shape} do not fit the grid")
+    at = given["xi"]
+    if isinstance(at, tuple):
+        at = np.stack(np.broadcast_arrays(*map(np.asarray, at)), -1) if len(at) > 1 else at[0]
+    at = np.asarray(at).reshape(-1, len(grid)) if np.ndim(at) == 1 else np.asarray(at)
+    corners = np.zeros((2,) * len(grid) + (1,) * (values.ndim - len(grid)), values.dtype)
+    ends = [np.asarray(nodes)[[0, -1]] for nodes in given["points"]]
+    dtype = changed(call, points=ends, values=corners, xi=at)().dtype
+    places, fill = list(np.moveaxis(at.astype(float), -1, 0)), argument(call, "fill_value")
+    return points.interpolated(values, 0, grid, places, method, fill, dtype)
+
+
 TABLE: dict[str, Handler] = {
+    "interpn": _interpn,
     **each(_FACTORIES, _made),
     **each("pchip_interpolate", Lines("yi")),
 }

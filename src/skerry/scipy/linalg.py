@@ -25,6 +25,8 @@ class Matrices(Lines):
 
     form: Callable[[Axes, int, int], Axes] = _at_the_end
     longest: int = 2**27
+    workspace: int = 48
+    advice: str = "For a larger matrix, see what sk.linalg has"
     # For one matrix, `sk.linalg`'s function, if it can do what the call asks, or else None.
     spread: Callable[[Call], Any] = lambda call: None
 

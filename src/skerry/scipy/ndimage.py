@@ -11,15 +11,16 @@ from skerry.ops.scipy_calls import Call
 from skerry.scipy import _objects
 from skerry.scipy._halos import WRAPPING, Halo, Reach, axes_in, checked, for_each, with_output
 from skerry.scipy._lines import Lines, prepared
-from skerry.scipy._tables import Handler, argument, each, publish, slot_of, takes
+from skerry.scipy._tables import Handler, argument, changed, each, publish, slot_of, takes
 
 _WHOLE_LINES = Lines("input", separable=True)
 
 
-def _gaussian(call: Call, count: int) -> list[int]:
+def _gaussian(call: Call, count: int) -> np.ndarray:
     sigmas, radii = (for_each(argument(call, name), count) for name in ("sigma", "radius"))
     truncate = argument(call, "truncate", 4.0)
-    return [int(truncate * float(s) + 0.5) if r is None else r for s, r in zip(sigmas, radii)]
+    reach = [int(truncate * float(s) + 0.5) if r is None else r for s, r in zip(sigmas, radii)]
+    return _in_any_order(call, reach)
 
 
 def _window(call: Call, count: int) -> np.ndarray:
@@ -34,10 +35,14 @@ def _window(call: Call, count: int) -> np.ndarray:
     for size in sizes or [3]:
         for shift in shifts or [0]:
             reach = np.maximum(reach, _spread(size, count) // 2 + abs(_spread(shift, count)))
-    # SciPy's functions differ on which dimension of a window goes with which of unsorted axes.
+    return _in_any_order(call, reach)
+
+
+def _in_any_order(call: Call, reach: Any) -> np.ndarray:
+    """SciPy's functions differ on which setting goes with which of some unsorted axes."""
     axes = np.atleast_1d(argument(call, "axes"))
     is_sorted = len(axes) < 2 or (np.diff(axes % argument(call, "input").ndim) > 0).all()
-    return reach if is_sorted else np.full(count, reach.max())
+    return np.asarray(reach) if is_sorted else np.full(len(reach), max(reach))
 
 
 def _spread(lengths: Any, count: int) -> np.ndarray:
@@ -64,6 +69,8 @@ def _binary(times: int) -> Handler:
                 f"on a mesh, {call.__name__} needs a number of iterations. To grow regions until "
                 f"they stop, use binary_propagation"
             )
+        # The other way gives the same, but corrupts memory if a structure is larger than a block.
+        call = changed(call, brute_force=True) if takes(call, "brute_force") else call
         return Halo(_repeated(times))(call)
 
     return handler
@@ -105,17 +112,18 @@ def _vectorized(call: Call) -> Any:
     return Halo(_window)(call)
 
 
+# What a running extreme or rank makes of a NaN depends on where it began, so it is not separable.
 _FILTERS: dict[str, Handler] = {
     **each("convolve correlate generic_filter laplace prewitt sobel", Halo(_window)),
     **each("convolve1d correlate1d", Halo(_along_axis(_window))),
-    **each("maximum_filter1d minimum_filter1d", Halo(_along_axis(_window), remembers=True)),
+    **each("maximum_filter1d minimum_filter1d", Halo(_along_axis(_window), separable=False)),
     **each(
         """grey_dilation grey_erosion maximum_filter median_filter minimum_filter rank_filter
         morphological_gradient morphological_laplace percentile_filter""",
-        Halo(_window, remembers=True),
+        Halo(_window, separable=False),
     ),
     **each(
-        "black_tophat grey_closing grey_opening white_tophat", Halo(_repeated(2), remembers=True)
+        "black_tophat grey_closing grey_opening white_tophat", Halo(_repeated(2), separable=False)
     ),
     **each("binary_dilation binary_erosion binary_hit_or_miss", _binary(1)),
     **each("binary_closing binary_opening", _binary(2)),

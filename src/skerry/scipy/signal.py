@@ -4,11 +4,10 @@ from typing import Any
 
 import numpy as np
 
-from skerry.errors import PlanError
 from skerry.ops.scipy_calls import Axes, Call, Path
 from skerry.scipy._halos import Halo
 from skerry.scipy._lines import Lines, axes_of, leading, trailing
-from skerry.scipy._tables import Handler, argument, by_scipy, each, publish, slot_of
+from skerry.scipy._tables import Handler, argument, by_scipy, changed, each, publish, slot_of, takes
 
 
 def _sosfilt(call: Call) -> Any:
@@ -28,16 +27,13 @@ class _Resampled(Lines):
 
 
 def _same_size(call: Call) -> Any:
-    if argument(call, "mode") != "same":
-        try:
-            return by_scipy(call)
-        except PlanError as error:
-            raise PlanError(
-                f'on a mesh, {call.__name__} needs mode="same". Pad the array first for "full", or '
-                f'slice the result for "valid"'
-            ) from error
+    """A transform of the whole array would spread one NaN over all of it, so none is chosen."""
+    if argument(call, "mode") != "same" or argument(call, "method") not in (None, "auto", "direct"):
+        why = 'needs mode="same", and no method. Pad first for "full", or slice after for "valid"'
+        return by_scipy(call, why)
     reach = [n // 2 for n in np.shape(argument(call, "in2"))]
-    return Halo(lambda *_: reach, "in1", "boundary")(call)
+    call = changed(call, method="direct") if takes(call, "method") else call
+    return Halo(lambda *_: reach, "in1", "boundary", separable=False)(call)
 
 
 def _half_kernel(call: Call, count: int) -> Any:
@@ -52,12 +48,12 @@ TABLE: dict[str, Handler] = {
     **each("coherence csd", Lines("x y", fixed=1)),
     **each("spectrogram stft", Lines(form=trailing, fixed=2)),
     **each("fftconvolve oaconvolve", Lines("in1 in2", "axes")),
-    **each("convolve2d correlate2d", _same_size),
+    **each("convolve convolve2d correlate correlate2d", _same_size),
     "detrend": Lines("data"),
     "envelope": Lines("z", form=leading),
     "hilbert2": Lines(axis="axes"),
     "lfilter": Lines("x zi", separable=True),
-    "medfilt": Halo(_half_kernel, "volume", remembers=True),
+    "medfilt": Halo(_half_kernel, "volume", separable=False),
     "medfilt2d": Halo(_half_kernel, "input"),
     "resample": _Resampled(),
     "sosfilt": _sosfilt,

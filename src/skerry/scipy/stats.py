@@ -13,7 +13,7 @@ from skerry.scipy._samples import Samples
 from skerry.scipy._tables import Handler, argument, call_of, declare, each, has_ours, publish
 
 _LONGEST_EXACT = 54  # no test looks for ties to choose its method, if a sample is longer
-_METHODS = "cdf interval isf logcdf logsf mean median ppf sf stats std support var"
+_METHODS = "cdf interval isf logcdf logsf mean median ppf sf stats std var"
 _DENSITIES = {"rv_continuous": "logpdf pdf", "rv_discrete": "logpmf pmf"}
 
 
@@ -77,7 +77,6 @@ TABLE: dict[str, Handler] = {
     **each("brunnermunzel mood ranksums", _alone("x y")),
     **each("kendalltau linregress pointbiserialr", _paired("x y")),
     **each("chisquare power_divergence", Samples("f_obs f_exp")),
-    **each("siegelslopes theilslopes", Samples("y x")),
     **each("chatterjeexi spearmanrho", _drawing_nothing(_paired("x y"))),
     "ansari": Samples("x y", ranked=_pooled),
     "combine_pvalues": _paired("pvalues weights"),
@@ -95,6 +94,8 @@ TABLE: dict[str, Handler] = {
     "moment": _with_orders("a"),
     "pearsonr": _drawing_nothing(Samples("x y")),
     "quantile": Samples("x p weights"),
+    "siegelslopes": Samples("y x"),
+    "theilslopes": Samples("y x", longest=1500),  # It holds several tables of every pair.
     "ttest_1samp": Samples("a popmean"),
     "ttest_ind": _drawing_nothing(_alone("a b")),
     "ttest_rel": _paired("a b"),

@@ -20,7 +20,7 @@ from skerry.api.array import Array
 from skerry.driver.data import matrices
 from skerry.integrations.wrapping import mesh_of, sk
 from skerry.ops.scipy_calls import Call
-from skerry.scipy._tables import Handler, argument, changed, each, publish
+from skerry.scipy._tables import Handler, argument, by_scipy, changed, each, publish
 
 Product = Callable[[Any], Any]
 
@@ -189,7 +189,23 @@ def _gmres(call: Call) -> Any:
     return _solved(call, empty=lambda shape, dtype: _Basis([None] * shape[0]))
 
 
+def _with_vectors_here(call: Call) -> Any:
+    """ARPACK keeps its own vectors, in the script. Only the matrix stays on the mesh."""
+    if not isinstance(a := argument(call, "A"), Array):
+        return by_scipy(call)
+
+    def forward(x: np.ndarray) -> np.ndarray:
+        return (a @ x).to_numpy()
+
+    def adjoint(x: np.ndarray) -> np.ndarray:
+        return (x.conj().T @ a).to_numpy().conj().T
+
+    make = pkgutil.resolve_name("scipy.sparse.linalg:LinearOperator")
+    return by_scipy(changed(call, A=make(a.shape, forward, adjoint, forward, a.dtype, adjoint)))
+
+
 TABLE: dict[str, Handler] = {
+    **each("eigs eigsh svds", _with_vectors_here),
     **each("bicg bicgstab cg cgs lsmr lsqr minres qmr tfqmr", _solved),
     "gmres": _gmres,
 }
