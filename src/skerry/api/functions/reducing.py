@@ -20,7 +20,9 @@ from skerry.driver import operations
 from skerry.driver.program.graph import Value
 from skerry.layout import MONOIDS, Shard
 from skerry.ops import magnitudes, reductions, views
-from skerry.ops.grouping import GroupReduce, group_reduction, runs_long
+from skerry.ops.grouping import GroupReduce, group_reduction, runs_long, sparse_groups
+from skerry.ops.origins import cuts_of
+from skerry.ops.segments import Totalling, reduction_at_origin
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 
 Term = Callable[[Array], Array]
@@ -62,8 +64,7 @@ def reduce(
             (result,) = operations.apply(window_reduction, [each(terms)], kernel, work)
             result = _finished(monoid, result, rolled, axes, keepdims)
         else:
-            params = monoid, axes, bool(keepdims), work
-            (result,) = operations.apply(reductions.reduction, [each(terms)], *params)
+            result = _reduced(monoid, each(terms), axes, bool(keepdims), work)
         if initial is None:
             return result
         first = initial.astype(final)._get() if isinstance(initial, Array) else final.type(initial)
@@ -76,6 +77,19 @@ def reduce(
         terms = operations.resolve(terms)
         return Array(operations.cast(_product(total, work, count), final))
     return Array(operations.cast(total(monoid, work), final))
+
+
+def is_reduced_at_origin(x: Value, axes: tuple[int, ...]) -> bool:
+    return bool(x.origin and cuts_of(x.origin, x.layout, axes))
+
+
+def _reduced(
+    monoid: str, x: Value, axes: tuple[int, ...], keepdims: bool, dtype: np.dtype
+) -> Value:
+    if x.origin and is_reduced_at_origin(x, axes):
+        totalling = Totalling(x.origin, x.layout, axes, monoid, dtype)
+        return operations.apply(reduction_at_origin, [x], totalling, keepdims)[0]
+    return operations.apply(reductions.reduction, [x], monoid, axes, keepdims, dtype)[0]
 
 
 def _unchanged(x: Value) -> Value:
@@ -147,6 +161,7 @@ def _by_group(
         raise ValueError(f"the groups must be integers for dimensions {axis} on, of {x.shape}")
     is_known = isinstance(codes, np.ndarray) and codes.size
     starts = _starts(codes, count) if is_known and codes.ndim == 1 and count <= _MOST_STARTS else ()
+    is_line = is_known and codes.ndim == 1 and codes.max() < count
     if is_known and -(2**15) <= codes.min() <= codes.max() < 2**15:
         codes = codes.astype(np.int16)  # few enough bytes to go inside an instruction, mostly
     dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
@@ -156,8 +171,10 @@ def _by_group(
     work = for_long_runs(monoid, final) if is_long else widened(final)
 
     def total(monoid: str, work: np.dtype, each: _Each = _unchanged) -> Value:
-        params = GroupReduce(monoid, axis, codes.ndim, count, counted), work, starts
-        totals = by_rule(group_reduction, [Array(each(terms)), codes], *params)
+        own, policy = each(terms), terms.program.policy
+        touched = sparse_groups(own.spec, policy, axis, codes, count) if is_line else ()
+        params = GroupReduce(monoid, axis, codes.ndim, count, counted), work, starts, touched
+        totals = by_rule(group_reduction, [Array(own), codes], *params)
         return operations.resolve(totals._get())
 
     can_overflow = magnitudes.can_overflow(monoid, final)
