@@ -20,6 +20,7 @@ CALLS = [
     ("convolve", (field(4, 5),), {"origin": (-2, 1), "axes": (0, 2)}),
     ("convolve1d", (field(6),), {"axis": 1, "origin": 2}),
     ("correlate", (field(3, 2, 4),), {}),
+    ("correlate", (field(6, 3),), {"origin": (0, 1), "axes": (2, 0)}),
     ("correlate1d", (field(41),), {"axis": 0, "origin": -20}),
     ("gaussian_filter", ((1, 7, 0),), {"order": (1, 0, 0)}),
     ("gaussian_filter", (2,), {"radius": (1, None), "truncate": 2, "axes": (2, 1)}),

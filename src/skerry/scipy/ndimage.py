@@ -31,11 +31,9 @@ def _window(call: Call, count: int) -> np.ndarray:
     shifts = [
         x for name in ("origin", "origin1", "origin2") if (x := argument(call, name)) is not None
     ]
-    reach = np.zeros(count, int)
-    for size in sizes or [3]:
-        for shift in shifts or [0]:
-            reach = np.maximum(reach, _spread(size, count) // 2 + abs(_spread(shift, count)))
-    return _in_any_order(call, reach)
+    half = np.max([_spread(size, count) // 2 for size in sizes or [3]], axis=0)
+    shift = np.max([abs(_spread(x, count)) for x in shifts or [0]], axis=0)
+    return _in_any_order(call, half) + _in_any_order(call, shift)
 
 
 def _in_any_order(call: Call, reach: Any) -> np.ndarray:
