@@ -8,7 +8,7 @@ from docutils import nodes
 SECTIONS = {
     "Start here": "../README tutorial gallery from-dask from-dtensor limits open-bugs",
     "How to": "open-an-archive slurm size-a-job regrid find-a-slow-line saving troubleshooting",
-    "Analysing": "xarray packages data numpy-functions indexing-and-sorting your-own-rule "
+    "Analysing": "xarray scipy packages data numpy-functions indexing-and-sorting your-own-rule "
     "local-map ../examples/README",
     "Seeing what it does": "pictures placements explain watching memory",
     "Running it": "deployment clusters own-disks transports security recovery",

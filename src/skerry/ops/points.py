@@ -13,6 +13,7 @@ import numpy as np
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
+from skerry.ops.sorting import stable_order
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
@@ -51,7 +52,11 @@ def by_owner(
         owner = owner * dim.parts + part
         place = place * np.take(dim.lengths, part) + (index - np.take(dim.cuts, part))
         room *= dim.longest
-    keys, which = np.unique(owner * room + place, return_inverse=True)
+    given = owner * room + place
+    keys = given.take(order := stable_order(given.ravel()))
+    is_new, which = np.diff(keys, prepend=-1) > 0, np.empty(given.shape, np.intp)
+    which.put(order, is_new.cumsum() - 1)
+    keys = keys[is_new]
     axes = tuple(axis for d in dims for axis in x.layout.dims[d].axes)
     cuts = np.searchsorted(keys, room * np.arange(x.layout.ways(axes) + 1))
     return keys % room, Layout(x.layout.mesh, [Dim.cut(axes, cuts.tolist())]), which

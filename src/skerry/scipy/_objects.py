@@ -100,6 +100,11 @@ def _grown(ours: Any, call: Call, fills: bool) -> Array:
     return (~grown if fills else grown).astype(dtype, copy=False)
 
 
+def _is_range(keys: Any) -> bool:
+    is_integers = isinstance(keys, np.ndarray) and keys.dtype.kind == "i" and keys.size > 0
+    return is_integers and bool((np.diff(keys) == 1).all())
+
+
 class _Groups:
     """The elements that each of the wanted labels has, and ways to reduce them."""
 
@@ -112,9 +117,13 @@ class _Groups:
         index = index if isinstance(index, Array) else np.asarray(index)
         keys: Any = np.sort(index, axis=None)
         self._count, self._wanted = len(keys), np.searchsorted(keys, index)
-        keys = as_array(keys) if len(keys) else sk.zeros(1, labels.dtype, device=x.mesh)
-        places = sk.searchsorted(keys, labels).clip(0, len(keys) - 1)
-        self.is_in = keys[places] == labels
+        if _is_range(keys) and labels.dtype.kind == "i":  # as usual
+            places = labels.astype(np.intp) - int(keys[0])
+            self.is_in = (places >= 0) & (places < len(keys))
+        else:
+            keys = as_array(keys) if len(keys) else sk.zeros(1, labels.dtype, device=x.mesh)
+            places = sk.searchsorted(keys, labels).clip(0, len(keys) - 1)
+            self.is_in = keys[places] == labels
         self._places = sk.where(self.is_in, places, self._count)  # The last takes all the rest.
 
     def _table(self, combine: np.ufunc, values: Any, start: Any) -> Any:

@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from functools import cached_property
-from types import FunctionType
 from typing import Any, ClassVar, Literal, NamedTuple, Self
 
 import numpy as np
@@ -138,7 +137,7 @@ class Plain(Captured):
 
 class _OnlyLibraries(pickle.Pickler):
     def reducer_override(self, x: Any) -> Any:
-        module = (x if isinstance(x, (type, FunctionType)) else type(x)).__module__ or ""
+        module = (callable(x) and getattr(x, "__module__", None)) or type(x).__module__
         if module.partition(".")[0] not in ("builtins", "copyreg", "numpy", "scipy", "skerry"):
             raise pickle.PicklingError(module)
         return NotImplemented

@@ -185,6 +185,11 @@ class _Basis(list[Any]):
         return sum(weight * vector for weight, vector in zip(weights, self, strict=True))
 
 
+def _cg(call: Call) -> Any:
+    """It branches only on a norm, so its other numbers may stay on the mesh: one wait a step."""
+    return _solved(call, dot=np.dot, vdot=np.vdot)
+
+
 def _gmres(call: Call) -> Any:
     return _solved(call, empty=lambda shape, dtype: _Basis([None] * shape[0]))
 
@@ -206,7 +211,8 @@ def _with_vectors_here(call: Call) -> Any:
 
 TABLE: dict[str, Handler] = {
     **each("eigs eigsh svds", _with_vectors_here),
-    **each("bicg bicgstab cg cgs lsmr lsqr minres qmr tfqmr", _solved),
+    **each("bicg bicgstab cgs lsmr lsqr minres qmr tfqmr", _solved),
+    "cg": _cg,
     "gmres": _gmres,
 }
 publish(__name__, TABLE)
