@@ -93,3 +93,10 @@ def test_measurements(mesh, name):
 @pytest.mark.parametrize("most", [0, 3, 40])
 def test_boxes(mesh, most):
     assert ours("ndimage.find_objects", On(LABELS), most) == ndimage.find_objects(LABELS, most)
+
+
+def test_labels_that_are_spilled_and_made_a_stretch_at_a_time():
+    x = field(240, 250, 300) > 0.78
+    with sk.Mesh(2, memory_limit="140 MiB") as mesh:
+        compare("ndimage.label", On(x), output=np.int64)
+        assert mesh.stats().bytes_spilled

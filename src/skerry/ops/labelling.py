@@ -17,10 +17,13 @@ from skerry.ops.group import Group
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
+from skerry.worker.spill import spill
 
 _UNKNOWN = np.iinfo(np.int64).max
 _TABLES = 5  # bytes for each element of a slab, if every other one is an object
 _FACES = 48  # and for each of a face
+_STRETCHES = 8  # in which a slab is labelled, if each then has...
+_FLOORS = 2  # ...so many times the policy's smallest buffer, in elements
 
 
 @rule
@@ -31,8 +34,9 @@ def labelling(operands: Operands, policy: Policy, structure: bytes, dtype: np.dt
     slabs = Layout(mesh, [Dim.balanced(x.shape[0], axes, mesh), *map(Dim.whole, x.shape[1:])])
     face, holders = math.prod(x.shape[1:]), np.count_nonzero(slabs.dims[0].lengths)
     results = Spec(slabs, dtype), Spec(Layout(mesh, ()), np.dtype(np.int64))
+    planes = max(-(-slabs.dims[0].longest // _STRETCHES), -(-_FLOORS * policy.floor // face))
     first = plan.task(
-        Label(slabs.dims[0], structure, dtype),
+        Label(slabs.dims[0], structure, dtype, planes),
         [plan.align(plan.resolve(0), slabs)],
         *results,
         moved=int(holders - 1) * face * dtype.itemsize * slabs.ways(slabs.replicas),
@@ -46,31 +50,61 @@ class Label:
     dim: Dim
     structure: bytes
     dtype: np.dtype
-    may_forget = True
+    planes: int  # that SciPy is given at once, since a result that is spilled is written in parts
+    may_forget = trims = True
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-        import scipy.ndimage
-
         (x,), group = shards, Group(worker, self.dim.axes)
         structure = np.frombuffer(self.structure, bool).reshape((3,) * x.ndim)
         out = memory.empty(x.shape, self.dtype)
-        # SciPy numbers in the order of memory.
-        count = scipy.ndimage.label(np.ascontiguousarray(x), structure, out)
+        count, later, earliest = self._label_slab(x, structure, out)
+        faces = [_replaced(face, later, earliest) for face in (out[:1], out[-1:])]
         starts = np.cumsum([0, *group.concatenate(np.array([count], np.int64))])
         chain = _Chain(worker, group, np.flatnonzero(self.dim.lengths).tolist(), starts)
-        on_faces = chain.join(out, structure)
+        on_faces = chain.join(faces[0], faces[1], structure)
         given = on_faces + starts[group.member]
-        is_first = np.ones(count + 1, bool)  # whether an object begins in this slab
+        is_first = np.ones(count + 1, bool)  # whether an object begins with this label
         is_first[on_faces] = chain.least(given) == given
-        is_first[0] = False
+        is_first[0] = is_first[later] = False
         firsts = group.concatenate(np.array([is_first.sum()], np.int64))
         numbers = np.cumsum(is_first, dtype=self.dtype)
         numbers[1:] += int(firsts[: group.member].sum())
         known = np.where(is_first[on_faces], numbers[on_faces].astype(np.int64), _UNKNOWN)
         numbers[on_faces] = chain.least(known)
-        for box in tiles(out.shape) if len(chain.holders) > 1 else ():
+        numbers[later] = numbers[earliest]
+        for box in tiles(out.shape):
+            spill.trim()
             out[box] = numbers.take(out[box])
         return [out, np.array(firsts.sum())]
+
+    def _label_slab(
+        self, x: np.ndarray, structure: np.ndarray, out: np.ndarray
+    ) -> tuple[int, np.ndarray, np.ndarray]:
+        """The count of labels; those that only continue an object; and that object's first one."""
+        import scipy.ndimage
+
+        count, pairs = 0, [np.empty((2, 0), self.dtype)]
+        for start in range(0, len(x), self.planes):
+            some = slice(start, start + self.planes)
+            # SciPy numbers in the order of memory.
+            labels, more = scipy.ndimage.label(np.ascontiguousarray(x[some]), structure)
+            for box in tiles(labels.shape):
+                spill.trim()
+                out[some][box] = labels[box] + (labels[box] > 0) * self.dtype.type(count)
+            if start:
+                pairs.append(_touching(out[start : start + 1], out[start - 1 : start], structure))
+            count += more
+        names, links = np.unique(np.concatenate(pairs, 1), return_inverse=True)
+        objects = _components(len(names), *links)
+        earliest = names[np.unique(objects, return_index=True)[1][objects]]
+        return count, names[names > earliest], earliest[names > earliest]
+
+
+def _replaced(labels: np.ndarray, old: np.ndarray, new: np.ndarray) -> np.ndarray:
+    if not old.size:
+        return np.array(labels)
+    places = old.searchsorted(labels).clip(0, len(old) - 1)
+    return np.where(old[places] == labels, new[places], labels)
 
 
 class _Level(NamedTuple):
@@ -92,17 +126,17 @@ class _Chain:
         self._levels: list[_Level] = []
         self._parent: int | None = None
 
-    def join(self, labels: np.ndarray, structure: np.ndarray) -> np.ndarray:
+    def join(self, top: np.ndarray, bottom: np.ndarray, structure: np.ndarray) -> np.ndarray:
         """Build the tree, and return this slab's labels that lie on its faces."""
         holders, member, starts = self.holders, self._group.member, self._starts
         if member not in holders:
             return np.empty(0, np.int64)
-        k, before = holders.index(member), np.zeros_like(labels[:1])
-        sends = [(peer, labels[-1:]) for peer in holders[k + 1 : k + 2]]
+        k, before = holders.index(member), np.zeros_like(top)
+        sends = [(peer, bottom) for peer in holders[k + 1 : k + 2]]
         self._group.transfer(sends, [(holders[k - 1], before)] if k else [])
-        on_faces = np.union1d(labels[0], labels[-1]).astype(np.int64)
+        on_faces = np.union1d(top, bottom).astype(np.int64)
         on_faces = on_faces[on_faces > 0]
-        here, there = _touching(labels[:1], before, structure[:1])
+        here, there = _touching(top, before, structure)
         foreign, which = np.unique(there.astype(np.int64), return_inverse=True)
         names = np.concatenate([on_faces + starts[member], foreign + starts[holders[k - 1]]])
         links: Any = on_faces.searchsorted(here), len(on_faces) + which
@@ -160,7 +194,7 @@ class _Chain:
 def _touching(face: np.ndarray, before: np.ndarray, structure: np.ndarray) -> np.ndarray:
     """Pairs of labels, one from each face, with few repeats."""
     pairs, wide = [np.empty((2, 0), face.dtype)], np.pad(before, 1)[1:2]
-    for offset in np.argwhere(structure):
+    for offset in np.argwhere(structure[:1]):
         other = wide[tuple(slice(d, d + n) for d, n in zip(offset, face.shape))]
         both = (face > 0) & (other > 0)
         found = np.stack([face[both], other[both]])
