@@ -2,10 +2,12 @@
 
     python benchmarks/store_speed.py --size medium --mesh 4x8 [--machines 4] [--folder /scratch]
 
-The yardstick is as many plain processes as there are workers. They write files of a chunk's size
-from memory, sync each, and read them back into a new array. With --machines they write two copies
+The yardstick is as many plain processes as there are workers. They write files of 4 MiB from
+memory, sync each, and read them back into a new array. With --machines they write two copies
 straight to the disk, whereas a worker sends one through a socket. A cold read follows the files'
-eviction from the page cache, and a warm one follows that.
+eviction from the page cache, and a warm one follows that. Processor time is that of the driver,
+the workers and the disks' servers. The values lie within --spread of 17, so that they compress as
+a field of temperatures does.
 """
 
 import argparse
@@ -25,8 +27,9 @@ import numpy as np
 from main_job import resident, shape_of
 
 import skerry as sk
+from skerry.system.linux import stat_of
 
-_THREADS = 2  # in each process, as in a worker
+_THREADS, _FILE = 2, 2**22  # in each process
 _held: list[np.ndarray] = []
 
 
@@ -71,6 +74,13 @@ def seconds(action: Callable[[], object]) -> float:
     return time.perf_counter() - start
 
 
+def processor_seconds(mesh: sk.Mesh) -> float:
+    servers = getattr(mesh._store, "_servers", {}).values()
+    pids = os.getpid(), *(process.pid for process in (*mesh.workers, *servers))
+    ticks = sum(int(count) for pid in pids for count in stat_of(pid)[11:13])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 def load(name: str) -> None:
     """`sk.load` returns before anything is read."""
     x = sk.load(name)
@@ -91,17 +101,24 @@ def compare(options: argparse.Namespace, root: Path) -> None:
         mesh = stack.enter_context(
             sk.Mesh(shape_of(options.mesh), machines=options.machines, store=store)
         )
-        x = sk.random.default_rng(options.seed).random(shape)
+        x = (17 + options.spread * sk.random.default_rng(options.seed).random(shape)).persist()
         mesh.wait()
         before = resident(mesh, "VmRSS")
         sk.save(x, "x")
         added = (resident(mesh, "VmHWM") - before) / mesh.size
-        size = next((root / "store").rglob("c.*")).stat().st_size
+        stored, size = sum(path.stat().st_size for path in root.glob("store/**/c.*")), _FILE
+        sk.save({}, "x")
         count = max(1, round(x.nbytes / size / mesh.size))
         spawn = multiprocessing.get_context("spawn")
         pool = stack.enter_context(spawn.Pool(mesh.size, hold, (count, size)))
         scale = x.nbytes / (count * size * mesh.size)
-        ours, plain = [], []
+        ours, plain, costs = [], [], list[float]()
+
+        def costed(action: Callable[..., object], *arguments: object) -> None:
+            before = processor_seconds(mesh)
+            action(*arguments)
+            costs.append((processor_seconds(mesh) - before) * 1e9 / x.nbytes)
+
         for turn in range(options.repeats + 1):  # the first is a warm-up
             raw, name = root / "plain", f"x{turn}"
             for copy in range(copies):
@@ -110,15 +127,19 @@ def compare(options: argparse.Namespace, root: Path) -> None:
             write, read = (partial(pool.map, f, names, 1) for f in (write_files, read_files))
             plain.append([scale * t for t in phases(raw, write, read)])
             shutil.rmtree(raw)
-            ours.append(phases(root, partial(sk.save, x, name), partial(load, name)))
+            ours.append(
+                phases(root, partial(costed, sk.save, x, name), partial(costed, load, name))
+            )
             if not sk.all(sk.load(name) == x):
                 raise SystemExit("WRONG: the load differs from what was saved")
             sk.save({}, name)
-    print(f"{x.nbytes / 1e9:.2f} GB, {copies} x, files of {size / 1e6:.1f} MB, mesh {options.mesh}")
+    print(f"{x.nbytes / 1e9:.2f} GB, {copies} x, {stored / 1e9:.2f} GB stored, mesh {options.mesh}")
     print(f"a save adds at most {added / 2**20:.0f} MiB to the average worker")
-    for title, a, b in zip(("save", "cold load", "warm load"), zip(*ours[1:]), zip(*plain[1:])):
+    for k, title in enumerate(("save", "cold load", "warm load")):
+        a, b = (tuple(times[k] for times in side[1:]) for side in (ours, plain))
         share = statistics.median(b) / statistics.median(a)
         print(f"{title}: {spread(a)}, plain {spread(b)}, {100 * share:.0f}% of its speed")
+        print(f"  processor time for each GB: {spread(tuple(costs[3 + k :: 3]))}")
 
 
 def spread(times: tuple[float, ...]) -> str:
@@ -132,6 +153,7 @@ if __name__ == "__main__":
     parser.add_argument("--machines", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--spread", type=float, default=0.2)
     parser.add_argument("--folder", help="on the disk to measure (default: the temporary folder)")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder) as root:

@@ -43,7 +43,9 @@ So a server moves a list of over 64 KiB into a manifest as it takes the record. 
 It is read before the rest, so each feature may add fields. A release that meets an unknown one says "it needs a later release", keeps the version, and goes on spreading its manifest.
 Fields that were reserved but ignored were rejected: an older reader would call a compressed chunk damaged, and advise removing it. The protocol has its own number, in each request.
 
-## What is designed, and not built
+## What was designed next
+
+`sharding` and `blosc` have since been built, with [some changes](lean-store.md). `times`, racks and voted groups have not.
 
 | Feature | Fields of an array | Zarr metadata |
 |---|---|---|

@@ -61,7 +61,12 @@ KINDS = "plain", "stand-ins", "disks", "nodes", "bucket"
 
 
 @pytest.mark.parametrize(
-    ("commit", "kind"), [*itertools.product(["212931b", "1df7273"], KINDS), ("1df7273", "joined")]
+    ("commit", "kind"),
+    [
+        *itertools.product(["212931b", "1df7273"], KINDS),
+        ("1df7273", "joined"),
+        *(("deade01", kind) for kind in ("plain", "stand-ins", "bucket")),  # format 2, no features
+    ],
 )
 def test_it_loads_verifies_is_repaired_and_takes_saves(request, tmp_path, commit, kind):
     with unpacked(request, commit, kind) as (store, folder, servers):

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import errno
+import functools
 import math
 import os
 import threading
@@ -215,7 +216,12 @@ def test_a_patch_reads_little_and_other_programs_read_it_all(tmp_path, request, 
         assert mesh.stats().bytes_read <= 2 * 2**20
         assert same_bits(sk.load("x", placements=[sk.Shard(2)]), data)
         with mesh._store.catalog() as catalog:
-            assert repair.inspect(catalog, catalog.find("x"), deep=True)[1:3] == (0, 0)
+            assert repair.inspect(catalog, version := catalog.find("x"), deep=True)[1:3] == (0, 0)
+            saved = version.arrays[None]
+            for index in saved.indices():  # as if each were too large to be checked at once
+                file, disk = saved.file(index), saved.homes[saved.block_of(index)][0]
+                get = functools.partial(catalog.fleet.call, disk, "get", file.key, "")
+                assert sum(map(len, shards.sound_pieces(file, [get], 1))) == file.size
     if kind == "folder":
         assert sum(x.stat().st_size for x in chunk_files(tmp_path / ".skerry")) < 0.9 * data.nbytes
         assert np.array_equal(zarr.open_array(tmp_path / "x/data", mode="r")[:], data)

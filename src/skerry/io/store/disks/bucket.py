@@ -89,12 +89,14 @@ class Bucket:
     def read_part(
         self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
     ) -> Bytes:
+        if not length:
+            return b""
         with _as_os_errors():
             try:
                 wanted: Any = {"suffix": -start} if start < 0 else (start, start + length)
                 return memoryview(obstore.get(self._store, key, options={"range": wanted}).bytes())
             except BaseError:  # A range that has nothing in it is refused.
-                if length and obstore.head(self._store, key)["size"] > max(start, 0):
+                if obstore.head(self._store, key)["size"] > max(start, 0):
                     raise
                 return b""
 
