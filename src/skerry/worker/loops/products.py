@@ -65,36 +65,19 @@ class Product(NamedTuple):
             last, fetched = w.integer("sub", rows, 1), [streams[k] for k in nest.fetched if k != 2]
             blocks = w.integer("add", w.integer("udiv", last, self.height), 1)
             for across in w.row(columns, _VECTORS[register_bytes()]):
+                first, masks = w.integer("mul", across[0][0], size), [mask for _, mask in across]
                 # Each block fetches its share of the width that all of them go through.
-                first = across[0][0]
                 share = w.integer("udiv", len(across) * register_bytes(), blocks)
                 with w.loop(0, blocks) as block:
                     # Past the last row, that row is done again, which is simpler than skipping it.
                     top = w.integer("mul", block, self.height)
-                    down = [
-                        w.integer("smin", w.integer("add", top, k), last)
-                        for k in range(self.height)
-                    ]
-                    ahead = [
-                        x._replace(
-                            start=w.offset(
-                                w.offset(w.offset(x.start, x.entry.ahead), first, size),
-                                block,
-                                share,
-                            )
-                        )
-                        for x in fetched
-                    ]
+                    down = [w.integer("add", top, k) for k in range(self.height)]
+                    down = [w.integer("smin", row, last) for row in down]
                     lefts = [w.offset(a.start, row, a.strides[-3]) for row in down]
-                    right = b._replace(start=w.offset(b.start, first, size))
-                    totals = self._block(
-                        w,
-                        lefts,
-                        a.strides[-2],
-                        [right, *ahead],
-                        terms,
-                        [mask for _, mask in across],
-                    )
+                    own = w.integer("add", first, w.integer("mul", block, share))
+                    ahead = [_moved(w, x, w.integer("add", own, x.entry.ahead)) for x in fetched]
+                    walked = [_moved(w, b, first), *ahead]
+                    totals = self._block(w, lefts, a.strides[-2], walked, terms, masks)
                     for row, values in zip(down, totals):
                         into = [a, b, out._replace(start=w.offset(out.start, row, out.strides[-3]))]
                         for value, (at, mask) in zip(values, across):
@@ -132,6 +115,10 @@ class Product(NamedTuple):
             for cursor, stream in zip(cursors, streams):
                 cursor[1] = w.offset(cursor[1], stream.strides[-2])
         return [[value for _, value in row] for row in totals]
+
+
+def _moved(w: Writer, stream: Stream, nbytes: str) -> Stream:
+    return stream._replace(start=w.offset(stream.start, nbytes))
 
 
 @lru_cache(maxsize=64)
