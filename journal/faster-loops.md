@@ -34,9 +34,9 @@ Processor milliseconds for one run of the stage: the least, the median and the w
 
 \* With the product's formula and the untidied buffers, which were then taken out. They were worth 3% at most.
 
-For the first two rows, the loops by hand take about 90 and 145 ms at best. A pass over the memory takes 23 to 43, and the product's
-multiplications and additions alone take 80. That product is now three fifths of the analysis, and its loop has nothing else in it. So only
-fused multiply-add, which changes bits, would double the analysis, and only on processors where adds and multiplies share their ports.
+For the first two rows, the loops by hand take 80 and 136 ms at best. A pass over the memory takes 23 to 43, and the product's
+multiplications and additions alone take 80. That product is now three fifths of the analysis, and its loop has nothing else in it. So the
+analysis is within an eighth of the loop by hand, which is itself not quite twice as fast as the old one.
 
 Of the ten programs in `benchmarks/fusion.py`, `speeds` is twice as fast, and the two stencils' stages gain 1.1 to 1.2. The rest are within the noise,
 but for `reused`, which other work made faster. No line of `benchmarks/idioms.py` was slower beyond the noise, in one run of each version.
@@ -74,7 +74,7 @@ Three more were measured against the commit before each:
 
 ## Not built
 
-**One loop for all of a chain's steps.** In the model in C, separate passes with aligned rings and shuffles took 103 ms, where the single loop takes about 90 and
+**One loop for all of a chain's steps.** In the model in C, separate passes with aligned rings and shuffles took 103 ms, where the single loop takes 80 to 100 and
 our old way 150 to 170. So it is worth about an eighth, and every seam and halo would need a path through it. Ends of rows, thin regions and tables take most of
 the rest of our 118.
 
@@ -82,4 +82,4 @@ More than 64 members go through BLAS, whose kernel is half of the stage. Giving 
 with the same bits. It was not built, because `_lanes` would have to vouch for strided blocks too.
 
 At "medium" on 2x2, the two stages are under half of a first run. The rest is the driver's first planning, first touches of pages, halos and waiting.
-Compiling takes as long as it did, about 0.3 s in all, and LLVM's level 1 would save only a tenth of that.
+Compiling the two takes about as long as it did, 0.3 s, and LLVM's level 1 would save only a tenth of that.
