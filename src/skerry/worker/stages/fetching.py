@@ -5,6 +5,7 @@ that is. A trade ends with its stage, whatever becomes of the tiles, so the mess
 instructions never mix.
 """
 
+import abc
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
@@ -17,17 +18,20 @@ from skerry.errors import MeshError
 from skerry.layout.tiles import inside
 from skerry.net.transport import Message
 from skerry.plan.slabs import Slabs
-from skerry.plan.stages import Stage
+from skerry.plan.stages import Halo, Stage
 from skerry.system.threads import in_background
-from skerry.worker import memory
+from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.copying import assign
+from skerry.worker.lazy import Local
 from skerry.worker.send_ahead import Outbox
 from skerry.worker.spill import spill
 from skerry.worker.stages.forms import Form
-from skerry.worker.stages.routes import Order, Parts, Routes
+from skerry.worker.stages.routes import Order, Parts, Routes, Source
 
 _GLANCE = 0.1  # seconds between a waiting thread's looks for a cancellation
+
+Waiting = Callable[[], None] | None  # what a thread then calls, unless it is the main one
 
 
 class Room(np.ndarray):
@@ -36,6 +40,16 @@ class Room(np.ndarray):
     halo: np.ndarray
     is_full = False
     rest: tuple[int, range] | None = None  # what is still to come, if the start was sent ahead
+    edges: Sequence[np.ndarray] = ()  # copies of what this rank is to send
+
+    @classmethod
+    def of(cls, halo: Halo, sources: list[Local], rank: int) -> "Room":
+        room, exchange = cls(0), halo.exchange
+        if halo.copies_edges:
+            outgoing = pieces.outgoing(exchange.sources, exchange.results[0].layout, rank)
+            views = (window.of(sources[k]) for k, window, _ in outgoing)
+            room.edges = [_counted_copy(view) for view in views]
+        return room
 
     def opened(self, slabs: Slabs) -> np.ndarray:
         if not (self.is_full or self.rest):
@@ -44,6 +58,11 @@ class Room(np.ndarray):
             length = slabs.exchange.most_received // dtype.itemsize
             self.halo = memory.usage.count(allocate((length,), dtype))
         return self.halo
+
+
+def _counted_copy(view: np.ndarray) -> np.ndarray:
+    assign(copy := np.empty(view.shape, view.dtype), view)
+    return memory.usage.count(copy)
 
 
 class Trades:
@@ -60,27 +79,26 @@ class Trades:
             halos, (d, first) = {slabs.place: room.opened(slabs)}, slabs.only
             room.rest = d, range(first.stop, slabs.exchange.results[0].shape[d])
             return _Sending(self._routes(slabs), self._worker, halos, self._stage)
-        wanted = []
+        wanted, sources = [], dict[Source, np.ndarray](enumerate(shards))
         for slabs in self._stage.fetches:
             room = cast(Room, shards[slabs.place])
             wanted += [] if room.is_full else [replace(slabs, only=room.rest)]
-            shards[slabs.place], room.is_full = room.opened(slabs), True
-        return _Fetching(self._routes(*wanted), self._worker, dict(enumerate(shards)), shards)
+            sources.update(((slabs.place, k), edge) for k, edge in enumerate(room.edges))
+            shards[slabs.place], room.is_full, room.edges = room.opened(slabs), True, ()
+        return _Fetching(self._routes(*wanted), self._worker, dict(enumerate(shards)), sources)
 
 
-class Trade:
+class Trade(abc.ABC):
     """Leaving its block finishes it, unless the worker is about to end."""
 
     def __init__(self, routes: Routes, worker: Worker, halos: dict[int, np.ndarray]) -> None:
         self._routes, self._worker, self._halos = routes, worker, halos
         self.results: list[np.ndarray] = []  # the stage's, once they have memory
-        self._sources: Sequence[np.ndarray] = self.results
         self._order: Order = tuple(range(len(routes.sent)))
         self._theirs: tuple[Order, ...] | None = None  # of each sender
         self._thread: threading.Thread | None = None
         self._news, self._rounds, self._count = threading.Condition(), 0, len(routes.sent)
         self._error: BaseException | None = None
-        self._parts: Parts = ()
         self._overlaps = bool(routes.senders or routes.receivers)
 
     def __enter__(self) -> "Trade":
@@ -94,23 +112,28 @@ class Trade:
         """Do not overlap with the tiles. That is up to each rank, as the messages are the same."""
         self._overlaps = False
 
-    def start(self, form: Form, parts: Parts) -> None:
-        """Go on behind the tiles."""
-        self._parts = parts
+    def start(self, form: Form, shares: Parts) -> None:
+        """Go on behind the tiles, of which each thread begins with one of these `shares`."""
         if self._overlaps:
-            self._prepare(form)
+            self._prepare(form, shares)
             self._worker.is_overlapping = True
             self._thread = in_background(self._run_behind)
 
-    def in_turn(self, part: int, between: Callable[[], None]) -> Iterator[range]:
-        """The tiles of one thread. Each lot must have run before the next is asked for."""
-        return self._lots(part, between) if self._thread else iter([self._parts[part]])
+    def in_turn(self, part: range, waiting: Waiting) -> Iterator[range]:
+        """A part's tiles. Each lot must have run before the next is asked for."""
+        return self._lots(part, waiting) if self._thread else iter([part])
 
-    def _prepare(self, form: Form) -> None:
-        raise NotImplementedError
+    def catch_up(self) -> None:  # noqa: B027
+        """For the main thread, which answers to the agent, when it has no more tiles."""
 
-    def _lots(self, part: int, between: Callable[[], None]) -> Iterator[range]:
-        raise NotImplementedError
+    @abc.abstractmethod
+    def _prepare(self, form: Form, shares: Parts) -> None: ...
+
+    @abc.abstractmethod
+    def _lots(self, part: range, waiting: Waiting) -> Iterator[range]: ...
+
+    @abc.abstractmethod
+    def _source(self, source: Source) -> np.ndarray: ...
 
     def _ready(self, rounds: int) -> int:
         """Wait until the sources of so many rounds may be read, and say of how many they may."""
@@ -174,7 +197,7 @@ class Trade:
 
     def _views(self, peer: int) -> list[tuple[int, np.ndarray]]:
         return [
-            (turn, window.of(self._sources[source]))
+            (turn, window.of(self._source(source)))
             for turn, slab in enumerate(self._order)
             for source, window, peers in self._routes.sent[slab]
             if peer in peers
@@ -185,33 +208,42 @@ class _Fetching(Trade):
     """A tile waits until what it reads has come, and what it writes over has left."""
 
     def __init__(
-        self, routes: Routes, worker: Worker, halos: dict[int, np.ndarray], shards: list[np.ndarray]
+        self,
+        routes: Routes,
+        worker: Worker,
+        halos: dict[int, np.ndarray],
+        sources: dict[Source, np.ndarray],
     ) -> None:
         super().__init__(routes, worker, halos)
-        self._sources = shards
+        self._sources = sources
+
+    def _source(self, source: Source) -> np.ndarray:
+        return self._sources[source]
 
     def take_turns(self) -> None:
         super().take_turns()
         self._finish()
 
-    def _prepare(self, form: Form) -> None:
-        self._order = self._routes.as_used(form.extents, self._parts)
+    def _prepare(self, form: Form, shares: Parts) -> None:
+        self._order = self._routes.as_used(form.extents, shares)
         self._gate = self._routes.gate(form.extents, self._order, self._agree())
 
-    def _lots(self, part: int, between: Callable[[], None]) -> Iterator[range]:
-        def stalled() -> None:
-            self._worker.cancellation_point()
-            self._worker.note_stall()
-
-        tiles, waiting = self._parts[part], between if part else stalled
+    def _lots(self, part: range, waiting: Waiting) -> Iterator[range]:
+        tiles = part
         while tiles:
-            rounds = self._wait_for(int(self._gate[tiles.start]), waiting)
+            rounds = self._wait_for(int(self._gate[tiles.start]), waiting or self._stall)
             is_early = self._gate[tiles.start : tiles.stop] > rounds
             yield (ready := tiles[: is_early.argmax()] if is_early.any() else tiles)
             tiles = tiles[len(ready) :]
-        if not part:  # This thread answers to the agent, and the others may yet have to wait.
-            self._wait_for(self._count, waiting)
-            between()
+
+    def catch_up(self) -> None:
+        if self._thread:  # The other threads may yet have to wait.
+            self._wait_for(self._count, self._stall)
+            self._worker.note_work()
+
+    def _stall(self) -> None:
+        self._worker.cancellation_point()
+        self._worker.note_stall()
 
 
 class _Sending(Trade):
@@ -224,17 +256,21 @@ class _Sending(Trade):
         super().__init__(routes, worker, halos)
         self._stage, self._has_ended = stage, False
 
-    def _prepare(self, form: Form) -> None:
-        self._order, self._stops = self._routes.as_made(form, self._parts)
+    def _source(self, source: Source) -> np.ndarray:
+        return self.results[cast(int, source)]
+
+    def _prepare(self, form: Form, shares: Parts) -> None:
+        self._order, self._stops = self._routes.as_made(form, shares)
+        self._parts = form.lowered.parts
         self._reached = np.array([x.start for x in self._parts])
 
-    def _lots(self, part: int, between: Callable[[], None]) -> Iterator[range]:
-        tiles = self._parts[part]
-        for stop in sorted({*self._stops[:, part].tolist(), tiles.stop}):
-            if tiles.start < stop <= tiles.stop:
-                yield range(int(self._reached[part]), stop)
+    def _lots(self, part: range, waiting: Waiting) -> Iterator[range]:
+        k = self._parts.index(part)
+        for stop in sorted({*self._stops[:, k].tolist(), part.stop}):
+            if part.start < stop <= part.stop:
+                yield range(int(self._reached[k]), stop)
                 with self._news:
-                    self._reached[part] = stop
+                    self._reached[k] = stop
                     self._news.notify_all()
 
     def _ready(self, rounds: int) -> int:
