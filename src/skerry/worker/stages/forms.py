@@ -11,7 +11,7 @@ from skerry.worker.context import Worker
 from skerry.worker.loops import cache
 from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Boxes, Shapes
-from skerry.worker.stages.lowering import lower, overlapping
+from skerry.worker.stages.lowering import Lowered, lower, overlapping
 from skerry.worker.stages.nests import CompiledNest, Nest
 from skerry.worker.stages.passes import Pass
 
@@ -29,6 +29,7 @@ WORTH_A_THREAD = 2**19  # elements of the largest member
 _ELEMENTS_A_CALL = 2**22  # after so many, a worker looks for a cancellation
 # Beyond the scratch that the driver has allowed for, threads may use this or a share of a shard.
 _SPARE, _SPARE_SHARE, _LEAST_SCRATCH = 4 * MiB, 32, MiB // 2
+_PARTS_A_THREAD = 16, 4  # the most that cost nothing, so that a fast thread can help a slow one
 WIDE_TILES = 16  # for each core, at the least
 
 
@@ -54,6 +55,13 @@ class Form:
         # Cells that two parts use wait until both have ended, and might be most of the result.
         if parts > 1 and sum(self.lowered.storage.shared.values()) > stage.scratch + spare:
             self.lowered = lower(stage, rank, boxes, 1, buffered)
+        self._threads = len(self.lowered.parts)
+        for ratio in _PARTS_A_THREAD if self._threads > 1 and self.lowered.is_parallel else ():
+            count = ratio * self._threads
+            if count <= min(self.count, self.count * tile // WORTH_A_THREAD):
+                if _is_as_good(finer := lower(stage, rank, boxes, count, buffered), self.lowered):
+                    self.lowered = finer
+                    break
         self._allowed = stage.scratch + _SPARE
         each = _ELEMENT * (_CLEARING if tile >= _LARGE_TILE else 1)
         self._seconds = self.count * sum(
@@ -99,9 +107,11 @@ class Form:
             time.sleep(_POLL)
 
     def shares(self, nest: Nest) -> list[range]:
-        """The tiles that each thread takes: whole parts, among as many as there is room for."""
+        """The tiles that each thread begins with: whole parts, among as many as there is room for."""
         parts = self.lowered.parts
-        count = min(len(parts), 1 + self._spare // max(1, nest.scratch + self.lowered.temporaries))
+        count = min(
+            self._threads, 1 + self._spare // max(1, nest.scratch + self.lowered.temporaries)
+        )
         # Each thread would keep pages of a spilled array in memory.
         count = count if self.lowered.is_parallel and not spill.mapped else 1
         starts = [parts[k * len(parts) // count].start for k in range(count)]
@@ -120,6 +130,14 @@ class Form:
         nest = CompiledNest(self.lowered, is_swept=True)
         fits = nest.scratch <= self._allowed or nest.scratch <= self._plain.scratch
         return nest if fits else self._unswept
+
+
+def _is_as_good(finer: Lowered, coarse: Lowered) -> bool:
+    """Each part has its own totals, and its own ring of cells that wait."""
+    ours, theirs = (sum(x.storage.shared.values()) for x in (finer, coarse))
+    is_alike = list(map(type, finer.calls)) == list(map(type, coarse.calls))
+    is_alike &= bool(finer.last_copies) == bool(coarse.last_copies)
+    return finer.is_parallel and is_alike and ours <= theirs + _LEAST_SCRATCH
 
 
 class WideForm(Form):
