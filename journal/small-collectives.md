@@ -37,7 +37,8 @@ One cycle at 16x32, counted. The halos were by then hidden or kept, which took t
 | Forwarding, and the totals on one rank | 76 | 122,624 | 81 | 19,995 |
 | **All** | **21** | 124,409 | **81** | 19,995 |
 
-Seven of the 21 are slices of the spectrum's reduce-scatter, which its bytes need. Two all-reduces of four rounds
+Other changes to plans have since made that 20. Seven of the 21 are slices of the spectrum's reduce-scatter, which its bytes need.
+Two all-reduces of four rounds
 and two halos are the floor for such a tree, which is 10. At 64x64, three ranks that were sampled had 128 to 130 peers.
 
 These were timed on four cores of a busy computer, so the figures that are compared took turns where there are several.
