@@ -95,7 +95,7 @@ class Candidate:
         is_oversized = self._oversized and out.shard_bytes > policy.allowance
         if is_oversized and not (self.stream and out.layout.partial):
             return f"each worker would hold {format_bytes(out.shard_bytes)} of the result"
-        extra = sum(held for held, big in zip(self._copies, large) if big and held > policy.allowance)
+        extra = sum(n for n, big in zip(self._copies, large) if big and n > policy.allowance)
         if extra > self._room and not self.stream:
             return f"each worker would hold {format_bytes(extra)} of moved operands"
         if (
