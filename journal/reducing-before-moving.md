@@ -70,6 +70,7 @@ least of five calls, and the range is over three pairs of alternating runs, some
 The last four are worse. A segment does not start where a tile does, so each tile is several branches of its tree,
 each with a call from Python, where a plain sum is one compiled nest. Between machines the move would cost far
 more than that, but a persisted array pays and gains nothing. Lowering segments into the nest would close the gap.
+Adding short runs of booleans as bytes, afterwards, took the `nanmean` from 75 to 71, which is within the noise.
 
 ## Wrong turns
 
