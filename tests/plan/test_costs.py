@@ -136,7 +136,7 @@ def test_a_middle_sized_matrix_is_held_whole_if_there_is_no_other_way():
 def test_a_batch_of_middle_sized_matrices_is_accepted_however_short(count):
     with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", spill=False) as mesh:
         x = sk.random.random((count, 4000, 4000)).persist()
-        _inverse = sk.linalg.inv(x).persist()
+        _determinants = sk.linalg.det(x).persist()
         assert count == 1 or mesh.stats().bytes_moved <= x.nbytes
 
 
