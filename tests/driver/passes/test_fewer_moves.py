@@ -52,7 +52,7 @@ PROGRAMS = {
     "flat roll": (lambda x: np.roll(x, 1) - x, BY_SPACE, 0.01),
     "three quantiles": (lambda x: [np.quantile(x, q, 0) for q in (0.1, 0.5, 0.9)], BY_TIME, 1),
     "median deviation": (deviation, BY_TIME, 1.02),
-    "fft2": (lambda x: np.fft.fftn(x, axes=(0, 2)).imag.sum(), (S(2), S(2)), 2),
+    "fft2": (lambda x: np.fft.fft2(x.reshape(-1, 720)), (S(2), S(2)), 2),
     "fftn and back": (lambda x: np.fft.ifftn(np.fft.fftn(x)), BY_TIME, 4),
     "unrelated sides": (lambda x: x.reshape(2880, 1080, 960) + 1, BY_SPACE, 1),
     "low rank": (rebuilt, BY_TIME, 8 * 24 * MAP),

@@ -177,13 +177,13 @@ AT_SCALE = {
     "annual peaks": lambda x: np.nanmax(x.reshape(40, 365, -1), axis=1),
     "annual covariances": lambda x: (x.reshape(40, 365, -1) * (x + 1).reshape(40, 365, -1)).mean(1),
     "annual spread": lambda x: x.reshape(40, 365, *x.shape[1:]).std(1),
-    "in singles": lambda x: np.nanstd(x.astype("f4").reshape(40, 365, *x.shape[1:]), axis=1),
+    "in singles": lambda x: np.nanstd(x.astype("f4").reshape(20, 730, *x.shape[1:]), axis=1),
     "a series by year": lambda x: x.reshape(40, 365, *x.shape[1:]).mean((2, 3)),
     "coarsen": lambda x: _ocean(x).coarsen(time=365).mean().data,
     "coarsen and sum": lambda x: _ocean(x).coarsen(time=360, boundary="trim").sum().data,
     "concat": lambda x: xr.concat([_ocean(x), _ocean(x[:9000])], "time").mean("time").data,
     "groups of a concat": lambda x: by_season(
-        xr.concat([_ocean(x[:9000]), _ocean(x[9000:])], "time")
+        xr.concat([_ocean(x[9000:]), _ocean(x[:9000])], "time")
     ),
     "groups of a roll": lambda x: by_season(_ocean(np.roll(x, 5000, 0))),
     "weights on a flip": lambda x: (x[:, ::-1] * np.arange(1440.0)[:, None]).mean(0),
