@@ -45,6 +45,9 @@ The slowest of the benchmark's cases at 64x64 or on (512,) is a loop of eleven p
   A transposed array, or one with dimensions made whole, still leads. A formula that comes first, beside an array placed by hand, now draws that array to it.
 - Strided panels of a dimension with factors gave a wrong product. The rule checker found it on 3x4 before it was merged. An exchange now
   asserts that its dimensions can be related.
+- Charging for rounds made one gather of a small operand cheaper than two. So on 2x2 the main job's ensemble, which begins as an outer product, lay in strips to save 100 KB, and
+  its forecast took two stages and a third more halo. A result was charged for its surface only past 1.25 times the best, and strips have just that. The allowance now
+  holds only if nothing moves. The job at 3 TB on 16x32 was not affected.
 
 **Left as it is: the main job's spectrum.** `basis_y @ mean @ basis_x.mT` reduces a partial of 6.9 MB a rank between its two products. Passing the
 terms through the second would reduce 0.4 MB, of the cycle's 137. But [no float is scaled](partials.md): terms of 1 and -0.5 times an infinity give NaN

@@ -35,6 +35,9 @@ runs it was 34 to 52 against 71 to 85. Until the loop is compiled NumPy stands i
 at first as large as a shard: a first call took 330 to 690 ms against 110 to 155. The test of undeclared memory found
 that. In pieces, a first call took 29 ms.
 
+**`gradient` first assigned its ends as a user would.** Such a write is admitted only if its whole array could be stored, so a slice of a
+gradient was refused at 10 MiB and accepted at 9. It now makes the new value directly.
+
 **Unrelated radixes** could have met in one exchange, with strided runs of their least common multiple. Choosing a
 plain result needs no new arithmetic, and sends the same bytes.
 

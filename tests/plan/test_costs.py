@@ -110,6 +110,13 @@ def test_shapes_that_are_alike_lie_alike(mesh):
         assert stacked == {tuple(sk.Shard(x.dim + 2) for x in placements)}
 
 
+@pytest.mark.parametrize("side", [1080, 1100, 1200])
+def test_a_large_result_of_small_operands_that_must_move_anyway_lies_as_a_new_array_does(side):
+    with sk.Mesh((2, 2), dry_run=True):
+        x = sk.ones((50, 1, side)) * sk.ones((50, 1080, 1))
+        assert x.placements == sk.ones(x.shape).placements
+
+
 def test_an_operand_that_lies_apart_moves_to_the_others():
     with sk.Mesh((4, 8), dry_run=True):
         a, b = sk.ones((3000, 500, 1000)), sk.ones((3000, 500, 1000), placements=(S1, S2))

@@ -9,10 +9,12 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from scipy import sparse
 
 import skerry as sk
 from skerry.api.grouping import reduce_groups
 from skerry.plan.steps import Task
+from skerry.scipy import ndimage
 from skerry.worker.spill import Spill
 
 N = 2**24
@@ -162,6 +164,10 @@ sk.random.default_rng(0).choice(N, N // 2, p=series / series.sum())
 sk.linspace(0, 1, N)
 sk.unwrap(series)
 sk.trapezoid(series, rising)
+ndimage.gaussian_filter(cube, 2)
+ndimage.label(square < 0.4)[0]
+cube[np.arange(900) % 256, np.arange(900) * 7 % 256, np.arange(900) // 4]
+sparse.eye(2048, 4096, 1000, format="csr") @ square
 labelled(gappy).ffill("t").data
 labelled(gappy.astype("f4")).bfill("t", 1000).data
 labelled(gappy).interp(t=np.arange(N // 8) * 1.5).data

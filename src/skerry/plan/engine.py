@@ -32,7 +32,7 @@ _SWOLLEN_SHARDS = 1.25  # and is a last resort at this much
 # Charges on a result that lies badly, to be added to the price of moving.
 _UNEVEN = 1.5  # a new result may be this many times its even share at no charge
 _UNEVEN_PRICE = 1 / 8  # of its bytes, for each share beyond that
-_FLAT = 1.25  # its shards may have this many times the best surface at no charge
+_FLAT = 1.25  # its shards may have this many times the best surface, if nothing need move
 _SURFACE_PRICE = 8  # beyond that, it is charged this many halo exchanges of the excess
 _DETOUR = 1.25  # a product's own grid is priced at this much more, for the copies that it makes
 _NO_HALOS = 64  # a whole dimension this short is unlikely to be shifted along
@@ -228,7 +228,8 @@ class Candidate:
         if not grown or out.nbytes <= self.policy.shard_above:
             return 0
         charge = max(0, out.layout.largest / self._even.largest - _UNEVEN) * _UNEVEN_PRICE
-        if not self.operation.reduced and _surface(out.layout) > _FLAT * _surface(self._even):
+        flat = 1 if any(step.moved for steps in self.routes for step in steps) else _FLAT
+        if not self.operation.reduced and _surface(out.layout) > flat * _surface(self._even):
             charge += _SURFACE_PRICE * (_surface(out.layout) - _surface(self._even))
         return charge * out.nbytes
 

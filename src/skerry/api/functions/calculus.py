@@ -13,6 +13,7 @@ from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.chunks import alike
 from skerry.api.functions.elementwise import isfinite, unless, where
+from skerry.api.functions.keys import fitted, select
 from skerry.api.functions.manipulation import atleast_1d, broadcast_to, concat, roll, stretch
 from skerry.api.functions.padding import pad
 from skerry.api.lib.stride_tricks import sliding_window_view
@@ -152,7 +153,9 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
         else:
             sided = _one_sided(*h) if np.ndim(steps) else (-1.5 / steps, 2.0 / steps, -0.5 / steps)
             edge = _weighted([inward * w for w in sided][::inward], near[::inward])
-        slopes[(slice(None),) * axis + (slice(end, end + 1),)] = edge
+        # A write in place would be refused unless the whole result could be stored.
+        window = select((slice(None),) * axis + (slice(end, end + 1),), f.shape)
+        slopes = alike(Array(window.put(slopes._get(), fitted(edge, slopes, window.shape))), slopes)
     return slopes
 
 
