@@ -58,10 +58,11 @@ class Form:
         self._threads = len(self.lowered.parts)
         for ratio in _PARTS_A_THREAD if self._threads > 1 and self.lowered.is_parallel else ():
             count = ratio * self._threads
-            if count <= min(self.count, self.count * tile // WORTH_A_THREAD):
-                if _is_as_good(finer := lower(stage, rank, boxes, count, buffered), self.lowered):
-                    self.lowered = finer
-                    break
+            if count > min(self.count, self.count * tile // WORTH_A_THREAD):
+                continue
+            if _is_as_good(finer := lower(stage, rank, boxes, count, buffered), self.lowered):
+                self.lowered = finer
+                break
         self._allowed = stage.scratch + _SPARE
         each = _ELEMENT * (_CLEARING if tile >= _LARGE_TILE else 1)
         self._seconds = self.count * sum(
@@ -107,7 +108,7 @@ class Form:
             time.sleep(_POLL)
 
     def shares(self, nest: Nest) -> list[range]:
-        """The tiles that each thread begins with: whole parts, among as many as there is room for."""
+        """The tiles that each thread begins with: whole parts, among as many as have room."""
         parts = self.lowered.parts
         count = min(
             self._threads, 1 + self._spare // max(1, nest.scratch + self.lowered.temporaries)
