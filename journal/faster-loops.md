@@ -81,5 +81,7 @@ the rest of our 118.
 More than 64 members go through BLAS, whose kernel is half of the stage. Giving it the tile's own memory, and not a copy, made that product a fifth faster in a trial,
 with the same bits. It was not built, because `_lanes` would have to vouch for strided blocks too.
 
-At "medium" on 2x2, the two stages are under half of a first run. The rest is the driver's first planning, first touches of pages, halos and waiting.
+With the shard of "medium" on 2x2 and four shared cores, three first runs in turn took 2.73 to 3.16 s before and 2.38 to 2.72 after, from an empty cache of
+code. From a warm one they took 2.39 to 2.75, and 1.91 to 2.85. That is mostly noise, includes the other changes of the time, and is far from half.
+The two stages are under half of such a run. The rest is the driver's first planning, first touches of pages, halos and waiting.
 Compiling the two takes about as long as it did, 0.3 s, and LLVM's level 1 would save only a tenth of that.
