@@ -4,6 +4,7 @@ A block at the array's edge has nothing beyond it, so SciPy's own boundary modes
 pass of a filter that has several. Only "wrap" needs what lies at the far end.
 """
 
+import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -13,11 +14,11 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array, by_rule
 from skerry.api.calls import operation
-from skerry.api.functions.padding import pad
 from skerry.driver import operations
 from skerry.integrations.wrapping import array_in
-from skerry.ops.scipy_calls import Call, Filtered, OnBlocks, Slot
-from skerry.ops.windows import Overlapped, stencil
+from skerry.ops.neighbourhoods import Filtered, neighbourhood
+from skerry.ops.scipy_calls import Call, OnBlocks, Slot
+from skerry.ops.windows import Overlapped
 from skerry.scipy._lines import arrays_among, prepared, shipped, trial
 from skerry.scipy._tables import Handler, argument, by_scipy, changed, takes
 
@@ -34,8 +35,7 @@ class Halo:
     reach: Reach
     operands: str = "input mask"
     mode: str = "mode"  # the name of the parameter
-    # NaN changes what its running extremes and ranks keep, so each block must always be the same.
-    remembers: bool = False
+    separable: bool = True  # floats get the same bits in any block, so it can be streamed
 
     def __call__(self, call: Call) -> Any:
         slots = arrays_among(call, self.operands.split())
@@ -60,8 +60,9 @@ def checked(call: Call, slots: Sequence[Slot]) -> np.dtype:
     arrays = [call.given[slot] for slot in slots]
     if len({x.shape for x in arrays}) > 1:
         raise RuntimeError("mask and input must have equal sizes")
-    samples = {slot: np.ones(np.minimum(x.shape, 3), x.dtype) for slot, x in zip(slots, arrays)}
-    return operations.checked_dtype(trial(call, samples).dtype)
+    samples = {slot: np.ones((3,) * x.ndim, x.dtype) for slot, x in zip(slots, arrays)}
+    with warnings.catch_warnings(action="ignore", category=UserWarning):  # of so small an array
+        return operations.checked_dtype(trial(call, samples).dtype)
 
 
 @operation
@@ -78,14 +79,14 @@ def _filtered(ours: Any, row: Halo, call: Call, slots: Sequence[Slot]) -> Array:
             wraps = mode in WRAPPING
             far = far if wraps else min(far, shape[axis])  # which already gives it the whole axis
             depths[axis], ends[axis] = (far, far), 0 if wraps else shape[axis]
-            arrays = [pad(x, {axis: far}, "wrap" if wraps else "constant") for x in arrays]
     function = OnBlocks(
         call.having(dict.fromkeys(slots)), tuple((k, ()) for k in slots), (((), ()),)
     )
     guarded = shipped(function, ours, [dtype])
-    is_fixed = guarded.function.kind != "ours" or (row.remembers and arrays[0].dtype.kind == "f")
+    has_floats = bool({dtype.kind, arrays[0].dtype.kind} & {"f", "c"})
+    is_fixed = guarded.function.kind != "ours" or (has_floats and not row.separable)
     kernel = (Overlapped if is_fixed else Filtered)(tuple(depths), tuple(ends))
-    return by_rule(stencil, arrays, kernel, dtype, arguments=(guarded,))
+    return by_rule(neighbourhood, arrays, kernel, dtype, arguments=(guarded,))
 
 
 def with_output(handler: Handler) -> Handler:
