@@ -60,6 +60,7 @@ def ample():
     with sk.Mesh(2, memory_limit=4 * GiB) as mesh:
         # Or whichever workload came first would also pay for what any first steps load.
         xr.DataArray(noise(2**20) * 2 + 1, dims="t").ffill("t").data.sum().item()
+        sk.scipy.ndimage.label(sk.scipy.signal.detrend(noise(2**10, 2**10)) > 0)
         yield mesh
 
 
