@@ -9,6 +9,10 @@ SEASONS = np.arange(72) // 9 % 6
 SEASONS[[3, 40]] = -1
 
 
+def groups_of_a_roll(xp, x):
+    return grouped(xp, "sum", xp.roll(x, 31, 0), np.arange(72) // 20 % 3, 3, 0)
+
+
 def repeats(xp, x, table):
     return x - table[np.arange(len(x)) // 20 % len(table)]
 
@@ -25,7 +29,9 @@ CASES = [
     Case(
         "low rank", lambda xp, c, u, v: c - u @ v, [(66, 65), (66, 2), (2, 65)], ["f8"], costly=True
     ),
+    Case("low ranks", lambda xp, u, v: u @ v, [(2, 66, 3), (2, 3, 65)], ["f4"], costly=True),
     Case("few groups each", lambda xp, x: grouped(xp, "sum", x, SEASONS, 8, 0), [(72, 2)]),
     Case("few means each", counted(SEASONS, 8), [(72, 2)], ["f8"]),
+    Case("groups of a roll", groups_of_a_roll, [(72, 2)]),
     Case("few rows each", repeats, [(120, 2), (6, 2)], ["f8"]),
 ]
