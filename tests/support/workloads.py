@@ -162,6 +162,11 @@ sk.random.default_rng(0).choice(N, N // 2, p=series / series.sum())
 sk.linspace(0, 1, N)
 sk.unwrap(series)
 sk.trapezoid(series, rising)
+cube[tuple(np.random.default_rng(0).integers(0, 256, (3, N // 64)))]
+sk.scipy.sparse.diags_array([1.0, 2], offsets=[-N // 4, 0], shape=(N, N)) @ series
+sk.scipy.ndimage.gaussian_filter(cube, 2, mode="wrap")
+sk.scipy.ndimage.label(cube < 0.3)[0]
+sk.scipy.signal.hilbert(rows)
 labelled(gappy).ffill("t").data
 labelled(gappy.astype("f4")).bfill("t", 1000).data
 labelled(gappy).interp(t=np.arange(N // 8) * 1.5).data
