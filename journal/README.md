@@ -7,13 +7,22 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 
 - [One driver, and workers that all run one stream](one-driver.md)
 - [Explicit cuts, and dimensions that remember their factors](explicit-cuts.md)
-- [Rules as data, and what a plan costs](rules-as-data.md)
+- [Rules as data, and what a plan costs](rules-as-data.md). **Partly superseded** by [cost-model](cost-model.md).
 - [Every operation is a rule](every-operation-a-rule.md)
 - [Partials are reduced first, and no float is scaled](partials.md)
 - [The memory bound, on real memory](releasing-while-sending.md)
 - [An all-to-all goes a few peers at a time, and sends ahead](all-to-all-in-phases.md)
 - [One routed exchange for all indexing](routed-exchange.md)
 - [A result takes the place of its moved operand](results-over-moved-operands.md)
+- [A plan is priced by its busiest link](cost-model.md)
+- [Routes go one mesh axis at a time, and may broadcast](machines-in-routes.md)
+- [A product chooses its own grid](product-grids.md)
+- [An operation with no other plan may hold 1 GiB](last-resort.md)
+- [Shapes that are alike lie alike](default-layouts.md)
+- [Reducing before moving](reducing-before-moving.md)
+- [Moving only what is needed, and only once](moving-less.md)
+- [Halos travel while the tiles run](hiding-halos.md)
+- [Small collectives: together, by a wider tree, and along the axes](small-collectives.md)
 
 ## The graph, the scheduler and the compiler
 
@@ -29,6 +38,9 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [What still stands beside the graph](beside-the-graph.md)
 - [Stages](stages.md). **Partly superseded** by [indexing-map](indexing-map.md) and [planning-for-memory](planning-for-memory.md).
 - [A stage as one loop nest](loop-nests.md)
+- [Bringing the compiled loops nearer to loops by hand](faster-loops.md)
+- [A fast thread helps a slow one](sharing-tiles.md)
+- [A loop's first state gives way](first-states-give-way.md)
 - [Compiled loops, and who compiles them](compiled-loops.md). **Partly superseded** by [stages](stages.md) and [loop-nests](loop-nests.md).
 - [An order of adding that tiles cannot change](summation-order.md)
 - [An error in the data is a value](faults-as-values.md)
@@ -44,6 +56,9 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Reducing by group](reducing-by-group.md)
 - [Factorising tall and wide matrices](tall-matrices.md)
 - [Random arrays that no mesh can change](random-numbers.md)
+- [Scans and sorts of a merged dimension](merged-scans.md)
+- [Sparse operators are placed once](sparse-operators.md)
+- [Points go to the data](points-to-the-data.md)
 
 ## NumPy, xarray and users' code
 
@@ -60,6 +75,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Auditing a user's function on real blocks](audit-of-functions.md)
 - [A checksum for each cell of a function's result](checksums-of-functions.md)
 - [Our scalars are read at each entrance to a table](pandas-entrances.md)
+- [SciPy from tables and a few mechanisms](scipy-by-tables.md)
 
 ## Files and the store
 
@@ -70,6 +86,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Reading only the chunks that are needed](readings/by-chunks.md)
 - [A write that fails invents nothing](failed-writes.md)
 - [The store's second format](store-format-2.md)
+- [Saving and loading at the hardware's pace](lean-store.md)
 - [A store is begun on purpose, and is known by its identity](store-identity.md)
 - [A source is read lazily only if its version was noted before it was described](file-versions.md)
 - [Files on NFS](nfs.md)
@@ -82,6 +99,9 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Slurm and Ray own the cluster](engines.md)
 - [Which machine gets which ranks](seating.md)
 - [One format, TLS, one RPC and one watchdog, and a seal on array traffic](links.md)
+- [Large buffers on the one RPC](bulk-rpc.md)
+- [Several TCP streams to a neighbour](streams.md). Built, and taken out.
+- [Starting a mesh: what was done one machine after another](starting.md)
 - [MPI as a second transport](mpi.md)
 - [Our own deadlines, and what they measured on real machines](deadlines.md)
 - [Shrinking the launchers, the links and the store, and why an agent ends](shrinking-the-system.md)
@@ -92,6 +112,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 ## Failure and recovery
 
 - [A fault costs what it broke](mending.md)
+- [A job gets further, however often its machines are taken](getting-further.md)
 - [Cancelling: agree on the last collective, and keep what every rank has](cancelling.md)
 - [Recovery by replay](recovery-by-replay.md). **Partly superseded** by [pending-graph](pending-graph.md) and [mending](mending.md).
 
@@ -108,6 +129,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 
 - [First calls, and one line at a time](first-calls-and-single-lines.md), with the present figures for the speed targets
 - [Whole analyses, before and after the new scheduler](general-speed.md). **Partly superseded** by the above.
+- [The lean save, hidden halos and fewer rounds, on 16 machines](sixteen-machines.md)
 - [What refusing in place of guessing cost](cost-of-refusing.md)
 - [What broke with size](scale.md). Most of the figures are from before stages.
 - [Spill that is larger than the system's cache](larger-than-the-cache.md)

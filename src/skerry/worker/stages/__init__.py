@@ -5,5 +5,6 @@
 compiled. It is helped by `slices`, `reducing`, `inlining`, `storage`, and `writeback`, which lets a
 result take an input's memory. `sweeps` interleaves the passes, so that what lies between them stays
 in the cache. `nests` gives every buffer its place and makes the tables for the compiled code,
-`forms` chooses between that and NumPy, and `running` goes through the tiles.
+`forms` chooses between that and NumPy, and `running` goes through the tiles. Meanwhile
+`fetching` trades the stage's large halos, by the `routes` of their slabs.
 """
