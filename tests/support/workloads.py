@@ -9,12 +9,10 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
-from scipy import sparse
 
 import skerry as sk
 from skerry.api.grouping import reduce_groups
 from skerry.plan.steps import Task
-from skerry.scipy import ndimage
 from skerry.worker.spill import Spill
 
 N = 2**24
@@ -164,10 +162,11 @@ sk.random.default_rng(0).choice(N, N // 2, p=series / series.sum())
 sk.linspace(0, 1, N)
 sk.unwrap(series)
 sk.trapezoid(series, rising)
-ndimage.gaussian_filter(cube, 2)
-ndimage.label(square < 0.4)[0]
-cube[np.arange(900) % 256, np.arange(900) * 7 % 256, np.arange(900) // 4]
-sparse.eye(2048, 4096, 1000, format="csr") @ square
+cube[tuple(np.random.default_rng(0).integers(0, 256, (3, N // 64)))]
+sk.scipy.sparse.diags_array([1.0, 2], offsets=[-N // 4, 0], shape=(N, N)) @ series
+sk.scipy.ndimage.gaussian_filter(cube, 2, mode="wrap")
+sk.scipy.ndimage.label(cube < 0.3)[0]
+sk.scipy.signal.hilbert(rows)
 labelled(gappy).ffill("t").data
 labelled(gappy.astype("f4")).bfill("t", 1000).data
 labelled(gappy).interp(t=np.arange(N // 8) * 1.5).data
