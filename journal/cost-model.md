@@ -47,7 +47,7 @@ The slowest of the benchmark's cases at 64x64 or on (512,) is a loop of eleven p
   asserts that its dimensions can be related.
 - Charging for rounds made one gather of a small operand cheaper than two. So on 2x2 the main job's ensemble, which begins as an outer product, lay in strips to save 100 KB, and
   its forecast took two stages and a third more halo. A result was charged for its surface only past 1.25 times the best, and strips have just that. The allowance now
-  holds only if nothing moves. The job at 3 TB on 16x32 was not affected.
+  holds only if nothing moves. That left 1080x1100 crosswise to a new array, to save 2 KB, so lying otherwise then costs four rounds. The job at 3 TB on 16x32 was not affected.
 
 **Left as it is: the main job's spectrum.** `basis_y @ mean @ basis_x.mT` reduces a partial of 6.9 MB a rank between its two products. Passing the
 terms through the second would reduce 0.4 MB, of the cycle's 137. But [no float is scaled](partials.md): terms of 1 and -0.5 times an infinity give NaN

@@ -228,10 +228,14 @@ class Candidate:
         if not grown or out.nbytes <= self.policy.shard_above:
             return 0
         charge = max(0, out.layout.largest / self._even.largest - _UNEVEN) * _UNEVEN_PRICE
-        flat = 1 if any(step.moved for steps in self.routes for step in steps) else _FLAT
-        if not self.operation.reduced and _surface(out.layout) > flat * _surface(self._even):
+        if self.operation.reduced:
+            return charge * out.nbytes
+        moves = any(step.moved for steps in self.routes for step in steps)
+        if _surface(out.layout) > (1 if moves else _FLAT) * _surface(self._even):
             charge += _SURFACE_PRICE * (_surface(out.layout) - _surface(self._even))
-        return charge * out.nbytes
+        # If something moves in any case, it is worth a few rounds to lie just as new arrays do.
+        is_apart = moves and out.layout is not self._even
+        return charge * out.nbytes + is_apart * math.prod(out.layout.mesh) * self.policy.tiny
 
 
 class Prepared:
