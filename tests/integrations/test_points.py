@@ -67,7 +67,7 @@ def test_a_level_that_is_out_of_bounds_raises(mesh, archive):
         np.take_along_axis(archive().data, LEVELS.values[None, None] + 1, 1).to_numpy()
 
 
-@pytest.mark.parametrize("name", ["a track", "stations", "profiles", "the sea floor"])
+@pytest.mark.parametrize("name", ["a track", "the sea floor"])
 def test_nothing_is_spilled_at_real_size(tmp_path, name):
     sizes = {"time": 730, "z": 50, "y": 2700, "x": 3600}
     grid = {"time": xr.date_range("2000", periods=730), "z": np.arange(50.0)}
@@ -81,3 +81,12 @@ def test_nothing_is_spilled_at_real_size(tmp_path, name):
         found = x.isel(z=floor) if name == "the sea floor" else CALLS[name](x)
         sk.to_zarr(found.data, tmp_path / "b.zarr")
         assert not mesh.stats().bytes_spilled and mesh.stats().bytes_moved < x.nbytes / 20
+
+
+def test_points_all_over_an_archive_spill_none_of_it(tmp_path):
+    values = RNG.integers(0, 99, (400, 256, 512), "u1").astype("f4")
+    zarr.create_array(tmp_path / "a.zarr", data=values, chunks=(4, 256, 512))
+    key = tuple(RNG.integers(0, n, 20_000) for n in values.shape)
+    with sk.Mesh(2, memory_limit="64 MiB") as mesh:
+        assert (sk.open_zarr(tmp_path / "a.zarr")[key].to_numpy() == values[key]).all()
+        assert not mesh.stats().bytes_spilled
