@@ -85,9 +85,10 @@ def as_part(step: Step, policy: Policy) -> Part | None:
 def _as_part(step: Step, policy: Policy) -> Part | None:
     if type(step) is AllReduce or type(step) is TreeGather:
         (total,) = step.results
-        fan_in = min(_WIDE, max(total.layout.mesh[axis] for axis in step.axes))
-        scratch = (1 + fan_in) * total.shard_bytes
-        is_wide = fan_in > FAN_IN and scratch <= policy.floor
+        longest = max(total.layout.mesh[axis] for axis in step.axes)
+        scratch = (1 + longest) * total.shard_bytes
+        # A longer axis would still take several levels, and its root far more links.
+        is_wide = FAN_IN < longest <= _WIDE and scratch <= policy.floor
         return Part(step, scratch, _WIDE) if is_wide else Part(step, step.scratch)
     if type(step) is not Exchange or step.onto or step.panel:
         return None
