@@ -216,7 +216,8 @@ def test_a_patch_reads_little_and_other_programs_read_it_all(tmp_path, request, 
         assert mesh.stats().bytes_read <= 2 * 2**20
         assert same_bits(sk.load("x", placements=[sk.Shard(2)]), data)
         with mesh._store.catalog() as catalog:
-            assert repair.inspect(catalog, version := catalog.find("x"), deep=True)[1:3] == (0, 0)
+            version = catalog.find("x")
+            assert repair.inspect(catalog, version, deep=True)[1:3] == (0, 0)
             saved = version.arrays[None]
             for index in saved.indices():  # as if each were too large to be checked at once
                 file, disk = saved.file(index), saved.homes[saved.block_of(index)][0]
