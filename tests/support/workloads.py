@@ -57,6 +57,13 @@ sk.diff(series, 3)
 sk.gradient(series, rising)
 sk.roll(series, N // 3)
 sk.flip(series)
+square[:4095].reshape(3, 1365, 4096).std(1)
+sk.nansum(sk.concat([series, gappy]))
+reduce_groups(sk.roll(square, 1500, 0).T, np.arange(4096) // 90 % 4, 4, "nanmean")
+sk.cumsum(series[::-1])[::-1]
+sk.median(abs(square - sk.median(square, axis=0)), axis=0)
+cube - noise(8, 256, 256)[np.arange(256) // 32]
+square - noise(4096, 8) @ noise(8, 4096)
 sk.pad(series, N // 4, "reflect")
 sk.pad(series, 5, "median")
 sk.concat([series, other])
@@ -155,6 +162,11 @@ sk.random.default_rng(0).choice(N, N // 2, p=series / series.sum())
 sk.linspace(0, 1, N)
 sk.unwrap(series)
 sk.trapezoid(series, rising)
+cube[tuple(np.random.default_rng(0).integers(0, 256, (3, N // 64)))]
+sk.scipy.sparse.diags_array([1.0, 2], offsets=[-N // 4, 0], shape=(N, N)) @ series
+sk.scipy.ndimage.gaussian_filter(cube, 2, mode="wrap")
+sk.scipy.ndimage.label(cube < 0.3)[0]
+sk.scipy.signal.hilbert(rows)
 labelled(gappy).ffill("t").data
 labelled(gappy.astype("f4")).bfill("t", 1000).data
 labelled(gappy).interp(t=np.arange(N // 8) * 1.5).data

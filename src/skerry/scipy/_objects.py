@@ -79,7 +79,7 @@ def _grown(ours: Any, call: Call, fills: bool) -> Array:
     """Growth within a mask reaches just those of the mask's objects that its first step does."""
     names = ["input"] if argument(call, "mask") is None else ["input", "mask"]
     call = prepared(call, slots := [slot_of(call, name) for name in names])
-    dtype, x = checked(call, slots), argument(call, "input") != 0
+    x = argument(call, "input") != 0
     axes = sorted(axes_in(call, x.ndim))
     own = _connections(argument(call, "structure"), len(axes))
     is_plain = own.shape == (3,) * len(axes) and own.flat[own.size // 2]
@@ -88,7 +88,7 @@ def _grown(ours: Any, call: Call, fills: bool) -> Array:
             f"on a mesh, {call.__name__} needs no origin, and a structure such as "
             f"generate_binary_structure gives: symmetric, with its centre, and 3 long on each axis"
         )
-    structure = np.zeros((3,) * x.ndim, bool)
+    dtype, structure = checked(call, slots), np.zeros((3,) * x.ndim, bool)
     structure[tuple(slice(None) if d in axes else 1 for d in range(x.ndim))] = own
     seeds, border = (sk.zeros_like(x), 1) if fills else (x, argument(call, "border_value"))
     mask = ~x if fills else sk.ones_like(x) if len(slots) == 1 else call.given[slots[1]] != 0
@@ -98,6 +98,11 @@ def _grown(ours: Any, call: Call, fills: bool) -> Array:
     sk.logical_or.at(is_reached, labels, first & mask)
     grown = seeds | is_reached[labels]
     return (~grown if fills else grown).astype(dtype, copy=False)
+
+
+def _is_range(keys: Any) -> bool:
+    is_integers = isinstance(keys, np.ndarray) and keys.dtype.kind == "i" and keys.size > 0
+    return is_integers and bool((np.diff(keys) == 1).all())
 
 
 class _Groups:
@@ -112,9 +117,13 @@ class _Groups:
         index = index if isinstance(index, Array) else np.asarray(index)
         keys: Any = np.sort(index, axis=None)
         self._count, self._wanted = len(keys), np.searchsorted(keys, index)
-        keys = as_array(keys) if len(keys) else sk.zeros(1, labels.dtype, device=x.mesh)
-        places = sk.searchsorted(keys, labels).clip(0, len(keys) - 1)
-        self.is_in = keys[places] == labels
+        if _is_range(keys) and labels.dtype.kind == "i":  # as usual
+            places = labels.astype(np.intp) - int(keys[0])
+            self.is_in = (places >= 0) & (places < len(keys))
+        else:
+            keys = as_array(keys) if len(keys) else sk.zeros(1, labels.dtype, device=x.mesh)
+            places = sk.searchsorted(keys, labels).clip(0, len(keys) - 1)
+            self.is_in = keys[places] == labels
         self._places = sk.where(self.is_in, places, self._count)  # The last takes all the rest.
 
     def _table(self, combine: np.ufunc, values: Any, start: Any) -> Any:
