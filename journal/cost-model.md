@@ -33,7 +33,9 @@ A product's panel now takes every nth index if there would be over 32,768 runs, 
 | `gradient`, 64x64 | 34 | 0.5 | 0.5 |
 
 The slowest of the benchmark's cases at 64x64 or on (512,) is a loop of eleven products, at 1.2 s. On (4096,) a product takes 2.4 s, and
-`a.T @ b` takes 11, nearly all in `selections.push_down`, which turns each strided panel into intervals. That is not fixed.
+`a.T @ b` takes 11, nearly all in `selections.push_down`, which turns each strided panel into intervals. That pass now first adds up an array's whole panels,
+and looks no further if they take over half of it: 7.3 and 9.8 processor-seconds against 12.5 and 15.3, on a busy machine. Over half of the rest is in counting
+the forwarding of 648 small exchanges, and most of the remainder in batches that hold under half of the panels.
 
 **Wrong guesses.**
 

@@ -72,6 +72,17 @@ each with a call from Python, where a plain sum is one compiled nest. Between ma
 more than that, but a persisted array pays and gains nothing. Lowering segments into the nest would close the gap.
 Adding short runs of booleans as bytes, afterwards, took the `nanmean` from 75 to 71, which is within the noise.
 
+**Larger tiles** then closed most of that gap, since the calls are per tile and a tile changes no bit. These are the workers' processor
+milliseconds for the same 320 MB, in two rounds on a busy machine. Eight was chosen. Files and limits under 256 MiB keep the usual tiles.
+
+| Tiles | Usual | x4 | **x8** | x16 | Before segments, run once |
+|---|---|---|---|---|---|
+| Annual means of a persisted reshape | 108, 100 | 55, 49 | 39, 38 | 32, 27 | 25 |
+| Mean of a persisted roll | 88, 84 | 34, 40 | 31, 34 | 31, 31 | 25 |
+| Annual means | 50, 58 | 34, 33 | 31, 31 | 29, 29 | 39 |
+| Annual `nanmean` | 167, 189 | 99, 86 | 75, 68 | 70, 71 | 50 |
+| Annual `std` | 255, 212 | 116, 129 | 94, 99 | 104, 124 | 70 |
+
 ## Wrong turns
 
 - The first draft left each source's last reduction to the engine, which priced an all-to-all of two rows below

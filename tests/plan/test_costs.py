@@ -9,6 +9,7 @@ import pytest
 from cheapest import traffic
 
 import skerry as sk
+from skerry.driver.passes import regions
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.overlap import overlap, tally
 from skerry.ops.products import product
@@ -192,3 +193,12 @@ def test_panels_that_take_indices_at_even_steps_give_the_product(mesh, monkeypat
     for forced in range(40):  # a dimension with factors has no even steps
         monkeypatch.setattr(mesh._program, "policy", mesh._program.policy._replace(forced=forced))
         np.testing.assert_array_equal((merged.T @ x[:36]).to_numpy(), a[:36].T @ a[:36])
+
+
+def test_the_panels_that_take_most_of_an_array_are_not_looked_into_one_by_one(monkeypatch):
+    looks, moved = [], regions.Narrowing.moved
+    monkeypatch.setattr(regions.Narrowing, "moved", lambda *x: looks.append(x) or moved(*x))
+    with sk.Mesh(64, dry_run=True, memory_limit="7 GiB"):
+        a, b = (sk.random.default_rng(k).random((40_000, 40_000)).persist() for k in range(2))
+        (a.T @ b).persist()
+    assert not any(mapping and new.size < old.size == 40_000 for *_, mapping, new, old in looks)

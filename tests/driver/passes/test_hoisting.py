@@ -1,6 +1,7 @@
 """Reducing before moving: far fewer bytes, and the same bits whether or not the move was made."""
 
 import gc
+import math
 import random
 import warnings
 from unittest import mock
@@ -11,8 +12,10 @@ import xarray as xr
 
 import skerry as sk
 from skerry.driver import hooks
+from skerry.plan.stages import Stage
 from skerry.tools.checking.checker import TIGHT
 from skerry.tools.checking.samples import scattered_array
+from tests.driver.passes.support import steps, watching
 
 BY_TIME = sk.Shard(0), sk.Shard(0)
 MOVES = {
@@ -204,3 +207,15 @@ def test_little_moves_and_nothing_is_stored(name):
         stats = mesh.stats()
     assert result.size and not stats.bytes_spilled
     assert stats.bytes_moved - before < x.nbytes / 16
+
+
+def test_segments_are_summed_in_larger_tiles_if_there_is_room():
+    sizes = []
+    for limit in ("200 MiB", "2 GiB"):
+        with sk.Mesh(3, dry_run=True, memory_limit=limit) as mesh:
+            x = sk.random.default_rng(0).random((3650, 100, 110), placements=BY_TIME[:1]).persist()
+            with watching(mesh) as seen:
+                x.reshape(10, 365, 100, 110).mean(1).persist()
+            first = next(stage for batch in seen for stage in steps(batch, Stage))
+            sizes.append(math.prod(first.extents))
+    assert sizes[1] >= 4 * sizes[0]

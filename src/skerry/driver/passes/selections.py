@@ -104,7 +104,22 @@ def _infer(
     held: dict[Term, Region] = {}
     asked: dict[Term, list[Region | None]] = {}
     reached = {term for term in terms if term.is_output}
+    # Whole panels wait for their array, since together they mostly take too much to be looked into.
+    panels: dict[Term, list[Term]] = {}
+
+    def ask(term: Term, narrowable: set[Term]) -> None:
+        asked[term] = _asked(term, held.get(term), narrowable)
+        for operand, needed in zip(term.operands, asked[term], strict=True):
+            if needed is not None:
+                reached.add(operand)
+                earlier = needs.get(operand, needed)
+                needs[operand] = regions.Narrowing().union(operand.spec, earlier, needed)
+
     for term in reversed(terms):
+        waiting = panels.get(term, [])
+        taken = sum(step.results[0].layout.size for step in {x.step for x in waiting})
+        for x in waiting:
+            ask(x, narrowable if taken * _WORTHWHILE <= term.spec.layout.size else set())
         if term not in reached:
             continue
         if term in narrowable:
@@ -112,12 +127,11 @@ def _infer(
             size = regions.resized(term.spec, region).layout.size
             if 0 < size * _WORTHWHILE <= term.spec.layout.size:
                 held[term] = region
-        asked[term] = _asked(term, held.get(term), narrowable)
-        for operand, needed in zip(term.operands, asked[term], strict=True):
-            if needed is not None:
-                reached.add(operand)
-                earlier = needs.get(operand, needed)
-                needs[operand] = regions.Narrowing().union(operand.spec, earlier, needed)
+        is_panel = type(term.step) is Exchange and term.step.panel and len(term.operands) == 1
+        if is_panel and term not in held:
+            panels.setdefault(term.operands[0], []).append(term)
+        else:
+            ask(term, narrowable)
     return held, asked
 
 

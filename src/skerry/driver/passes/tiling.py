@@ -10,6 +10,7 @@ from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.intervals import Box, Loop, Price, elements
 from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.layout.chunks import edges
+from skerry.ops.segments import SegmentReduce
 from skerry.plan.kernel import Pointwise
 from skerry.plan.maps import Along, Regrouped
 from skerry.plan.steps import Compute
@@ -22,6 +23,8 @@ _CARRY = 1.5  # for each byte of a reduction's result that is carried from one t
 
 _ROWS = 32  # a tile is at most this many runs of memory, so that each is long
 _LARGEST = 8  # unless that would make it more than this many times the usual size
+_SEGMENTED = 8  # times the usual size, in a stage that reduces segments...
+_ROOMY = 8 * KiB  # ...if the limit has so many bytes for each element of a usual tile
 _MARGIN_SHARE = 8  # a tile is this many times as long as its margins, even if it outgrows the cache
 _FEWEST_TILES = 16  # but not if that would leave fewer than this many in a shard
 _MOST_REPEATS = 8  # of a tile's work, in its margins, for the sake of a reader's small blocks
@@ -97,6 +100,14 @@ def choose_lazy(members: Sequence[Term], reader: Term, batch: Batch) -> Tiling:
     return nest.tiling()
 
 
+def _usual_tile(members: Sequence[Term], batch: Batch) -> int:
+    """A segment does not start where a tile does, so each tile takes it several calls."""
+    is_segmented = any(type(getattr(x.step, "kernel", None)) is SegmentReduce for x in members)
+    is_roomy = batch.limit >= _ROOMY * batch.policy.tile
+    is_roomy &= not any(x.step.is_file for x in members)  # whose chunks a tile must hold
+    return batch.policy.tile * (_SEGMENTED if is_segmented and is_roomy else 1)
+
+
 class _Nest:
     def __init__(
         self,
@@ -106,7 +117,7 @@ class _Nest:
         batch: Batch,
     ) -> None:
         self._members, self._inside, self._stored = members, set(members), stored
-        self._tile, self._limit = batch.policy.tile, batch.limit
+        self._tile, self._limit = _usual_tile(members, batch), batch.limit
         self._cells, self._needs = intervals.infer(members, sinks)
         self._files = {x: self._needs[x] for x in members if x.step.is_file and self._needs[x]}
         self._work = self._weighed()
