@@ -47,6 +47,24 @@ def diffuse(mesh: sk.Mesh, found: Found) -> None:
     found["got"], found["want"] = _diffused(sk, mesh.size), _by_numpy(mesh.size)
 
 
+def _planes(xp: Any, workers: int) -> str:
+    x = xp.reshape(jobs.pattern(xp, 1, (48 * 9 * workers, 6000)), (48, -1, 6000))
+    x = x.redistribute((sk.Shard(1),) * 2) if xp is sk else x
+    for turn in range(10):
+        x = xp.roll(x, 1, axis=1) * 3 + xp.roll(x, -1, axis=1) + x if turn % 2 else x * x + 1
+        if xp is sk:
+            x.mesh.wait()
+    return spilling.totals(xp, xp.sum(x, axis=0), xp.sum(x, axis=2))
+
+
+_planes_by_numpy = functools.cache(functools.partial(_planes, np))
+
+
+def hide_halos(mesh: sk.Mesh, found: Found) -> None:
+    """Each is of 4.6 MB, and so travels while the tiles run, or earlier."""
+    found["got"], found["want"] = _planes(sk, mesh.size), _planes_by_numpy(mesh.size)
+
+
 def _archive() -> np.ndarray:
     return np.arange(np.prod(_ARCHIVE)).reshape(_ARCHIVE) ** 2 % _PRIME
 

@@ -34,7 +34,7 @@ _SAVES, _LOADS = ("save", "update"), ("load", "hold", "select")
 # A long campaign proves too little unless each of these has succeeded.
 JOBS = *_SAVES, *_LOADS, "random_program", "advance", "partials", "too_big", "step", "main_job"
 JOBS += "redistribution", "settle", "release", "close", "recover", "read", "review", "write_file"
-JOBS += "cancel", "diffuse", "statistic"
+JOBS += "cancel", "diffuse", "hide_halos", "statistic"
 SPILL_JOBS = "churn", "within_limit"  # and these, if it has a lane for them
 
 

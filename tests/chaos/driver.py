@@ -261,6 +261,7 @@ class Driver:
             (options.writes * bool(options.files), files.write_file, written),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
             (1, analyses.diffuse, {}),
+            (2 * is_roomy, analyses.hide_halos, {}),
             (bool(self.archive) * (3 - 2.5 * is_roomy), analyses.statistic, opened),
             (0.6, jobs.cancel, {"seed": seed}),
             (40 * ("spill" in self.settings), self.hoard.churn, {"seed": seed}),

@@ -16,8 +16,6 @@ import numpy as np
 import reanalysis
 
 import skerry as sk
-from tests.support import programs
-from tests.support.programs.conditions import is_transform, refusals
 
 Found = dict[str, Any]
 PLACEMENTS = sk.Shard(0), sk.Shard(1), sk.Replicate()
@@ -50,6 +48,10 @@ def random_program(mesh: sk.Mesh, found: Found, seed: int, big: bool | None = No
 
     Only a `big` one has shards of several tiles, and so goes through stages.
     """
+    # These use the library's insides, and an earlier release must be able to import this module.
+    from tests.support import programs
+    from tests.support.programs.conditions import is_transform, refusals
+
     program = programs.generate(seed, big=big)._replace(policy=programs.writing.POLICIES[0])
     try:
         with refusals() as refused:

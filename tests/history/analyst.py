@@ -789,12 +789,12 @@ class Analyst(Client):
 
     # Moves that let go of their source
 
-    def harm_moves(self, mesh, held, data, op, **fields):
+    def harm_moves(self, mesh, held, data, op, move=jobs.large_move, **fields):
         """The only reference to an array is in `held`. Moves of it are cut short, three times."""
 
         def work():
             for way in ways:
-                state[0] = jobs.large_move(sk, state[0][0], way), [*state[0][1], way]
+                state[0] = move(sk, state[0][0], way), [*state[0][1], way]
                 mesh.wait()
 
         state = [(held.pop(), [])]
@@ -808,7 +808,7 @@ class Analyst(Client):
             if self.mesh is mesh:
                 with self.away():
                     for way in state[0][1]:
-                        data = jobs.large_move(np, data, way)
+                        data = move(np, data, way)
                     state[0], want = (state[0][0], []), [jobs.digest(data)]
                 self.attempt(op, lambda: got(state[0][0]), want=want, harm=kind, **fields)
 
@@ -820,6 +820,45 @@ class Analyst(Client):
         data, held, mesh = np.tile(self.field(1800), 4)[:, :1800], [], self.mesh
         if self.attempt("create", work) is not None:
             self.harm_moves(mesh, held, data, "read_moved", promise="P26")
+
+    @episode(3, recovers=True)
+    def hidden_halos_that_are_cut_short(self):
+        """Only this driver has the memory for them."""
+
+        def work():
+            held.append(jobs.planes(sk, mesh.size))
+            mesh.wait()
+
+        held, mesh = [], self.mesh
+        if self.attempt("create", work) is not None:
+            data = jobs.planes(np, mesh.size)
+            self.harm_moves(mesh, held, data, "read_smoothed", jobs.smoothing, promise="P26")
+
+    @episode(2, recovers=True)
+    def faults_that_recur(self):
+        """From the second on, a replay makes checkpoints, and the next one starts from those."""
+
+        def work():
+            for _ in range(12):
+                x, turns = state[0]
+                state[0] = by_rows(step, sk.roll(x, 1, 0)), turns + 1
+                mesh.wait()
+
+        def create():
+            state.append((sk.asarray(data, placements=ROWS), 0))
+
+        data, state, mesh = self.field(300), [], self.mesh
+        step = functools.partial(functions.slow_step, seconds=0.15)
+        self.attempt("create", create)
+        for _ in range(3):
+            if state and self.mesh is mesh:
+                self.attempt("advance", work)
+                self.lose_a_worker()
+        if state and self.mesh is mesh:
+            x, turns = state[0]
+            for _ in range(turns):
+                data = np.roll(data, 1, 0) + 1
+            self.attempt("read_replayed", lambda: got(x), want=[jobs.digest(data)], promise="P28")
 
     # Waiting
 

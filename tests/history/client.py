@@ -27,6 +27,7 @@ import skerry as sk
 from tests.history import jobs
 from tests.history.record import Record
 
+WIDE = "wide"
 DECK = {
     "compute": 20,
     "rounding": 5,
@@ -35,6 +36,8 @@ DECK = {
     "release": 0.5,
     "save": 24,
     "load": 24,
+    "save_wide": 3,
+    "load_wide": 2,
     "read_held": 5,
     "remove": 1,
     "write_zarr": 4,
@@ -147,7 +150,7 @@ class Client:
             self.close()
 
     def compute(self):
-        name = self.rng.choices(list(jobs.EXACT), [5, 4, 4, 4, 1])[0]
+        name = self.rng.choices(list(jobs.EXACT), [5, 4, 4, 4, 1, 3])[0]
         job, seed = jobs.EXACT[name], self.rng.getrandbits(32)
         want = jobs.digest(*job(jobs.Plain, np.random.default_rng(seed)))
 
@@ -233,9 +236,23 @@ class Client:
 
         self.call("save", work, name=name, number=number, digest=jobs.digest(*arrays.values()))
 
+    def save_wide(self):
+        """It has a name of its own, as a mesh with little memory could not hold it."""
+
+        def work():
+            sk.save(jobs.wide_version(sk, number), WIDE)
+
+        if "memory_limit" not in self.settings["mesh"]:
+            want = jobs.digest(*jobs.wide_version(np, number := next(self.numbers)).values())
+            self.call("save", work, name=WIDE, number=number, digest=want)
+
+    def load_wide(self):
+        if "memory_limit" not in self.settings["mesh"]:
+            self.load(WIDE)
+
     def load(self, name=None, **fields):
         def work():
-            placements = {"field": self.placed().placements(2)}
+            placements = {"field": self.placed().placements(2, may_copy=name != WIDE)}
             try:
                 loaded = sk.load(name, placements=placements)
             except FileNotFoundError:

@@ -44,7 +44,8 @@ def run_world(name, options):
     for _ in range(options.burners):
         world.spawn(["sh", "-c", "while :; do :; done"], "burners")
     world.episodes = options.episodes or world.episodes
-    Nemesis(world, options.minutes, options.drivers, world.faults or options.faults).run()
+    roles = [role for role in options.drivers if role in world.roles]
+    Nemesis(world, options.minutes, roles, world.faults or options.faults).run()
 
 
 def main():

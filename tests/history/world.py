@@ -88,6 +88,7 @@ class Folder:
 
     machines, has_network, hosts_workers = 0, False, False  # of the machines that have disks
     faults = ()  # If there are any, its machines meet only these.
+    shapes, roles = [[2, 2], [1, 3], [3, 1], [2, 3]], tuple(ROLES)  # of its meshes and its drivers
     bucket = None  # If there is one, the analysts' Zarr stores are in it.
 
     def __init__(self, folder, seed):
@@ -116,7 +117,7 @@ class Folder:
             mesh |= {"machines": 1, "queue_timeout": 30}
         settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
         settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
-        settings |= {"shapes": [[2, 2], [1, 3], [3, 1], [2, 3]], "store": self.store, **more}
+        settings |= {"shapes": self.shapes, "store": self.store, **more}
         settings |= {"bucket": self.bucket, "episodes": self.episodes, "inherited": self.inherited}
         self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
         module = "tests.history.analyst" if "analyst" in role else "tests.history.client"
@@ -251,6 +252,16 @@ class StandIns(Folder):
 
     def unmount_small_disk(self, k):
         shell(f"umount --lazy {self.disk(k)}")
+
+
+class Crowd(StandIns):
+    """So many disks that a worker sends to only some, and so many workers that they forward."""
+
+    machines, shapes, roles = 10, [[7, 10], [10, 7]], ("recover",)
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        self.mesh["machines"] = self.machines
 
 
 class Servers(StandIns):
@@ -399,4 +410,4 @@ class Slurm(Folder):
 
 
 WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
-WORLDS |= {"pair": Pair, "slurm": Slurm, "bucket": Bucket, "rivals": Rivals}
+WORLDS |= {"pair": Pair, "slurm": Slurm, "bucket": Bucket, "rivals": Rivals, "crowd": Crowd}
