@@ -124,6 +124,7 @@ SLURM := slurmctld slurmd slurm-client munge charliecloud-runtime
 MISSING = $(strip \
 	$(if $(shell command -v chromium || command -v chromium-browser || command -v google-chrome),,chromium) \
 	$(if $(shell command -v ip || true),,iproute2) \
+	$(if $(shell command -v strace || true),,strace) \
 	$(shell [ "$$(id -u)" != 0 ] || command -v systemd-analyze >/dev/null || echo systemd) \
 	$(shell [ "$$(id -u)" != 0 ] || dpkg -s $(SLURM) >/dev/null 2>&1 || echo $(SLURM)))
 .PHONY: tools
@@ -207,7 +208,7 @@ chaos: setup
 	$(BIN)/python -m tests.chaos.campaign
 
 # A second check of the promises, which shares no code with that one. It needs root, and about
-# 28 cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
+# 32 cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
 .PHONY: history
 history: setup tools
 	$(BIN)/python -m tests.history.run $(HISTORY)

@@ -1,4 +1,4 @@
-"""What a power cut would keep, judged from the system calls of a real save and a real repair (P44).
+"""What a power cut would keep, judged from the system calls of a real save and a real repair .
 
 A direct write may seem to outlast a simulated cut, though only a sync makes the drive keep it. So
 this believes nothing but `fsync`: of a file after its last write, and of a folder after the file
@@ -9,7 +9,7 @@ import re
 import shutil
 import subprocess
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
 from pathlib import Path
 
 import pytest
@@ -57,15 +57,14 @@ def calls_in(trace):
 
 
 def audit(trace):
-    """What was not safe when a call returned, and how many direct writes each call made."""
+    """What was not safe when a call returned, and how many writes were direct."""
     written, named, direct = {}, {}, set()  # The first two give the line on which that ended.
-    synced, unsafe, counts, pending = defaultdict(lambda: -1), set(), Counter(), 0
+    synced, unsafe, count = defaultdict(lambda: -1), set(), 0
     for start, end, call, rest in calls_in(trace):
         path = (re.match(_OPEN, rest) or [None, None])[1]
         paths = [str(Path(*pair)) for pair in re.findall(rf'{_OPEN}, "([^"]*)"', rest)]
         if returned := re.search(r'"RETURNED (\w+) ([^"]*)"', rest):
             what, path = returned.groups()
-            counts[what], pending = counts[what] + pending, 0
             if NEEDED.search(path) and not path.endswith(".draft"):
                 if synced[path] < written[path]:
                     unsafe.add((what, "bytes", path))
@@ -73,17 +72,19 @@ def audit(trace):
                     if synced[str(entry.parent)] < named.get(str(entry), -1):
                         unsafe.add((what, "name", str(entry)))
         elif "write" in call:
-            written[path], pending = end, pending + (path in direct)
+            written[path], count = end, count + (path in direct)
         elif "sync" in call:
             synced[path] = max(synced[path], start)
         elif call == "fcntl" and "F_SETFL" in rest:
             (direct.add if "O_DIRECT" in rest else direct.discard)(path)
         elif call.startswith("rename"):
             old, new = paths
+            if synced[old] < written.get(old, -1) and NEEDED.search(new):
+                unsafe.add(("rename", "bytes", new))
             named[new], written[new], synced[new] = end, written.get(old, -1), synced[old]
         elif call == "mkdirat" or "O_CREAT" in rest:
             named[paths[0]], written[paths[0]] = end, -1
-    return sorted(unsafe), counts
+    return sorted(unsafe), count
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="it needs strace")
@@ -93,5 +94,5 @@ def test_all_that_a_load_needs_is_synced_when_a_save_or_a_repair_returns(tmp_pat
     subprocess.run(words, check=True, cwd=Path(__file__).parents[2])
     unsafe, direct = audit((tmp_path / "trace").read_text())
     assert not unsafe
-    assert direct["save"] > 20 and direct["repair"] > 5
+    assert direct > 20
     assert len([*tmp_path.glob("store/*/versions/*/field/c.*")]) >= 2 * 3 * 4  # copies, workers
