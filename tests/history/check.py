@@ -317,6 +317,18 @@ def errors_have_causes(history):
 
 
 @rule
+def short_steps_stop(history):
+    """Workers that are merely replaced after a cancel give right values, which hides a deadlock."""
+    for log in (x for x in history.of["log"] if "replacing the workers of" in x["text"]):
+        own = [x for x in history.calls if x["who"] == log["who"] and x["t"] < log["t"]]
+        if cut := [x for x in own if x["event"] == "error" and x["op"] != "cancel"]:
+            near = history.faults_near({"t": cut[-1]["t"], "end": log["t"]}, before=0)
+            mine = {x["kind"] for x in near if x.get("who", log["who"]) == log["who"]}
+            if cut[-1]["op"] == "large_moves" and mine <= {"ctrl_c", "alarm"}:
+                yield "P15", log, "short steps did not stop when they were cancelled"
+
+
+@rule
 def drivers_survive(history):
     excused = {x["who"] for x in history.faults if x.get("kills")}
     excused |= {x["who"] for x in history.of["done"]}

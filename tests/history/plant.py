@@ -422,6 +422,13 @@ def a_killed_script_whose_only_copy_is_litter(f):
     f.look(litter=[rows(2)])
 
 
+@plants("P15")
+def cancelled_steps_that_never_stop(f):
+    f.fault("ctrl_c")
+    f.call("large_moves", "error", kinds=["KeyboardInterrupt"])
+    f.add("log", 10, text="skerry: replacing the workers of cancelled work")
+
+
 @plants("P93")
 def damage_that_verify_passes(f):
     f.add("verified", is_whole=True, damaged=20, left=20)
