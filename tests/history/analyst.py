@@ -834,12 +834,12 @@ class Analyst(Client):
             data = jobs.planes(np, mesh.size)
             self.harm_moves(mesh, held, data, "read_smoothed", jobs.smoothing, promise="P26")
 
-    @episode(2, recovers=True)
+    @episode(recovers=True)
     def faults_that_recur(self):
         """From the second on, a replay makes checkpoints, and the next one starts from those."""
 
         def work():
-            for _ in range(12):
+            for _ in range(24):
                 x, turns = state[0]
                 state[0] = by_rows(step, sk.roll(x, 1, 0)), turns + 1
                 mesh.wait()
@@ -847,12 +847,15 @@ class Analyst(Client):
         def create():
             state.append((sk.asarray(data, placements=ROWS), 0))
 
-        data, state, mesh = self.field(300), [], self.mesh
+        self.close()  # A mesh that has had faults would checkpoint as it went.
+        self.open()
+        data, state, mesh = self.field(5000), [], self.mesh  # too large for a copy on the driver
         step = functools.partial(functions.slow_step, seconds=0.15)
         self.attempt("create", create)
+        if state and self.mesh is mesh:
+            self.attempt("advance", work)
         for _ in range(3):
-            if state and self.mesh is mesh:
-                self.attempt("advance", work)
+            if self.mesh is mesh:
                 self.lose_a_worker()
         if state and self.mesh is mesh:
             x, turns = state[0]
