@@ -850,7 +850,7 @@ class Analyst(Client):
         self.close()  # A mesh that has had faults would checkpoint as it went.
         self.open()
         data, state, mesh = self.field(5000), [], self.mesh  # too large for a copy on the driver
-        step = functools.partial(functions.slow_step, seconds=0.15)
+        step = functools.partial(functions.slow_step, seconds=0.03)
         self.attempt("create", create)
         if state and self.mesh is mesh:
             self.attempt("advance", work)

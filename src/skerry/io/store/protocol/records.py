@@ -161,8 +161,11 @@ def abandon(roster: Roster, key: str, version: str, nonce: str) -> Procedure[Fou
     """
     known = merged((yield from _read(roster, key)).values())
     ballot = just_above(max(version, known["promised"]), nonce)
-    replies = yield from ask(roster.members, "promise", roster, key, ballot)
-    _need(len(replies), len(roster.members), roster)
+    # Promises from only some would leave the save unable to commit, or to learn that it has not.
+    # So all must first show that they can write, by a request that binds nobody.
+    for request, taken in ("reserve", version), ("promise", ballot):
+        replies = yield from ask(roster.members, request, roster, key, taken)
+        _need(len(replies), len(roster.members), roster)
     newest = merged(replies.values())
     return (
         yield from settle(roster, key, max(ballot, newest["stamp"]), newest["record"] or NOTHING)
