@@ -15,7 +15,7 @@ import zarr
 
 import skerry as sk
 from skerry.io.store import chunks, repair
-from skerry.io.store.disks import direct, warm
+from skerry.io.store.disks import direct, stalls, warm
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.format import shards
 from skerry.io.store.format.grids import PEERS
@@ -148,6 +148,32 @@ def test_a_file_system_may_refuse_direct_io(tmp_path, monkeypatch):
         monkeypatch.setattr(os, name, refusing(getattr(os, name)))
     save(store := store_at(tmp_path, "AB"))
     assert loads(store) and health(store) == (0, 0)
+
+
+def test_streams_share_a_file_whose_blocks_are_too_large_for_direct_reads(tmp_path, monkeypatch):
+    def preadv(fd, *arguments, real=os.preadv):
+        is_direct = functools.partial(direct.fcntl.fcntl, fd, direct.fcntl.F_GETFL)
+        if not is_direct() & os.O_DIRECT and others:  # Another begins just now, and is aligned.
+            assert len(read(others.pop())) == block
+        if is_direct() & os.O_DIRECT and arguments[1] % block:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return real(fd, *arguments)
+
+    def read(start):
+        return disk.call("get", key, "", start, block, True)
+
+    disk, key, block, others = Disk(str(tmp_path)), f"{VERSION}/x/c.0", 4 * shards.PAGE, [0]
+    disk.call("begin", {f"{VERSION}/x/zarr.json": "{}"})
+    disk.call("put", key, 0, content := DATA.tobytes()[: 2 * block])
+    monkeypatch.setattr(direct, "is_cached", lambda *_: False)
+    monkeypatch.setattr(os, "preadv", preadv)
+    assert read(shards.PAGE) == content[shards.PAGE :][:block] and not others
+
+
+def test_a_kept_thread_forgets_who_watched_its_last_piece():
+    for _ in range(20):
+        stalls.unless_hung(bool, is_one_of_many=True)
+        assert warm.attended(stalls._watchdogs, bool) == ()
 
 
 @pytest.mark.parametrize("change", ["restarted", "replaced", "skipped", "repeated"])

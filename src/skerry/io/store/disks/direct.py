@@ -14,19 +14,26 @@ import numpy as np
 
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.warm import OpenFile
-from skerry.io.store.format.shards import PAGE, PIECE, Bytes
+from skerry.io.store.format.shards import PAGE, PIECE
 
 _CACHED_SHARE = 4
 
 
-def write(file: OpenFile, start: int, data: Bytes, is_direct: bool) -> None:
+def write(file: OpenFile, start: int, data: memoryview, is_direct: bool) -> None:
     """Whether or not it went directly, it is safe only after a sync."""
-    if _move(os.pwritev, file, start, memoryview(data), is_direct) < len(data):
+    done = _directly(os.pwritev, file, start, data) if is_direct else None
+    if done is None:
+        _make_direct(file, False)
+        done = _move(os.pwritev, file, start, data)
+    if done < len(data):
         raise OSError(errno.EIO, "the disk took only a part of a write")
 
 
-def read(file: OpenFile, start: int, into: memoryview, is_direct: bool) -> memoryview:
-    return into[: _move(os.preadv, file, start, into, is_direct)]
+def read(file: OpenFile, start: int, into: memoryview, twin: OpenFile | None) -> memoryview:
+    """It goes directly if it can, through `twin`, which is the same file opened again. Other
+    threads are reading both, so neither may change its ways for this one."""
+    done = _directly(os.preadv, twin, start, into) if twin else None
+    return into[: _move(os.preadv, file, start, into) if done is None else done]
 
 
 def is_cached(file: OpenFile, start: int, length: int) -> bool:
@@ -44,33 +51,31 @@ def is_worth_caching(nbytes: int, cores: int) -> bool:
     return _CACHED_SHARE * nbytes <= memory * cores / (os.cpu_count() or 1)
 
 
-def _move(
-    call: Callable[..., int], file: OpenFile, start: int, data: memoryview, is_direct: bool
-) -> int:
-    address, done = np.frombuffer(data, np.uint8).__array_interface__["data"][0], 0
-    is_direct = is_direct and not (address | start | len(data)) % PAGE
-    if is_direct != file.is_direct:
-        _make_direct(file, is_direct)
-    while done < len(data):
-        was_direct = file.is_direct
-        try:
-            count = call(file.fd, [data[done : done + PIECE]], start + done)
-        except OSError as error:
-            if not (was_direct and error.errno == errno.EINVAL):  # Its blocks may be larger.
-                raise
-            _make_direct(file, False)
-            if file.is_direct:
-                raise
-            continue
-        if not count:
-            break
+def _directly(call: Callable[..., int], file: OpenFile, start: int, data: memoryview) -> int | None:
+    """`None` if it must all be done again through the cache."""
+    address = np.frombuffer(data, np.uint8).__array_interface__["data"][0]
+    if (address | start | len(data)) % PAGE:
+        return None
+    with contextlib.suppress(OSError):  # The file system has no such thing.
+        _make_direct(file, True)
+    try:
+        return _move(call, file, start, data)
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # Its blocks may be larger.
+            raise
+        return None
+
+
+def _move(call: Callable[..., int], file: OpenFile, start: int, data: memoryview) -> int:
+    done = 0
+    while done < len(data) and (count := call(file.fd, [data[done : done + PIECE]], start + done)):
         done += count
         advance()
     return done
 
 
 def _make_direct(file: OpenFile, is_direct: bool) -> None:
-    with contextlib.suppress(OSError):
+    if file.is_direct != is_direct:
         flags = fcntl.fcntl(file.fd, fcntl.F_GETFL) & ~os.O_DIRECT
         fcntl.fcntl(file.fd, fcntl.F_SETFL, flags | os.O_DIRECT * is_direct)
         file.is_direct = is_direct

@@ -37,7 +37,10 @@ def unless_hung(call: Callable[[], _T], is_one_of_many: bool = False) -> _T:
 
     def work() -> _T:
         _current.watchdogs = *others, watchdog
-        return call()
+        try:
+            return call()
+        finally:
+            _current.watchdogs = ()  # The thread may be kept for other work.
 
     def look() -> None:
         if watchdog.expired():

@@ -136,16 +136,16 @@ class Folder:
         self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
     ) -> Bytes:
         """If `is_direct`, it is one of many, and what is not in the page cache stays out of it."""
-        opened = partial(self._opened, key, os.O_RDONLY)
+        opened, twin = partial(self._opened, key, os.O_RDONLY), None
         if is_direct and start >= 0:
             file = warm.file((self._run, key, False), opened)
-            if is_direct := not direct.is_cached(file, start, length):
-                file = warm.file((self._run, key, True), opened)
+            if not direct.is_cached(file, start, length):
+                twin = warm.file((self._run, key, True), opened)
         else:
             with opened() as fd:
                 file = warm.OpenFile(fd)
             start = max(0, os.fstat(file.fd).st_size + start) if start < 0 else start
-        return direct.read(file, start, (into or rooms.take(length))[:length], is_direct)
+        return direct.read(file, start, (into or rooms.take(length))[:length], twin)
 
     def append(self, key: str, where: Append, data: Bytes) -> str:
         """The token shows that the draft is still the file that we made, and that this process has
