@@ -11,6 +11,9 @@ import pytest
 
 import skerry as sk
 from skerry.io.store.disks.bucket import Bucket
+from skerry.io.store.disks.documents import StoredDocuments
+from skerry.io.store.disks.volume import Folder
+from skerry.io.store.protocol.terms import Roster
 from skerry.tools.cli import main
 from tests.io.store.support import same_bits
 from tests.io.store.test_standalone import GRID, Servers
@@ -100,6 +103,20 @@ def test_it_loads_verifies_is_repaired_and_takes_saves(request, tmp_path, commit
 @pytest.mark.parametrize("kind", ["plain", "stand-ins"])
 def test_it_outlives_every_roster_though_its_records_have_no_identity(request, commit, kind):
     with unpacked(request, commit, kind) as (store, folder, _):
+        for roster in folder.glob("*/records/roster"):
+            roster.unlink()
+        assert main(["store", "repair", store]) == 0
+        with sk.Mesh(2, store=store):
+            assert_has_old_arrays()
+
+
+@pytest.mark.parametrize("labelled", [[0], [1, 2]])
+def test_it_outlives_every_roster_though_only_some_disks_have_the_identity_yet(request, labelled):
+    with unpacked(request, "1df7273", "stand-ins") as (store, folder, _):
+        for k in labelled:  # as the first repair would, if it were cut short
+            documents = StoredDocuments(Folder(folder / f"machine-{k}"))
+            key, label = min(documents.names()), Roster.of(documents.get("roster")["roster"]).label
+            documents.put(key, documents.get(key) | {"store": label})
         for roster in folder.glob("*/records/roster"):
             roster.unlink()
         assert main(["store", "repair", store]) == 0

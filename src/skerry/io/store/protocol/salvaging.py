@@ -95,11 +95,12 @@ def _need_one_whole_store(contents: Mapping[str, Document], members: Sequence[st
     known = merged_by_key(x["entries"] for x in contents.values())
     recorded = {(key, x["record"]["version"]) for key, x in known.items() if x["record"]}
     groups: dict[object, list[str]] = {}
+    tables = [held["entries"] for held in contents.values()]
     for disk, held in sorted(contents.items()):
         # A disk with no vote has no records, and belongs here if one of its versions has one.
         versions = {(key, version) for key, version in held["versions"]}
         if held["entries"] or (versions and not versions & recorded):
-            groups.setdefault(_identity(held["entries"]), []).append(disk)
+            groups.setdefault(_identity(held["entries"], tables), []).append(disk)
     if len(groups) > 1:
         listed = "; ".join(sorted(map(", ".join, groups.values())))
         raise NoQuorum(
@@ -110,10 +111,18 @@ def _need_one_whole_store(contents: Mapping[str, Document], members: Sequence[st
         )
 
 
-def _identity(entries: Mapping[str, Document]) -> object:
-    """Records of format 1 have none, so such disks go together only if all theirs are equal."""
-    stores = frozenset(entry["store"][0] for entry in entries.values() if "store" in entry)
-    return stores or frozenset((key, entry["stamp"]) for key, entry in entries.items())
+def _identity(entries: Mapping[str, Document], tables: Sequence[Mapping[str, Document]]) -> object:
+    """Records of format 1 have none, so such a disk goes only with those whose records all equal
+    its own. Some of those may have been given an identity since, as that is done disk by disk."""
+    stamps = _stamps(entries)
+    for table in (entries, *(x for x in tables if _stamps(x) == stamps)):
+        if stores := frozenset(entry["store"][0] for entry in table.values() if "store" in entry):
+            return stores
+    return stamps
+
+
+def _stamps(entries: Mapping[str, Document]) -> frozenset[tuple[str, str]]:
+    return frozenset((key, entry["stamp"]) for key, entry in entries.items())
 
 
 def _need_the_latest_records(contents: Mapping[str, Document]) -> None:
