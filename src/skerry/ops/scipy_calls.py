@@ -41,7 +41,8 @@ class Call:
         function = pkgutil.resolve_name(self.function) if is_named else self.function
         result = function(*self.args, **self.kwargs)
         for step in self.then:
-            result = getattr(result, step.function)(*step.args, **step.kwargs)
+            given = getattr(result, step.function)(*step.args, **step.kwargs)
+            result = result if step.function == "__setattr__" else given
         return result
 
 

@@ -25,7 +25,7 @@ from skerry.scipy._tables import Handler, argument, by_scipy, changed, takes
 # How far a call looks to either side, along each of so many axes, or along all of them.
 Reach = Callable[[Call, int], Any]
 
-WRAPPING = "wrap", "grid-wrap"
+WRAPPING = "wrap", "grid-wrap", "circular"
 
 
 @dataclass(frozen=True)

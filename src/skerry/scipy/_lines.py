@@ -22,7 +22,7 @@ from skerry.errors import MeshError
 from skerry.integrations.wrapping import array_in, count_import
 from skerry.ops.scipy_calls import Axes, Call, OnBlocks, Path, Slot, last, leaves, rebuilt
 from skerry.plan.kernel import ShapeDtype
-from skerry.scipy._tables import argument, by_scipy, slot_of
+from skerry.scipy._tables import argument, by_scipy, read, slot_of
 from skerry.shipping.capture import Captured, Guarded, Plain
 
 Operands = Mapping[Slot, Axes]  # each one's whole dimensions
@@ -33,6 +33,10 @@ Form = Callable[[Axes, int, int], Axes]
 LONGEST = 2**23  # elements in a line, which the driver must try out and a worker must hold
 _SETTINGS = "_alternative", "_n"  # attributes of results that no element can change
 _SAMPLES = "_x", "_y"  # and those that hold the made-up operands
+_ONE_SETTING = (
+    "takes the same settings for every line. Give one number where you gave an array, or apply it "
+    "with sk.apply_gufunc"
+)
 
 
 def in_place(axes: Axes, own: int, ndim: int) -> Axes:
@@ -67,12 +71,13 @@ class Lines:
         return self.over(call, {slot: axes_of(axis, np.ndim(call.given[slot])) for slot in slots})
 
     def over(self, call: Call, operands: Operands) -> Any:
-        if not operands or any(not np.size(call.given[slot]) for slot in operands):
+        ours = array_in(call.given.values())
+        if ours is None or not operands or any(not np.size(call.given[slot]) for slot in operands):
             return by_scipy(call)
         if (longest := max(map(math.prod, _lines(call, operands)))) > self.longest:
             why = f"takes up to {self.longest} elements at a time, and not {longest}. {self.advice}"
             return by_scipy(call, why)
-        return _applied(array_in(call.given.values()), self, call, operands)
+        return _applied(ours, self, call, operands)
 
     def tried(self, call: Call, operands: Operands) -> list[Any]:
         """What SciPy gives for made-up lines. The last says what the workers compute."""
@@ -155,12 +160,8 @@ def trial(call: Call, samples: Mapping[Slot, Any]) -> Any:
 
 def prepared(call: Call, operands: Iterable[Slot]) -> Call:
     """The operands are put on the mesh, and any other argument that is there is read."""
-    read = {k: np.asarray(x)[()] for k, x in call.given.items() if _is_setting(k, x, operands)}
-    return call.having(read | {slot: as_array(call.given[slot]) for slot in operands})
-
-
-def _is_setting(slot: Slot, x: Any, operands: Iterable[Slot]) -> bool:
-    return isinstance(x, Array) and slot not in operands
+    settings = {k: read(x) for k, x in call.given.items() if k not in operands}
+    return call.having(settings | {slot: as_array(call.given[slot]) for slot in operands})
 
 
 def shipped(function: OnBlocks, beside: Array, dtypes: Iterable[np.dtype]) -> Guarded:
@@ -196,10 +197,7 @@ def _applied(ours: Any, row: Lines, call: Call, operands: Operands) -> Any:
         if paths[path] == path:
             results[path], shape = own, np.shape(leaf)
             if any(n > 1 for d, n in enumerate(shape) if d not in own):
-                raise ValueError(
-                    f"on a mesh, {call.__name__} takes the same settings for every line. Give one "
-                    f"number where you gave an array, or apply it with sk.apply_gufunc"
-                )
+                return by_scipy(call, _ONE_SETTING)
             dtype = operations.checked_dtype(np.asarray(leaf).dtype)
             wanted.append(ShapeDtype(tuple(shape[d] for d in own), dtype))
     bare = call.having(dict.fromkeys(operands))

@@ -75,7 +75,7 @@ def fill_holes(call: Call) -> Array:
 
 
 @operation
-def _grown(ours: Any, call: Call, fills: bool) -> Array:
+def _grown(ours: Any, call: Call, fills: bool) -> Any:
     """Growth within a mask reaches just those of the mask's objects that its first step does."""
     names = ["input"] if argument(call, "mask") is None else ["input", "mask"]
     call = prepared(call, slots := [slot_of(call, name) for name in names])
@@ -84,9 +84,10 @@ def _grown(ours: Any, call: Call, fills: bool) -> Array:
     own = _connections(argument(call, "structure"), len(axes))
     is_plain = own.shape == (3,) * len(axes) and own.flat[own.size // 2]
     if not (is_plain and (own == np.flip(own)).all()) or np.any(argument(call, "origin")):
-        raise ValueError(
-            f"on a mesh, {call.__name__} needs no origin, and a structure such as "
-            f"generate_binary_structure gives: symmetric, with its centre, and 3 long on each axis"
+        return by_scipy(
+            call,
+            "needs no origin, and a structure such as generate_binary_structure gives: symmetric, "
+            "with its centre, and 3 long on each axis",
         )
     dtype, structure = checked(call, slots), np.zeros((3,) * x.ndim, bool)
     structure[tuple(slice(None) if d in axes else 1 for d in range(x.ndim))] = own
@@ -206,7 +207,7 @@ class _Groups:
 def _measured(ours: Any, call: Call, measure: Callable[[_Groups], Any]) -> Any:
     x, labels, index = (argument(call, name) for name in ("input", "labels", "index"))
     if as_array(x).dtype.kind == "c":
-        raise TypeError("on a mesh, measure the real and the imaginary parts one at a time")
+        return by_scipy(call, "measures the real and the imaginary parts one at a time")
     return measure(_Groups(as_array(x), labels, None if labels is None else index))
 
 

@@ -11,7 +11,7 @@ from skerry.api.array import Array
 from skerry.ops.scipy_calls import Call, OnBlocks, OnSamples, interval, leaves
 from skerry.plan.kernel import ShapeDtype
 from skerry.scipy._lines import Elementwise, Lines, Operands, arrays_among, axes_of, made_up, trial
-from skerry.scipy._tables import argument, takes
+from skerry.scipy._tables import argument, by_scipy, takes
 
 
 @dataclass(frozen=True)
@@ -31,7 +31,7 @@ class Samples(Lines):
         result = self.over(call, dict.fromkeys(slots, axes_of(argument(call, self.axis), ndim)))
         if hasattr(result, "confidence_interval") and isinstance(result.statistic, Array):
             parts = dict(zip(result._fields, result)) | vars(result)
-            bound = functools.partial(_confidence_interval, type(result), parts)
+            bound = functools.partial(_confidence_interval, call, type(result), parts)
             vars(result)["confidence_interval"] = bound
         return result
 
@@ -71,7 +71,11 @@ class Samples(Lines):
         return "ties" if (np.diff(np.sort(ranked)) == 0).any() else None
 
 
-def _confidence_interval(kind: type, parts: dict[str, Any], confidence_level: float = 0.95) -> Any:
+def _confidence_interval(
+    call: Call, kind: type, parts: Any, confidence_level: float = 0.95, method: Any = None
+) -> Any:
+    if method is not None:
+        return by_scipy(call, "cannot resample").confidence_interval(confidence_level, method)
     return Elementwise()(Call(interval, (kind, confidence_level), parts))
 
 

@@ -1,24 +1,28 @@
 """From a table of SciPy's names to a module that has them all, and to a patch for SciPy's own."""
 
+import contextlib
 import functools
 import importlib
 import inspect
+import os
 import pkgutil
 import sys
 from collections.abc import Callable, Mapping
 from contextvars import ContextVar
 from typing import Any
 
+import numpy as np
+
 from skerry.api import tracebacks
 from skerry.api.array import Array
-from skerry.errors import PlanError
+from skerry.errors import MeshError, PlanError
 from skerry.integrations.patching import Function, Patch, declared
 from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call, Slot
 
 Handler = Callable[[Call], Any]
 
-_declined: ContextVar[str | None] = ContextVar("declined", default=None)
+_declined = ContextVar("declined", default=False)  # so the patches stand aside
 
 
 def each(names: str, handler: Handler) -> dict[str, Handler]:
@@ -48,9 +52,7 @@ def publish(ours: str, table: Mapping[str, Handler], others: Mapping[str, Functi
 
     def patched(original: Function, /, *args: Any, **kwargs: Any) -> Any:
         place = _place_of(original, places)
-        if _declined.get() == place:
-            return original(*args, **kwargs)
-        return table[place.partition(":")[2]](call_of(place, args, kwargs))
+        return handled(table[place.partition(":")[2]], call_of(place, args, kwargs))
 
     declare(ours, theirs, patched, *places)
 
@@ -74,7 +76,11 @@ def declare(
     ours: str, name: str, wrapper: Function, *places: str, applies: Function = has_ours
 ) -> None:
     """A patch of the module called `ours`, which `sk.compat.enable()` puts in place."""
-    declared[ours][name] = Patch(tracebacks.shortened(wrapper), places, applies)
+
+    def is_wanted(args: Any, kwargs: Any) -> bool:
+        return not _declined.get() and applies(args, kwargs)
+
+    declared[ours][name] = Patch(tracebacks.shortened(wrapper), places, is_wanted)
 
 
 def _function(place: str, handler: Handler, module: str) -> Function:
@@ -84,7 +90,7 @@ def _function(place: str, handler: Handler, module: str) -> Function:
     def function(*args: Any, **kwargs: Any) -> Any:
         if not has_ours(args, kwargs):
             return original(*args, **kwargs)
-        return handler(call_of(place, args, kwargs))
+        return handled(handler, call_of(place, args, kwargs))
 
     function.__module__, function.__qualname__ = module, place.partition(":")[2]
     return tracebacks.shortened(function)
@@ -99,12 +105,40 @@ def _bare(x: Any) -> Any:
     return x.data if hasattr(type(x), "dims") and isinstance(x.data, Array) else x
 
 
+def read(x: Any) -> Any:
+    if type(x) in (list, tuple):
+        return type(x)(map(read, x))
+    return np.asarray(x)[()] if isinstance(x, Array) else x
+
+
+def handled(handler: Handler, call: Call) -> Any:
+    """A call that fails our way may yet be valid: its trial on made-up data may be at fault, or an
+    argument may not travel. SciPy then has the last word, if the arrays are small enough to read."""
+    try:
+        return handler(call)
+    except (MeshError, PlanError):
+        raise
+    except (IndexError, TypeError, ValueError) as error:
+        if array_in(call.given.values()).mesh.dry_run:
+            raise
+        ours = error
+    with contextlib.suppress(PlanError):
+        return by_scipy(call)
+    raise ours
+
+
 def by_scipy(call: Call, why: str = "") -> Any:
     """SciPy's own way with our arrays: by the Array API if that is on, or else by reading them.
     If they are too large for that, the error says `why` ours would not do."""
-    token = _declined.set(call.function)
+    token = _declined.set(True)
     try:
-        return call()
+        try:
+            return call()
+        except (TypeError, ValueError):
+            if not os.environ.get("SCIPY_ARRAY_API"):
+                raise
+        # That way takes fewer options, and no mixture of our arrays and NumPy's.
+        return call.having({slot: read(x) for slot, x in call.given.items()})()
     except PlanError as error:
         if not why:
             raise

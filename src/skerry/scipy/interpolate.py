@@ -19,6 +19,7 @@ from skerry.scipy._lines import (
     LONGEST,
     Elementwise,
     Lines,
+    Operands,
     arrays_among,
     axes_of,
     made_up,
@@ -34,6 +35,7 @@ from skerry.scipy._tables import (
     changed,
     declare,
     each,
+    handled,
     has_ours,
     publish,
 )
@@ -42,7 +44,15 @@ _CLASSES = "Akima1DInterpolator CubicHermiteSpline CubicSpline PchipInterpolator
 _FACTORIES = "make_interp_spline make_lsq_spline make_smoothing_spline"
 _TABLES = "BSpline PPoly interp1d"  # whose objects may be evaluated at points on a mesh
 _OF_ANY_LINE = "axis", "bounds_error", "extrapolate", "fill_value", "k", "t", "x"  # attributes
-_ALONG = Lines("y dydx")
+
+
+class _Along(Lines):
+    def tried(self, call: Call, operands: Operands) -> list[Any]:
+        """Zeros suit every kind of ends, even periodic ones."""
+        return [trial(call, {k: np.zeros_like(x) for k, x in made_up(call, operands).items()})]
+
+
+_ALONG = _Along("y dydx")
 
 
 class Interpolator:
@@ -53,10 +63,8 @@ class Interpolator:
 
     def __call__(self, x: Any, *args: Any, **kwargs: Any) -> Any:
         if np.size(x) > LONGEST:
-            raise ValueError(
-                f"every line is evaluated at every point, and {np.size(x)} are too many. Give at "
-                f"most {LONGEST} at a time"
-            )
+            why = f"evaluates every line at every point, so give at most {LONGEST} at a time"
+            return by_scipy(self._recipe, why)(x, *args, **kwargs)
         return _ALONG(self._then("__call__", np.array(x), *args, **kwargs))
 
     def integrate(self, *args: Any, **kwargs: Any) -> Any:
@@ -75,19 +83,21 @@ class Interpolator:
     def __getattr__(self, name: str) -> Any:
         if name in _OF_ANY_LINE:
             return getattr(_for_one_line(array_in(self._recipe.given.values()), self._recipe), name)
-        raise AttributeError(
-            f"an interpolator of values on a mesh has no {name!r}. Call it, or use its derivative, "
-            f"antiderivative or integrate. For the rest, make one from y.to_numpy()"
-        )
+        if name == "_recipe" or name.startswith("__"):
+            raise AttributeError(name)
+        found = getattr(by_scipy(self._recipe, f"has no {name!r}, and can only be called"), name)
+        if isinstance(found, np.ndarray):
+            found.flags.writeable = False  # It is a copy, so a write would be lost.
+        return found
 
     def __setattr__(self, name: str, value: Any) -> None:
-        raise AttributeError(f"on a mesh, give {name} when the interpolator is made")
+        vars(self).update(_recipe=self._then("__setattr__", name, value))
 
 
 @operation
 def _for_one_line(ours: Any, call: Call) -> Any:
     slots, axis = arrays_among(call, _ALONG.operands.split()), argument(call, "axis")
-    return trial(call, made_up(call, {k: axes_of(axis, call.given[k].ndim) for k in slots}))
+    return _ALONG.tried(call, {k: axes_of(axis, call.given[k].ndim) for k in slots})[0]
 
 
 @operation
@@ -104,8 +114,12 @@ def _recipe(ours: Any, call: Call) -> Call:
     return call
 
 
-def _made(call: Call) -> Interpolator:
-    return Interpolator(_recipe(array_in(call.given.values()), call))
+def _made(call: Call) -> Any:
+    """One line cannot be shared out, so it gets SciPy's own object, with all that that can do."""
+    ours = array_in(call.given.values())
+    if np.ndim(argument(call, "y")) == 1 and not ours.mesh.dry_run:
+        return by_scipy(call)
+    return Interpolator(_recipe(ours, call))
 
 
 def _at_points(table: Any, x: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -121,9 +135,12 @@ def _at_points(table: Any, x: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 def _initialised(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> None:
     """The object stays an instance of SciPy's class, but has our methods."""
-    recipe = _made(call_of(f"scipy.interpolate:{type(self).__name__}", args, kwargs))._recipe
-    self.__class__ = _on_mesh(self.__class__)
-    Interpolator.__init__(self, recipe)
+    call = call_of(f"scipy.interpolate:{type(self).__name__}", args, kwargs)
+    if isinstance(made := handled(_made, call), Interpolator):
+        self.__class__ = _on_mesh(self.__class__)
+        Interpolator.__init__(self, made._recipe)
+    else:
+        by_scipy(Call(original, (self, *call.args), call.kwargs))
 
 
 @functools.cache
@@ -146,7 +163,9 @@ def _class(kind: type) -> type:
 
     def __new__(cls: type, *args: Any, **kwargs: Any) -> Any:
         if has_ours(args, kwargs) and cls is ours:
-            return _made(call_of(place, args, kwargs))
+            made = handled(_made, call_of(place, args, kwargs))
+            if isinstance(made, Interpolator):
+                return made
         return object.__new__(cls)
 
     def __call__(self: Any, x: Any, *args: Any, **kwargs: Any) -> Any:

@@ -9,9 +9,10 @@ from skerry.api.calls import operation
 from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call
 from skerry.scipy import _objects
+from skerry.scipy._extremes import Ordered
 from skerry.scipy._halos import WRAPPING, Halo, Reach, axes_in, checked, for_each, with_output
 from skerry.scipy._lines import Lines, prepared
-from skerry.scipy._tables import Handler, argument, changed, each, publish, slot_of, takes
+from skerry.scipy._tables import Handler, argument, by_scipy, changed, each, publish, slot_of, takes
 
 _WHOLE_LINES = Lines("input", separable=True)
 
@@ -63,10 +64,8 @@ def _along_axis(reach: Reach) -> Reach:
 def _binary(times: int) -> Handler:
     def handler(call: Call) -> Any:
         if argument(call, "iterations", 1) < 1:
-            raise ValueError(
-                f"on a mesh, {call.__name__} needs a number of iterations. To grow regions until "
-                f"they stop, use binary_propagation"
-            )
+            why = "needs a number of iterations. To grow without end, use binary_propagation"
+            return by_scipy(call, why)
         # The other way gives the same, but corrupts memory if a structure is larger than a block.
         call = changed(call, brute_force=True) if takes(call, "brute_force") else call
         return Halo(_repeated(times))(call)
@@ -106,23 +105,24 @@ def _in_turn(line_filter: str, call: Call) -> Any:
 
 def _vectorized(call: Call) -> Any:
     if argument(call, "mode") == "valid":
-        raise ValueError('on a mesh, use another mode than "valid", and slice the result')
+        return by_scipy(call, 'needs another mode than "valid". Slice the result')
     return Halo(_window)(call)
 
 
-# What a running extreme or rank makes of a NaN depends on where it began, so it is not separable.
+def _ordered(reach: Reach) -> Handler:
+    return Ordered(Halo(reach, separable=False))
+
+
 _FILTERS: dict[str, Handler] = {
     **each("convolve correlate generic_filter laplace prewitt sobel", Halo(_window)),
     **each("convolve1d correlate1d", Halo(_along_axis(_window))),
-    **each("maximum_filter1d minimum_filter1d", Halo(_along_axis(_window), separable=False)),
+    **each("maximum_filter1d minimum_filter1d", _ordered(_along_axis(_window))),
     **each(
         """grey_dilation grey_erosion maximum_filter median_filter minimum_filter rank_filter
         morphological_gradient morphological_laplace percentile_filter""",
-        Halo(_window, separable=False),
+        _ordered(_window),
     ),
-    **each(
-        "black_tophat grey_closing grey_opening white_tophat", Halo(_repeated(2), separable=False)
-    ),
+    **each("black_tophat grey_closing grey_opening white_tophat", _ordered(_repeated(2))),
     **each("binary_dilation binary_erosion binary_hit_or_miss", _binary(1)),
     **each("binary_closing binary_opening", _binary(2)),
     **each("gaussian_gradient_magnitude gaussian_laplace", _term_by_term),

@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from skerry.ops.scipy_calls import Axes, Call, Path
+from skerry.scipy._extremes import Ordered
 from skerry.scipy._halos import Halo
 from skerry.scipy._lines import Lines, axes_of, leading, trailing
 from skerry.scipy._tables import Handler, argument, by_scipy, changed, each, publish, slot_of, takes
@@ -26,6 +27,14 @@ class _Resampled(Lines):
         return None if path == (1,) else super().places(path, leaf, axes, batch)  # the new times
 
 
+class _Spectral(Lines):
+    def __call__(self, call: Call) -> Any:
+        """A function is given every line's segments at once, and might mix them."""
+        if callable(argument(call, "detrend")):
+            return by_scipy(call, 'needs detrend="constant", "linear" or False, and not a function')
+        return super().__call__(call)
+
+
 def _same_size(call: Call) -> Any:
     """A transform of the whole array would spread one NaN over all of it, so none is chosen."""
     if argument(call, "mode") != "same" or argument(call, "method") not in (None, "auto", "direct"):
@@ -36,6 +45,14 @@ def _same_size(call: Call) -> Any:
     return Halo(lambda *_: reach, "in1", "boundary", separable=False)(call)
 
 
+def _by_transform(call: Call) -> Any:
+    """Mode "same" crops every dimension to the first operand's, even one that it broadcasts on."""
+    ours, theirs = (np.shape(argument(call, name)) for name in ("in1", "in2"))
+    if argument(call, "mode") == "same" and any(n == 1 < m for n, m in zip(ours, theirs)):
+        return by_scipy(call, 'with mode="same" needs in1 to be broadcast against in2 first')
+    return Lines("in1 in2", "axes")(call)
+
+
 def _half_kernel(call: Call, count: int) -> Any:
     size = argument(call, "kernel_size")
     return np.broadcast_to(3 if size is None else size, count) // 2
@@ -44,16 +61,16 @@ def _half_kernel(call: Call, count: int) -> Any:
 TABLE: dict[str, Handler] = {
     **each("czt decimate filtfilt hilbert resample_poly savgol_filter zoom_fft", Lines()),
     **each("sosfiltfilt upfirdn", Lines(separable=True)),
-    **each("periodogram welch", Lines(fixed=1)),
-    **each("coherence csd", Lines("x y", fixed=1)),
-    **each("spectrogram stft", Lines(form=trailing, fixed=2)),
-    **each("fftconvolve oaconvolve", Lines("in1 in2", "axes")),
+    **each("periodogram welch", _Spectral(fixed=1)),
+    **each("coherence csd", _Spectral("x y", fixed=1)),
+    **each("spectrogram stft", _Spectral(form=trailing, fixed=2)),
+    **each("fftconvolve oaconvolve", _by_transform),
     **each("convolve convolve2d correlate correlate2d", _same_size),
     "detrend": Lines("data"),
     "envelope": Lines("z", form=leading),
     "hilbert2": Lines(axis="axes"),
     "lfilter": Lines("x zi", separable=True),
-    "medfilt": Halo(_half_kernel, "volume", separable=False),
+    "medfilt": Ordered(Halo(_half_kernel, "volume", separable=False)),
     "medfilt2d": Halo(_half_kernel, "input"),
     "resample": _Resampled(),
     "sosfilt": _sosfilt,

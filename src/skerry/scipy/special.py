@@ -9,7 +9,7 @@ import scipy.special
 from skerry.ops.scipy_calls import Call
 from skerry.scipy._lines import Elementwise
 from skerry.scipy._samples import Samples
-from skerry.scipy._tables import Handler, argument, each, publish
+from skerry.scipy._tables import Handler, argument, by_scipy, each, publish
 
 _FUNCTIONS = """assoc_laguerre comb diric factorial factorial2 factorialk h1vp h2vp ivp jvp kvp
     lambertw multigammaln perm polygamma sinc softplus spherical_in spherical_jn spherical_kn
@@ -23,7 +23,7 @@ def _hides_ufunc(name: str) -> bool:
 
 def _inexact(call: Call) -> Any:
     if argument(call, "exact"):
-        raise ValueError("exact integers may not fit an array on a mesh; pass exact=False")
+        return by_scipy(call, "needs exact=False, since exact integers may not fit an array")
     return Elementwise()(call)
 
 

@@ -8,9 +8,9 @@ import numpy as np
 from skerry.api.array import Array
 from skerry.integrations.patching import Function
 from skerry.ops.scipy_calls import Axes, Call
-from skerry.scipy._lines import Elementwise, leading
+from skerry.scipy._lines import Elementwise, Operands, leading
 from skerry.scipy._samples import Samples
-from skerry.scipy._tables import Handler, argument, call_of, declare, each, has_ours, publish
+from skerry.scipy._tables import Handler, argument, by_scipy, call_of, changed, declare, each, handled, has_ours, publish, takes
 
 _LONGEST_EXACT = 54  # no test looks for ties to choose its method, if a sample is longer
 _METHODS = "cdf interval isf logcdf logsf mean median ppf sf stats std var"
@@ -48,13 +48,24 @@ def _with_orders(operands: str) -> Handler:
 def _drawing_nothing(row: Samples) -> Handler:
     def handler(call: Call) -> Any:
         if not isinstance(argument(call, "method"), (str, type(None))):
-            raise ValueError(
-                f"on a mesh, {call.__name__} cannot resample, since each block would draw the same "
-                f"numbers. Leave out method=, or resample with sk.random"
+            return by_scipy(
+                call,
+                "cannot resample, since each block would draw the same numbers. Leave out method=, "
+                "or resample with sk.random",
             )
         return row(call)
 
     return handler
+
+
+class _Trimmed(Samples):
+    def tried(self, call: Call, operands: Operands) -> list[Any]:
+        """The made-up data may all lie outside the limits, which SciPy refuses."""
+        (name,) = (x for x in ("limits", "lowerlimit", "upperlimit") if takes(call, x))
+        given = argument(call, name)
+        if any(map(np.ndim, given if name == "limits" and given is not None else [given])):
+            raise ValueError(f"on a mesh, {call.__name__} takes the same limits for every line")
+        return super().tried(changed(call, **{name: None}), operands)
 
 
 def _alone(operands: str) -> Samples:
@@ -67,7 +78,8 @@ def _paired(operands: str) -> Samples:
 
 TABLE: dict[str, Handler] = {
     **each("gstd kurtosis kurtosistest normaltest sem skew skewtest trim_mean", _alone("a")),
-    **each("mode tmax tmean tmin tsem tstd tvar variation", _alone("a")),
+    **each("mode variation", _alone("a")),
+    **each("tmax tmean tmin tsem tstd tvar", _Trimmed("a", omits="alone")),
     **each("describe gzscore rankdata trim1 trimboth zscore", Samples("a")),
     **each("gmean hmean pmean", _paired("a weights")),
     **each("circmean circstd circvar", _alone("samples")),
@@ -107,7 +119,10 @@ TABLE: dict[str, Handler] = {
 def _evaluated(method: Function, /, *args: Any, **kwargs: Any) -> Any:
     if not has_ours(args, kwargs):
         return method(*args, **kwargs)
-    return Elementwise()(call_of(method, args, kwargs))
+    call = call_of(method, args, kwargs)
+    if method.__self__.name == "poisson_binom":  # type: ignore[attr-defined]
+        return by_scipy(call, "takes a list of probabilities, and not one for each element")
+    return handled(Elementwise(), call)
 
 
 class Distribution:
