@@ -22,7 +22,7 @@ MAKERS = [
 
 @pytest.mark.parametrize(("name", "options"), MAKERS)
 def test_along_an_axis(mesh, name, options):
-    for y, axis in (field(2, 9, 5), 1), (field(4, 9, dtype="f4"), -1), (field(9, dtype="i4"), 0):
+    for y, axis in (field(2, 9, 5), 1), (field(4, 9, dtype="f4"), -1), (field(9, 1, dtype="i4"), 0):
         given = f"interpolate.{name}", KNOTS, On(y)
         found, right = (make(*given, axis=axis, **options) for make in (ours, theirs))
         for points in POINTS, POINTS.reshape(2, 3), 7.5, POINTS[:1]:
@@ -64,8 +64,10 @@ def test_errors_and_advice(mesh):
     with pytest.raises(ValueError, match="below the interpolation range"):
         our_interpolate.interp1d(KNOTS, y, axis=0)(POINTS)
     assert (our_interpolate.CubicSpline(KNOTS, y).x == KNOTS).all()
-    with pytest.raises(AttributeError, match=r"y.to_numpy\(\)"):
-        our_interpolate.CubicSpline(KNOTS, y).roots()
+    with pytest.raises(sk.PlanError, match=r"to_numpy\(\)"):
+        our_interpolate.CubicSpline(KNOTS, sk.zeros((9, 10**6))).roots()
+    with pytest.raises(ValueError, match="read-only"):
+        our_interpolate.CubicSpline(KNOTS, y).c[0] = 0
     assert our_interpolate.CubicSpline(KNOTS, y.to_numpy()).roots().shape == (4,)
 
 

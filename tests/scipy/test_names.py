@@ -64,6 +64,8 @@ with sk.Mesh((4, 4), dry_run=True):
     x = sk.ones((10**8, 10))
     for result in detrend(x), signal.detrend(x), special.erf(x), ours.ndtr(x), stats.zscore(x):
         assert isinstance(result, sk.Array) and result.shape == x.shape
+    import xarray
+    assert special.erf(xarray.DataArray(x)).dims == ours.erf(xarray.DataArray(x)).dims
 """
 
 

@@ -56,6 +56,23 @@ def test_gaps_and_a_mode_for_each_axis(mesh, name):
     compare(f"ndimage.{name}", On(x), size, mode=("mirror", "wrap", "constant"), exact=True)
 
 
+LAND = np.where(field(31, 29, seed=1) > 0.85, np.nan, field(31, 29))
+RUNNING = [
+    *((name, LAND, (), {"size": (4, 5), "origin": (-1, 1)}) for name in RANKED.split()),
+    ("grey_closing", LAND, (), {"footprint": np.ones((2, 5)), "axes": (1, 0), "output": "f4"}),
+    ("maximum_filter1d", LAND, (5, 0), {}),
+    ("median_filter", LAND.ravel(), (9,), {}),
+    ("percentile_filter", LAND, (95, (3, 4)), {"axes": (1, 0), "origin": (1, 0)}),
+    ("rank_filter", LAND[:, None], (0, (3, 4)), {"axes": (2, 0), "origin": (1, 0)}),
+]
+
+
+@pytest.mark.parametrize(("name", "x", "args", "kwargs"), RUNNING, ids=[x[0] for x in RUNNING])
+def test_running_extremes_and_ranks_remember_land(mesh, name, x, args, kwargs):
+    for mode in "reflect", "wrap":
+        compare(f"ndimage.{name}", On(x), *args, mode=mode, exact=True, **kwargs)
+
+
 @pytest.mark.parametrize("border", [0, 1])
 @pytest.mark.parametrize("name", ["closing", "dilation", "erosion", "opening"])
 def test_binary_morphology(mesh, name, border):

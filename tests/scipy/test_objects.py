@@ -46,12 +46,13 @@ def test_growth(mesh):
     compare("ndimage.binary_fill_holes", x, np.ones((3, 3)), axes=(1, 2))
     compare("ndimage.binary_propagation", seeds, mask=x, axes=(1, 2))
     compare("ndimage.binary_propagation", seeds, mask=x, border_value=1, axes=(1, 2), output="i2")
-    with pytest.raises(ValueError, match="use binary_propagation"):
-        ours("ndimage.binary_dilation", seeds, iterations=-1, mask=x)
+    large = sk.zeros((3, 2000, 2000))
+    with pytest.raises(sk.PlanError, match="use binary_propagation"):
+        ours("ndimage.binary_dilation", large, iterations=-1)
     grown = ours("ndimage.binary_propagation", seeds, mask=x).to_numpy()
     assert (grown == theirs("ndimage.binary_dilation", seeds, iterations=-1, mask=x)).all()
-    with pytest.raises(ValueError, match="generate_binary_structure"):
-        ours("ndimage.binary_fill_holes", x, np.ones((5, 5, 5)))
+    with pytest.raises(sk.PlanError, match="generate_binary_structure"):
+        ours("ndimage.binary_fill_holes", large, np.ones((5, 5, 5)))
     compare("ndimage.binary_fill_holes", x, ndimage.generate_binary_structure(3, 2))
 
 

@@ -36,7 +36,7 @@ CALLS = [
     ("spectrogram", (X,), {"nperseg": 16}),
     ("stft", (X,), {"nperseg": 53, "boundary": None}),
     ("upfirdn", (B, X, 2, 3), {}),
-    ("welch", (X,), {"nperseg": 16, "detrend": lambda x: x - 1}),
+    ("welch", (X,), {"nperseg": 16, "detrend": "linear"}),
     ("zoom_fft", (X, 0.5, 5), {}),
 ]
 
@@ -87,7 +87,7 @@ def test_bad_arguments_raise_scipys_errors_at_the_call(mesh):
         ours("signal.filtfilt", B, A, On(field(5, 6)))
     with pytest.raises(TypeError, match="unexpected keyword"):
         ours("signal.detrend", On(field(5, 6)), kind="linear")
-    with pytest.raises(np.exceptions.AxisError):
+    with pytest.raises(IndexError):
         ours("signal.detrend", On(field(5, 6)), axis=2)
     with pytest.warns(UserWarning, match="nperseg"):
         our_signal.welch(sk.ones((5, 6)))

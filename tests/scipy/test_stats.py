@@ -90,13 +90,14 @@ def test_ties_and_gaps_in_one_line_choose_the_method_for_all(mesh, name):
 
 def test_advice(mesh):
     x = On(field(12, 4))
-    with pytest.raises(ValueError, match="Leave out method="):
-        ours("stats.pearsonr", x, x, method=stats.PermutationMethod())
-    with pytest.raises(ValueError, match="Give one number"):
-        ours("stats.median_abs_deviation", x, scale=np.arange(1.0, 5))
+    large = sk.zeros((12, 10**6))
+    with pytest.raises(sk.PlanError, match="Leave out method="):
+        ours("stats.pearsonr", large, large, method=stats.PermutationMethod())
+    with pytest.raises(sk.PlanError, match="Give one number"):
+        ours("stats.median_abs_deviation", large, scale=np.arange(10**6) + 1.0)
     compare("stats.median_abs_deviation", x, scale=2)
-    with pytest.raises(ValueError, match="pass exact=False"):
-        ours("special.comb", On([5, 6]), 2, exact=True)
+    with pytest.raises(sk.PlanError, match="needs exact=False"):
+        ours("special.factorial", large.astype(int), exact=True)
     compare("special.comb", On([5, 6]), 2, exact=False)
 
 

@@ -117,6 +117,8 @@ class OnSamples(OnBlocks):
     omits: Literal["alone", "in pairs"] | None = None
     # Some tests choose one method for all lines, by whether any has these.
     elsewhere: Literal["gaps", "ties"] | None = None
+    # A trimmed statistic refuses lines that have nothing within its limits, unless another has.
+    within: float | None = None
 
     def results_for(self, blocks: Sequence[np.ndarray]) -> list[np.ndarray]:
         split = blocks[0].ndim - len(self.operands[0][1])
@@ -126,6 +128,8 @@ class OnSamples(OnBlocks):
         samples = [x.reshape(count, *x.shape[split:]) for x in spread]
         outs = [np.empty((count, *shape), dtype) for shape, dtype in self.wanted]
         for rows, lines in self._groups(samples):
+            if self.within is not None and split:
+                lines = _with_line_of(self.within, lines)
             ones = (len(lines[0]), *[1] * (split - 1)) if split else ()
             found = super().results_for([x.reshape(ones + x.shape[1:]) for x in lines])
             for out, x in zip(outs, found, strict=True):
@@ -136,8 +140,7 @@ class OnSamples(OnBlocks):
         """Rows, and the samples that give their results."""
         every = np.arange(len(samples[0]))
         if self.elsewhere:
-            mark = np.nan if self.elsewhere == "gaps" else 1
-            yield every, [np.concatenate([x, np.full_like(x[:1], _held(x, mark))]) for x in samples]
+            yield every, _with_line_of(np.nan if self.elsewhere == "gaps" else 1, samples)
             return
         kept = [~np.isnan(x).reshape(len(x), -1) for x in samples]
         if all(x.all() for x in kept):
@@ -153,8 +156,9 @@ class OnSamples(OnBlocks):
                 yield rows, [x[rows[:most]] for x in samples]
 
 
-def _held(x: np.ndarray, mark: float) -> float:
-    return mark if x.dtype.kind in "fc" else 1
+def _with_line_of(mark: float, samples: list[np.ndarray]) -> list[np.ndarray]:
+    marks = (mark if x.dtype.kind in "fc" or mark == mark else 1 for x in samples)
+    return [np.concatenate([x, np.full_like(x[:1], own)]) for x, own in zip(samples, marks)]
 
 
 _FEWEST = 10  # in a sample. SciPy has its own answers, line by line, for those that are too short

@@ -15,7 +15,7 @@ import numpy as np
 
 from skerry.api import tracebacks
 from skerry.api.array import Array
-from skerry.errors import MeshError, PlanError
+from skerry.errors import PlanError
 from skerry.integrations.patching import Function, Patch, declared
 from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call, Slot
@@ -116,8 +116,6 @@ def handled(handler: Handler, call: Call) -> Any:
     argument may not travel. SciPy then has the last word, if the arrays are small enough to read."""
     try:
         return handler(call)
-    except (MeshError, PlanError):
-        raise
     except (IndexError, TypeError, ValueError) as error:
         if array_in(call.given.values()).mesh.dry_run:
             raise

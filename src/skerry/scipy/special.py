@@ -6,10 +6,11 @@ from typing import Any
 import numpy as np
 import scipy.special
 
+from skerry.integrations.patching import Function
 from skerry.ops.scipy_calls import Call
 from skerry.scipy._lines import Elementwise
 from skerry.scipy._samples import Samples
-from skerry.scipy._tables import Handler, argument, by_scipy, each, publish
+from skerry.scipy._tables import Handler, argument, by_scipy, declare, each, publish
 
 _FUNCTIONS = """assoc_laguerre comb diric factorial factorial2 factorialk h1vp h2vp ivp jvp kvp
     lambertw multigammaln perm polygamma sinc softplus spherical_in spherical_jn spherical_kn
@@ -27,16 +28,22 @@ def _inexact(call: Call) -> Any:
     return Elementwise()(call)
 
 
-def _with_out(call: Call) -> Any:
-    """The function is a ufunc at heart, which takes `out` and `where` on a mesh too."""
-    return getattr(scipy.special._ufuncs, call.__name__)(*call.args, **call.kwargs)
+def _ufunc(hiding: Function) -> Any:
+    """It takes `out` and `where` on a mesh too, and keeps a `DataArray`'s labels."""
+    return getattr(scipy.special._ufuncs, hiding.__name__)
 
 
 TABLE: dict[str, Handler] = {
-    **dict.fromkeys(filter(_hides_ufunc, scipy.special.__all__), _with_out),
     **each(_FUNCTIONS, Elementwise()),
     **each("comb factorial factorial2 factorialk perm", _inexact),
     **each("log_softmax softmax", Samples("x")),
     "logsumexp": Samples("a b"),
 }
-publish(__name__, TABLE)
+_HIDDEN = [name for name in scipy.special.__all__ if _hides_ufunc(name) and name not in TABLE]
+publish(__name__, TABLE, dict.fromkeys(_HIDDEN, _ufunc))
+declare(
+    __name__,
+    "scipy.special:ufuncs",
+    lambda original, /, *args, **kwargs: _ufunc(original)(*args, **kwargs),
+    *(f"scipy.special:{name}" for name in _HIDDEN),
+)

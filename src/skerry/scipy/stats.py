@@ -1,16 +1,31 @@
 """`scipy.stats`: statistics and tests along an axis, and distributions element by element."""
 
 import sys
+from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
 from skerry.api.array import Array
 from skerry.integrations.patching import Function
-from skerry.ops.scipy_calls import Axes, Call
+from skerry.ops.scipy_calls import Axes, Call, OnBlocks
+from skerry.plan.kernel import ShapeDtype
 from skerry.scipy._lines import Elementwise, Operands, leading
 from skerry.scipy._samples import Samples
-from skerry.scipy._tables import Handler, argument, by_scipy, call_of, changed, declare, each, handled, has_ours, publish, takes
+from skerry.scipy._tables import (
+    Handler,
+    argument,
+    by_scipy,
+    call_of,
+    changed,
+    declare,
+    each,
+    handled,
+    has_ours,
+    publish,
+    takes,
+)
 
 _LONGEST_EXACT = 54  # no test looks for ties to choose its method, if a sample is longer
 _METHODS = "cdf interval isf logcdf logsf mean median ppf sf stats std var"
@@ -59,13 +74,27 @@ def _drawing_nothing(row: Samples) -> Handler:
 
 
 class _Trimmed(Samples):
+    """SciPy refuses data that is all outside the limits, as a block or the made-up line may be."""
+
     def tried(self, call: Call, operands: Operands) -> list[Any]:
-        """The made-up data may all lie outside the limits, which SciPy refuses."""
-        (name,) = (x for x in ("limits", "lowerlimit", "upperlimit") if takes(call, x))
-        given = argument(call, name)
-        if any(map(np.ndim, given if name == "limits" and given is not None else [given])):
-            raise ValueError(f"on a mesh, {call.__name__} takes the same limits for every line")
-        return super().tried(changed(call, **{name: None}), operands)
+        return super().tried(changed(call, **{_limits(call)[0]: None}), operands)
+
+    def on_workers(self, function: OnBlocks, wanted: Sequence[ShapeDtype], call: Call) -> OnBlocks:
+        _, low, high = _limits(call)
+        within = np.clip(0, low + 1, high - 1) if high - low > 2 else (low + high) / 2
+        usual: Any = super().on_workers(function, wanted, call)
+        return replace(usual, within=float(within))
+
+
+def _limits(call: Call) -> tuple[str, float, float]:
+    """Their parameter's name, and the two of them."""
+    (name,) = (x for x in ("limits", "lowerlimit", "upperlimit") if takes(call, x))
+    given = argument(call, name)
+    pairs = {"lowerlimit": (given, None), "upperlimit": (None, given)}
+    low, high = (None, None) if given is None else pairs.get(name, given)
+    if np.ndim(low) or np.ndim(high):
+        raise ValueError(f"on a mesh, {call.__name__} takes the same limits for every line")
+    return name, -np.inf if low is None else float(low), np.inf if high is None else float(high)
 
 
 def _alone(operands: str) -> Samples:
